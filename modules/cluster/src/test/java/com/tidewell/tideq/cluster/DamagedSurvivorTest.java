@@ -2,19 +2,20 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The survivor of a loss has a damaged body in each of the twelve pages of a salvage. */
+/** The survivor of a loss has twelve damaged bodies, far apart. */
 class DamagedSurvivorTest extends LostShardScenario {
   private static final int PAGES = 12;
   private static final int PAGE_MESSAGES = 15;
 
   private final List<String> sound = new ArrayList<>();
-  private final long old = queue(lost).parts().getFirst().subject();
 
   DamagedSurvivorTest() {
     var victims = new ArrayList<String>();
@@ -30,53 +31,34 @@ class DamagedSurvivorTest extends LostShardScenario {
     }
   }
 
-  @Test
-  void bodiesThatEveryReplicaLacksAreWaitedForTogether() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soundMessagesDoNotWaitForTheDamagedOnes(boolean isAReplicaSilent) {
+    cluster.setBodyTraffic(5, SHARD, !isAReplicaSilent);
     acceptLoss();
     long startMillis = cluster.simulation.nowMillis();
 
-    awaitSalvage();
+    awaitRecovery();
+    var received = new ArrayList<String>();
+    cluster.eventually(
+        60_000,
+        () -> {
+          receive(lost, 10, 600).forEach(message -> received.add(message.payload().asUtf8()));
+          return received.size() >= sound.size();
+        });
 
     assertThat(cluster.simulation.nowMillis() - startMillis).isLessThan(60_000);
-    assertThat(cluster.drain(2, queue(lost))).isEqualTo(sound);
+    assertThat(received).isEqualTo(sound);
   }
 
   @Test
-  void noneIsGivenUpWithinTwentySeconds() {
+  void damagedOnesAreReportedAndLeftToTheOperator() {
     acceptLoss();
 
     cluster.simulation.runFor(19_000);
 
     assertThat(cluster.status(2).shards().get(SHARD).stream().replicas())
         .allMatch(each -> each.lostBodies() == PAGES);
-    assertThat(passedMessages()).isZero();
-  }
-
-  @Test
-  void eachPageWaitsForAReplicaThatIsSilent() {
-    cluster.setBodyTraffic(5, SHARD, false);
-    acceptLoss();
-
-    cluster.simulation.runFor(70_000);
-
-    assertThat(passedMessages()).isBetween(1L, 3L * PAGE_MESSAGES);
-  }
-
-  @Test
-  @KnownBug(
-      "While a replica is silent, each damaged page of a survivor keeps its queue closed for 20 s")
-  void aReplicaThatIsSilentIsWaitedForOnce() {
-    cluster.setBodyTraffic(5, SHARD, false);
-    acceptLoss();
-
-    cluster.simulation.runFor(60_000);
-
-    assertThat(passedMessages()).as("messages passed").isEqualTo(PAGES * PAGE_MESSAGES);
-    awaitSalvage();
-    assertThat(cluster.drain(2, queue(lost))).isEqualTo(sound);
-  }
-
-  private long passedMessages() {
-    return cluster.node(1).shards().getLast().stream().releasedThrough(old);
+    assertThat(call(lost, new Call.Count()).visible()).isEqualTo(PAGES * PAGE_MESSAGES);
   }
 }

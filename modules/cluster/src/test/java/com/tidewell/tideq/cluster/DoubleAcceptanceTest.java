@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,7 @@ class DoubleAcceptanceTest extends LostShardScenario {
     cluster.simulation.runFor(1_000);
     cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
 
-    assertThatItClosesNothingAfterTheSalvage(slower);
+    assertThatItClosesNothingAfterTheRecovery(slower);
   }
 
   /** Whether the pause falls between its survey and its write depends on the network's timing. */
@@ -33,16 +34,17 @@ class DoubleAcceptanceTest extends LostShardScenario {
       cluster.finish(first);
       cluster.network.heal();
 
-      assertThatItClosesNothingAfterTheSalvage(slower);
+      assertThatItClosesNothingAfterTheRecovery(slower);
     }
   }
 
-  /** Node 2 has closed the shard's subjects, and its order to reopen it is on its way. */
+  /** Node 2 has taken a number for the loss, and its order to reopen the shard is on its way. */
   private CompletableFuture<?> beginSlowAcceptance() {
     loseBothDisks();
     cluster.network.delay(2, 1, 400);
     var acceptance = cluster.begin(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
-    cluster.eventually(5_000, () -> cluster.status(3).shards().get(SHARD).closedQueues() > 0);
+    long before = catalogIndex();
+    cluster.eventually(5_000, () -> catalogIndex() > before);
     return acceptance;
   }
 
@@ -52,15 +54,23 @@ class DoubleAcceptanceTest extends LostShardScenario {
     return acceptance;
   }
 
-  private void assertThatItClosesNothingAfterTheSalvage(CompletableFuture<?> paused) {
-    awaitSalvage();
-    var salvaged = queue(lost).parts();
+  private void assertThatItClosesNothingAfterTheRecovery(CompletableFuture<?> paused) {
+    awaitRecovery();
+    long era = era();
 
     cluster.process(3).resume();
     cluster.simulation.runUntil(paused::isDone);
     cluster.simulation.runFor(20_000);
 
-    awaitSalvage();
-    assertThat(queue(lost).parts()).isEqualTo(salvaged);
+    awaitRecovery();
+    assertThat(era()).isEqualTo(era);
+  }
+
+  private long catalogIndex() {
+    return cluster.node(3).replicas().get(Groups.CATALOG).appliedIndex();
+  }
+
+  private long era() {
+    return cluster.node(1).shards().getLast().stream().replica().era();
   }
 }

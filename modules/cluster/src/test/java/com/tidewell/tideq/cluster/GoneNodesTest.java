@@ -39,7 +39,7 @@ class GoneNodesTest {
     assertThat(cluster.leaders(Groups.state(SHARD))).isEmpty();
     cluster.start(1);
     cluster.awaitReady();
-    cluster.eventually(60_000, () -> !cluster.lookUp(2, old.name()).parts().equals(old.parts()));
+    cluster.eventually(60_000, () -> isOpen(cluster, old.name()));
     assertThat(cluster.drain(4, cluster.lookUp(2, old.name()))).containsExactly("before");
   }
 

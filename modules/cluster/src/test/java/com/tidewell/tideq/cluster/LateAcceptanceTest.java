@@ -20,12 +20,12 @@ class LateAcceptanceTest extends LostShardScenario {
     var _ = cluster.begin(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
     cluster.eventually(1_000, () -> !cluster.orders.isEmpty());
     cluster.on(3, node -> node.admin().acceptLoss(SHARD, Set.of()));
-    awaitSalvage();
+    awaitRecovery();
     cluster.eventually(
         20_000, () -> cluster.on(2, node -> node.admin().obstaclesToStop(1)).isEmpty());
     cut(1, 4, 5);
     cluster.simulation.runFor(2_500);
-    awaitSalvage();
+    awaitRecovery();
     var sent = send(lost, 10);
 
     cluster.simulation.runFor(heldMillis);
@@ -105,7 +105,7 @@ class LateAcceptanceTest extends LostShardScenario {
     cluster.orders.release();
 
     assertThat(cluster.finish(acceptance)).containsExactly(1);
-    awaitSalvage();
+    awaitRecovery();
     assertThat(cluster.drain(2, queue(lost))).isEqualTo(sent);
   }
 

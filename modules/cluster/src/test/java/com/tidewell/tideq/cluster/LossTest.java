@@ -12,7 +12,6 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.ArrayList;
@@ -43,10 +42,13 @@ class LossTest {
     cluster.simulation.runFor(3_000);
   }
 
-  private Queue awaitFreshSubject(Queue old) {
-    var directory = cluster.node(2).backend(0).directory();
-    cluster.eventually(60_000, () -> directory.queueOf(old.parts().getFirst().subject()) == null);
-    return cluster.lookUp(2, old.name());
+  private Queue awaitRecovery(Queue old) {
+    cluster.eventually(
+        60_000,
+        () ->
+            cluster.finish(
+                cluster.call(2, old, new Call.Count()).handle((_, refusal) -> refusal == null)));
+    return old;
   }
 
   private void deleteTen(Queue queue) {
@@ -88,7 +90,7 @@ class LossTest {
   }
 
   @Test
-  void survivorsMoveToAFreshSubjectAndDeletedMessagesStayBehind() {
+  void survivorsStayAndDeletedMessagesStayGone() {
     var old = cluster.queueOnEachShard(1).get(SHARD);
     jobs(0, 600).forEach(job -> cluster.send(2, old, job));
     deleteTen(old);
@@ -101,11 +103,9 @@ class LossTest {
 
     assertThat(acceptLoss(SHARD)).containsExactly(1);
 
-    var fresh = awaitFreshSubject(old);
-    assertThat(cluster.refusal(cluster.call(3, old, cluster.sendOf("stale"))))
-        .isEqualTo(Refusal.STALE_ROUTE);
-    cluster.send(3, fresh, "job 600");
-    assertThat(cluster.drain(2, fresh)).isEqualTo(jobs(10, 601));
+    var recovered = awaitRecovery(old);
+    cluster.send(3, recovered, "job 600");
+    assertThat(cluster.drain(2, recovered)).isEqualTo(jobs(10, 601));
   }
 
   @Test
@@ -128,34 +128,7 @@ class LossTest {
         .map(Admin.Remnant::node)
         .containsExactly(1, 1);
     assertThat(acceptLoss(SHARD, 4)).containsExactly(1);
-    assertThat(cluster.drain(2, awaitFreshSubject(old))).isEqualTo(jobs(10, 50));
-  }
-
-  @Test
-  void deadLetterTargetFollowsItsQueueToTheFreshSubject() {
-    var queues = cluster.queueOnEachShard(1);
-    var dead = queues.get(SHARD);
-    var rule = new Rules.DeadLetter(dead.parts().getFirst(), 1);
-    var source = queues.getFirst().name();
-    cluster.on(
-        1,
-        node ->
-            node.directory().update(ACCOUNT, source, old -> old.withDeadLetter(dead.name(), rule)));
-    wipeAndStart(4, 5);
-
-    acceptLoss(SHARD);
-
-    var fresh = awaitFreshSubject(dead);
-    cluster.eventually(
-        10_000,
-        () ->
-            cluster
-                .lookUp(2, source)
-                .settings()
-                .rules()
-                .deadLetter()
-                .target()
-                .equals(fresh.parts().getFirst()));
+    assertThat(cluster.drain(2, awaitRecovery(old))).isEqualTo(jobs(10, 50));
   }
 
   @Test
@@ -169,16 +142,16 @@ class LossTest {
     acceptLoss(SHARD, 4, 5);
     for (int gone : List.of(4, 5)) cluster.on(1, node -> node.admin().setDraining(gone, true));
 
-    var fresh = awaitFreshSubject(old);
+    var recovered = awaitRecovery(old);
     cluster.eventually(30_000, () -> cluster.hosts(SHARD).equals(List.of(1, 2, 3)));
     cluster.simulation.runFor(5_000);
     cluster.kill(1);
-    assertThat(cluster.drain(2, fresh)).containsExactly("job");
+    assertThat(cluster.drain(2, recovered)).containsExactly("job");
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void salvageInterruptedByPowerCutsCopiesEachMessageOnce(long seed) {
+  void recoveryInterruptedByPowerCutsKeepsEachMessageOnce(long seed) {
     cluster = new TestCluster(seed, 5, 2);
     var old = cluster.queueOnEachShard(1).get(SHARD);
     jobs(0, 600).forEach(job -> cluster.send(2, old, job));
@@ -188,18 +161,16 @@ class LossTest {
 
     for (int cuts = 0; cuts < 3; cuts++) {
       int leader = cluster.leader(SHARD);
-      long applied = cluster.node(leader).replicas().get(Groups.stream(SHARD)).appliedIndex();
-      long enough = applied + cluster.simulation.random().nextInt(1, 400);
+      var state = cluster.node(leader).replicas().get(Groups.state(SHARD));
+      long enough = state.appliedIndex() + cluster.simulation.random().nextInt(1, 4);
       long limit = cluster.simulation.nowMillis() + 3_000;
-      cluster.simulation.runUntil(() ->
-          cluster.simulation.nowMillis() > limit
-              || cluster.node(leader).replicas().get(Groups.stream(SHARD)).appliedIndex()
-                  >= enough);
+      cluster.simulation.runUntil(
+          () -> cluster.simulation.nowMillis() > limit || state.appliedIndex() >= enough);
       cluster.cutPower(leader);
       cluster.start(leader);
     }
 
-    assertThat(cluster.drain(2, awaitFreshSubject(old))).isEqualTo(jobs(0, 600));
+    assertThat(cluster.drain(2, awaitRecovery(old))).isEqualTo(jobs(0, 600));
   }
 
   static LongStream seeds() {
@@ -266,7 +237,6 @@ class LossTest {
     assertThat(acceptLoss(Admin.CATALOG)).containsExactly(4);
     assertThat(acceptLoss(shardOf(old))).containsExactly(4);
 
-    cluster.eventually(30_000, () -> !cluster.lookUp(5, "jobs").parts().equals(old.parts()));
     assertThat(cluster.drain(5, cluster.lookUp(5, "jobs"))).containsExactly("job");
   }
 
@@ -322,16 +292,7 @@ class LossTest {
 
     wipeAndStart(4, 5);
     acceptLoss(SHARD);
-    cluster.eventually(
-        60_000,
-        () ->
-            old.parts().stream()
-                .filter(part -> part.shard() == SHARD)
-                .allMatch(part ->
-                    cluster.node(2).backend(0).directory().queueOf(part.subject()) == null));
-
-    var fresh = cluster.lookUp(2, "wide");
-    assertThat(cluster.<Reply.Counts>on(2, node -> WideCalls.count(node.queues(), fresh)).visible())
+    assertThat(cluster.<Reply.Counts>on(2, node -> WideCalls.count(node.queues(), old)).visible())
         .isEqualTo(4);
   }
 
@@ -351,7 +312,7 @@ class LossTest {
 
     cluster.simulation.runFor(30_000);
     assertThat(acceptLoss(SHARD)).containsExactly(4);
-    assertThat(cluster.drain(2, awaitFreshSubject(old))).isEqualTo(jobs(0, 20));
+    assertThat(cluster.drain(2, awaitRecovery(old))).isEqualTo(jobs(0, 20));
   }
 
   @ParameterizedTest
@@ -364,8 +325,8 @@ class LossTest {
     cluster.kill(4, 5);
     cluster.simulation.runFor(3_000);
     acceptLoss(SHARD, 4, 5);
-    var fresh = awaitFreshSubject(old);
-    cluster.send(2, fresh, "after");
+    var recovered = awaitRecovery(old);
+    cluster.send(2, recovered, "after");
 
     cluster.kill(1);
     cluster.start(4, 5);
@@ -375,7 +336,7 @@ class LossTest {
     assertThat(cluster.leaders(Groups.state(SHARD))).isEmpty();
     cluster.start(1);
     cluster.awaitReady();
-    assertThat(cluster.drain(4, fresh)).containsExactly("before", "after");
+    assertThat(cluster.drain(4, recovered)).containsExactly("before", "after");
   }
 
   @ParameterizedTest
@@ -426,6 +387,6 @@ class LossTest {
     cluster.start(4);
     cluster.simulation.runFor(5_000);
     accept.run();
-    assertThat(cluster.drain(2, awaitFreshSubject(old))).isEqualTo(jobs(0, 20));
+    assertThat(cluster.drain(2, awaitRecovery(old))).isEqualTo(jobs(0, 20));
   }
 }

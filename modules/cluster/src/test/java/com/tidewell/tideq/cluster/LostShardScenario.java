@@ -4,11 +4,12 @@ import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -109,13 +110,38 @@ abstract class LostShardScenario {
     cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
   }
 
-  /** It leaves nodes 1, 2 and 3 down. */
-  final void letNodeOneMissTheCopy() {
-    // Without the catalog the salvage waits.
-    cluster.kill(2, 3);
-    cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
-    cluster.kill(1);
-    cluster.starve(1, Groups.stream(SHARD));
+  /** Node 1 hears no more of those groups, and leads neither. */
+  final void starveNodeOne(int... groups) {
+    cluster.simulation.runFor(2_000);
+    cluster.network.isolate(1);
+    cluster.simulation.runFor(3_000);
+    for (int group : groups) cluster.starve(1, group);
+    cluster.network.heal();
+    cluster.simulation.runFor(2_000);
+  }
+
+  /** Node 1 is left as far behind as it is. */
+  final void loseTheOthersAndRecover() {
+    cluster.kill(4, 5);
+    cluster.feedAll();
+    acceptLoss();
+    awaitRecovery();
+    cluster.eventually(120_000, () -> isRebuilt(4) && isRebuilt(5));
+  }
+
+  final List<Message> receive(String name, int max, int hiddenSeconds) {
+    long attempt = cluster.simulation.random().nextLong() | 1;
+    return call(name, new Call.Receive(max, hiddenSeconds, 0, attempt, false)).messages();
+  }
+
+  final Reply.Verdict delete(String name, Message held) {
+    var receipt = new Receipt(held.sequence(), held.claim());
+    return call(name, new Call.Delete(List.of(receipt))).verdicts().getFirst();
+  }
+
+  final void purge(String name) {
+    var random = cluster.simulation.random();
+    call(name, new Call.Purge(new DedupKey(random.nextLong(), random.nextLong(), 0)));
   }
 
   final boolean isRebuilt(int node) {
@@ -126,11 +152,11 @@ abstract class LostShardScenario {
                 && status.members().stream().filter(member -> member.voter()).count() == 3);
   }
 
-  final void awaitSalvage() {
-    awaitSalvage(lost);
+  final void awaitRecovery() {
+    awaitRecovery(lost);
   }
 
-  final void awaitSalvage(String name) {
+  final void awaitRecovery(String name) {
     cluster.eventually(
         120_000,
         () -> {

@@ -3,10 +3,12 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A queue is deleted shortly before its shard is lost. Node 1 survives. */
 class MissedDeletionTest extends LostShardScenario {
@@ -29,7 +31,6 @@ class MissedDeletionTest extends LostShardScenario {
   }
 
   @Test
-  @KnownBug("After accept-loss, the bodies of a queue whose deletion the survivor missed take room")
   void deletionThatTheSurvivorMissedFreesTheBodies() {
     cluster.kill(1);
     deleteQueue();
@@ -37,6 +38,19 @@ class MissedDeletionTest extends LostShardScenario {
     loseTheOthers();
 
     assertThat(heldBytes()).as("bytes held by each replica").containsOnly(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionThatOneOfItsStoresMissedFreesTheBodies(boolean isStream) {
+    starveNodeOne(isStream ? Groups.stream(SHARD) : Groups.state(SHARD));
+    deleteQueue();
+    cluster.kill(1);
+    cluster.feedAll();
+
+    loseTheOthers();
+
+    assertThat(heldBytes()).containsOnly(0L);
   }
 
   private void deleteQueue() {

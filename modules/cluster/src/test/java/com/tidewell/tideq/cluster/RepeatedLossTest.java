@@ -2,99 +2,126 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.stream.ReplicatedStream;
-import com.tidewell.tideq.stream.Stream.Listener;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Node 1 survives loss after loss of shard 1, and is down while nodes 4 and 5 salvage it. */
-class RepeatedLossTest {
-  private static final int SHARD = 1;
+/** Node 1 survives loss after loss, each time behind in its stream, its state store or both. */
+class RepeatedLossTest extends LostShardScenario {
+  private static final int LEASE_SECONDS = 3_000;
 
-  private final TestCluster cluster = new TestCluster(71, 5, 2);
+  /** What the queue must hold in the end, in order. */
+  private final List<String> live = new ArrayList<>();
 
-  @Test
-  void thirdLossLosesNothingThatASurvivorWhichMissedTwoCopiesHolds() {
-    var queue = cluster.queueOnEachShard(1).get(SHARD);
-    var jobs = IntStream.range(0, 50).mapToObj(i -> "job " + i).toList();
-    for (var job : jobs) cluster.send(2, queue, job);
-    cluster.simulation.runFor(500);
-    for (int missed = 0; missed < 2; missed++) {
-      acceptLoss();
-      // Without the catalog the salvage waits.
-      cluster.kill(2, 3);
-      cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
-      cluster.kill(1);
-      cluster.start(2, 3);
-      queue = awaitSalvage(queue);
-      cluster.kill(4, 5);
-      cluster.start(1);
-    }
+  private final Map<Long, String> jobById = new HashMap<>();
+  private final Set<Long> claims = new HashSet<>();
+  private int rounds;
 
-    acceptLoss();
-
-    assertThat(cluster.drain(2, awaitSalvage(queue))).isEqualTo(jobs);
-  }
-
-  /** Each loss comes when a page has been copied, and its originals have yet to be released. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4})
-  void lossAfterLossAmidAPageDoublesNothing(int losses) {
-    var queue = cluster.queueOnEachShard(1).get(SHARD);
-    var jobs = IntStream.range(0, 120).mapToObj(i -> i + "x".repeat(20_000)).toList();
-    for (var job : jobs) cluster.send(2, queue, job);
-    cluster.simulation.runFor(500);
-    long oldest = queue.parts().getFirst().subject();
-    for (int loss = 1; loss < losses; loss++) {
-      acceptLoss();
-      cluster.kill(2, 3);
-      cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
-      cluster.start(2, 3);
-      long heir = awaitFirstCopyOf(oldest, queue.parts().getFirst().subject());
-      assertThat(stream().lastNumber(heir, oldest)).isGreaterThan(stream().releasedThrough(oldest));
-      cluster.kill(1);
-      queue = awaitSalvage(queue);
-      cluster.kill(4, 5);
-      cluster.start(1);
+  @MethodSource("seeds")
+  void lossAfterLossLeavesExactlyWhatTheSurvivorHoldsAndDoesNotKnowToBeGone(long seed) {
+    startCluster(seed);
+    var random = cluster.simulation.random();
+    for (int loss = 0; loss < 3; loss++) {
+      work(/* keepsSends= */ true, /* keepsDeletes= */ true);
+      switch (random.nextInt(3)) {
+        case 0 -> {
+          starveNodeOne(Groups.stream(SHARD));
+          work(/* keepsSends= */ false, /* keepsDeletes= */ true);
+        }
+        case 1 -> {
+          starveNodeOne(Groups.state(SHARD));
+          work(/* keepsSends= */ true, /* keepsDeletes= */ true);
+        }
+        default -> {
+          starveNodeOne(Groups.stream(SHARD), Groups.state(SHARD));
+          work(/* keepsSends= */ false, /* keepsDeletes= */ false);
+        }
+      }
+      if (random.nextInt(3) == 0) beginARecovery();
+      loseTheOthersAndRecover();
+      assertThat(held()).isEqualTo(live.size());
     }
+    work(/* keepsSends= */ true, /* keepsDeletes= */ true);
 
+    cluster.simulation.runFor(400_000);
+    cluster.kill(1, 4, 5);
+    cluster.start(1, 4, 5);
+    cluster.awaitReady();
+    assertThat(held()).isEqualTo(live.size());
+    for (var comparison : cluster.on(2, node -> node.admin().verify(SHARD)))
+      assertThat(comparison.equal()).containsExactlyInAnyOrder(1, 4, 5);
+    var listing = call(lost, new Call.ListMessages(0, 10_000)).messages();
+    assertThat(listing)
+        .map(listed -> call(lost, new Call.Get(listed.serial())).messages().getFirst())
+        .map(message -> message.payload().asUtf8())
+        .isEqualTo(live);
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 16));
+  }
+
+  /** It leaves node 1 with numbers that have leapt, and stores that have yet to be reconciled. */
+  private void beginARecovery() {
+    cluster.kill(4, 5);
+    cluster.feedAll();
     acceptLoss();
-
-    assertThat(cluster.drain(2, awaitSalvage(queue))).isEqualTo(jobs);
+    // Without the catalog the recovery waits.
+    cluster.kill(2, 3);
+    cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
+    cluster.kill(4, 5);
+    cluster.start(2, 3);
   }
 
-  /** Runs until node 1's stream has a message of that subject in a newer one, and gives that. */
-  private long awaitFirstCopyOf(long subject, long newerThan) {
-    var filled = new TreeSet<Long>();
-    stream()
-        .listen(
-            new Listener() {
-              @Override
-              public void appended(long to, long sequence, long millis, long tag, int bytes) {
-                if (to > newerThan && stream().lastNumber(to, subject) > 0) filled.add(to);
-              }
-
-              @Override
-              public void reloaded() {}
-            });
-    cluster.simulation.runUntil(() -> !filled.isEmpty());
-    return filled.first();
+  /** It ends by giving the sweeper time to release what was deleted. */
+  private void work(boolean keepsSends, boolean keepsDeletes) {
+    var random = cluster.simulation.random();
+    for (int left = random.nextInt(1, 6); left > 0; left--) {
+      var jobs = send(lost, random.nextInt(1, 150), 0, " of round " + rounds++);
+      if (keepsSends) live.addAll(jobs);
+      for (int receives = random.nextInt(12); receives > 0; receives--) {
+        for (var message : receive(lost, 10, random.nextBoolean() ? LEASE_SECONDS : 5)) {
+          noteNumbers(message);
+          if (random.nextInt(3) == 0) continue;
+          assertThat(delete(lost, message)).isEqualTo(Reply.Verdict.OK);
+          if (keepsDeletes) live.remove(message.payload().asUtf8());
+        }
+      }
+      if (random.nextInt(10) == 0) {
+        purge(lost);
+        if (keepsDeletes) live.clear();
+      }
+      cluster.simulation.runFor(random.nextInt(1, 1_500));
+    }
+    cluster.simulation.runFor(random.nextInt(8) == 0 ? 400_000 : 3_000);
   }
 
-  private ReplicatedStream stream() {
-    return cluster.node(1).shards().getLast().stream();
+  private void noteNumbers(Message message) {
+    var job = message.payload().asUtf8();
+    assertThat(jobById.computeIfAbsent(message.serial(), _ -> job)).isEqualTo(job);
+    assertThat(claims.add(message.claim())).as("a receipt is new").isTrue();
+  }
+
+  private long held() {
+    var counts = call(lost, new Call.Count());
+    return counts.visible() + counts.inFlight();
   }
 
   @Test
   void statusShowsWhoHasNoVoteWhenTheSurvivorGoesBeforeTheOthersHaveOne() {
-    var queue = cluster.queueOnEachShard(1).get(SHARD);
-    cluster.send(2, queue, "job");
+    send(lost, 1);
     cluster.simulation.runFor(500);
     cluster.kill(4, 5);
     acceptLoss();
@@ -111,28 +138,5 @@ class RepeatedLossTest {
   private boolean knowsItHasNoVote(int node) {
     return cluster.node(node).shards().getLast().stream().replica().status().members().stream()
         .anyMatch(member -> member.node() == node && !member.voter());
-  }
-
-  private void acceptLoss() {
-    cluster.wipe(4);
-    cluster.wipe(5);
-    cluster.start(4, 5);
-    cluster.simulation.runFor(5_000);
-    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
-  }
-
-  private Queue awaitSalvage(Queue old) {
-    var directory = cluster.node(2).backend(0).directory();
-    cluster.simulation.runFor(10_000);
-    cluster.eventually(60_000, () -> directory.queueOf(old.parts().getFirst().subject()) == null);
-    return cluster.lookUp(2, old.name());
-  }
-
-  private boolean isRebuilt(int node) {
-    var shard = cluster.node(node).shards().getLast();
-    return Stream.of(shard.stream().replica().status(), shard.state().replica().status())
-        .allMatch(status ->
-            !status.suspect()
-                && status.members().stream().filter(member -> member.voter()).count() == 3);
   }
 }

@@ -21,7 +21,7 @@ final class Attempts {
   static final long REPLAY_MILLIS = 300_000;
 
   /** An entry is a sequence number, and above it the low bits of the tick at which it may go. */
-  private static final int SEQUENCE_BITS = 48;
+  private static final int SEQUENCE_BITS = 57;
 
   private static final long TICK_MILLIS = 8_000;
 
@@ -53,7 +53,7 @@ final class Attempts {
     long tick = Math.floorDiv(nowMillis, TICK_MILLIS);
     forgetMillis = Chores.NEVER;
     removeIf(entry -> {
-      long ticksLeft = (short) ((entry >>> SEQUENCE_BITS) - tick);
+      long ticksLeft = (entry - (tick << SEQUENCE_BITS)) >> SEQUENCE_BITS;
       if (ticksLeft > 0) forgetMillis = Math.min(forgetMillis, (tick + ticksLeft) * TICK_MILLIS);
       return ticksLeft <= 0;
     });

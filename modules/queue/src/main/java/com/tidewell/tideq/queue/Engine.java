@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Decoder;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,35 +40,14 @@ public interface Engine {
      */
     Part successorOf(Part part, String name, long neighbour);
 
-    /** Whether an accepted loss lets nothing enter or leave it, except by a {@link Transfer}. */
-    boolean isClosed(Part part);
+    /** Whether an earlier release has closed the subject, and its {@link FormerCopy} is to come. */
+    boolean awaitsCopy(int shard, long subject);
 
-    /** Whether a loss was accepted on that shard after a queue got that version. */
+    /** Whether an earlier release accepted a loss on that shard after a queue got that version. */
     boolean hasLossAfter(int shard, long version);
 
     /** The number of the latest loss that was accepted on that shard, or 0. */
     long latestLoss(int shard);
-
-    /**
-     * The part that a closed one's messages went to, or itself if it is open or they have yet to
-     * go. Null if it is closed and they went nowhere, since its queue was deleted.
-     */
-    @Nullable Part heirOf(Part part);
-
-    /**
-     * The subjects that a closed part's messages may have been copied to, if a second loss may have
-     * undone some of that copy and this has yet to be made good. Otherwise empty.
-     */
-    List<Long> doubtedCopiesOf(Part part);
-
-    /** The subject that a salvage has chosen for this one, that one's, and so on. */
-    List<Long> heirsOf(long subject);
-
-    /**
-     * Whether a salvage may copy to it though a second loss has closed it. One of its sequence
-     * numbers can then have stood for two messages.
-     */
-    boolean isRefilled(long subject);
   }
 
   /** A call that has not been answered. It is another call's once this one has been. */
@@ -126,10 +104,10 @@ public interface Engine {
    */
   void discard(long subject, List<Long> sequences, Consumer<@Nullable Integer> done);
 
-  /**
-   * Its steps take the messages of a closed subject to a fresh one, for a queue with these rules.
-   */
-  Transfer transfer(long from, long to, Rules rules);
+  /** Null unless this replica leads a shard that has yet to recover from a loss. */
+  @Nullable Reconciler reconciler();
+
+  FormerCopy formerCopy();
 
   void close();
 }

@@ -101,8 +101,6 @@ final class LegacyTaskRunner {
       var task = view == null ? null : view.profile().tasks().legacy().active();
       if (view == null || task == null || task.id() != id) running.remove(new Key(subject, id));
       else if (!isCurrent || shard.missesALoss()) stepAfter(TaskPatience.BRIEF_MILLIS);
-      else if (shard.names().isClosed(shard.part(subject)))
-        end(view, Status.CANCELLED, /* allHaveIt= */ true);
       else goOn(view, task, tellOtherParts(task));
     }
 

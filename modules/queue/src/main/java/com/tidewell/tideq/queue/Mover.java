@@ -132,18 +132,9 @@ final class Mover {
       lanes.remove(new Way(lane.subject, lane.target));
       return;
     }
-    if (stores.areAheadOf(names, shard)) {
-      retryLater(lane);
-      return;
-    }
     if (lane.term != term()) {
       lane.term = term();
       lane.triedMillis = stores.loop().nowMillis();
-    }
-    if (isSourceClosed(lane) || names.isClosed(lane.target)) {
-      var moves = closedBatch(lane, waiting);
-      askTarget(lane, moves, () -> reroute(lane, moves));
-      return;
     }
     var purged =
         lane.failing && lane.purgedThrough > 0
@@ -175,14 +166,6 @@ final class Mover {
       bytes += entry.bodyBytes();
     }
     return moves;
-  }
-
-  /** It needs no bodies, which a loss may have left the stream without. */
-  private List<Move> closedBatch(Lane lane, Collection<Long> sequences) {
-    return sequences.stream()
-        .limit(BATCH_MESSAGES)
-        .map(sequence -> moveOf(lane, new Stores.Entry(sequence, 0, 0, 0)))
-        .toList();
   }
 
   private Move moveOf(Lane lane, Stores.Entry entry) {
@@ -325,22 +308,6 @@ final class Mover {
     else replace(lane, unreadable, 0, null, (record, _) -> record.undoMove(stores.stateMillis()));
   }
 
-  /**
-   * Messages stay in a closed source, to be transferred, and follow a closed target to its heir.
-   */
-  private void reroute(Lane lane, List<Move> moves) {
-    var heir = names.heirOf(lane.target);
-    if (isSourceClosed(lane))
-      replace(lane, moves, 0, null, (record, _) -> record.undoMove(stores.stateMillis()));
-    else if (heir == null) end(lane, moves, 0);
-    else if (heir.equals(lane.target)) retryLater(lane);
-    else replace(lane, moves, 0, null, (record, _) -> record.move(heir, record.isRedrive()));
-  }
-
-  private boolean isSourceClosed(Lane lane) {
-    return names.isClosed(new Part(shard, lane.subject));
-  }
-
   private long term() {
     return stores.state().replica().status().term();
   }
@@ -452,14 +419,7 @@ final class Mover {
           Replica.NO_DEADLINE,
           WriteListener.of(outcomes.slot(i)));
     }
-    if (admitted > 0) noteHandover(lane, moves.subList(0, admitted));
     stores.state().endTogether();
-  }
-
-  private void noteHandover(Lane lane, List<Move> taken) {
-    long lastSequence = taken.stream().mapToLong(move -> move.entry.sequence()).max().orElseThrow();
-    Handovers.note(
-        stores, lane.subject, lane.target, taken.getLast().record.revision(), lastSequence);
   }
 
   private void retryLater(Lane lane) {

@@ -70,6 +70,11 @@ record Profile(
         : new Profile(version, dropped, rules, delaysFrom, sequence, tasks, held, owner);
   }
 
+  /** For a subject that a {@link FormerCopy} fills, which may bring any kind of message. */
+  Profile asCopied() {
+    return new Profile(version, dropped, rules, 1, 1, tasks, held, owner);
+  }
+
   Profile withTasks(UnaryOperator<Tasks> change) {
     if (dropped) return this;
     return new Profile(

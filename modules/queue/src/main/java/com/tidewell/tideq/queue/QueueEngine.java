@@ -4,7 +4,6 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -57,8 +56,12 @@ public final class QueueEngine implements Engine {
     var work = shard.workspace();
     var head = work.head.read(call);
     var quota = head.kind() == CallKind.RECEIVE ? shard.openReceives() : shard.openOtherCalls();
-    if (!shard.leads() || shard.missesALoss()) {
+    if (!shard.leads() || shard.missesALoss() || awaitsRecovery(head.kind())) {
       responder.reply(new Reply.Retry(stores.state().replica().leader()));
+      return null;
+    }
+    if (shard.awaitsCopy(subject) && !FormerCopy.letsThrough(head.kind())) {
+      responder.reply(new Reply.Refused(Refusal.STALE_ROUTE));
       return null;
     }
     if (quota.isSpent()) {
@@ -121,13 +124,23 @@ public final class QueueEngine implements Engine {
   }
 
   @Override
-  public Transfer transfer(long from, long to, Rules rules) {
-    return new Transfer(shard, from, to, rules);
+  public @Nullable Reconciler reconciler() {
+    return shard.leads() && shard.views().areSuspended() ? new Reconciler(shard) : null;
+  }
+
+  @Override
+  public FormerCopy formerCopy() {
+    return new FormerCopy(shard);
   }
 
   @Override
   public void close() {
     shard.close();
+  }
+
+  /** A recovery itself configures and drops subjects. */
+  private boolean awaitsRecovery(CallKind kind) {
+    return shard.views().areSuspended() && kind != CallKind.CONFIGURE && kind != CallKind.DROP;
   }
 
   private void dispatch(Exchange exchange, Call<?> rare) {

@@ -283,7 +283,7 @@ final class Redriver {
   private @Nullable Part target(Job job, Envelope envelope) {
     var destination = job.step().destination();
     if (destination != null)
-      return Objects.requireNonNullElse(names.heirOf(destination), destination);
+      return destination;
     var origin = envelope.origin();
     return origin == null
         ? null

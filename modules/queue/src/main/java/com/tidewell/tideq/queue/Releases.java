@@ -27,8 +27,8 @@ final class Releases {
    * Adds all that lies before the oldest live message, whether it was deleted, purged or has
    * expired, around the messages that are being moved. Usually that is all there is to release.
    */
-  void addPrefix(QueueView view, long lastAllowed) {
-    long prefixThrough = Math.min(Math.min(view.oldest() - 1, view.lastSequence()), lastAllowed);
+  void addPrefix(QueueView view) {
+    long prefixThrough = Math.min(view.oldest() - 1, view.lastSequence());
     long done = stream.releasedThrough(view.subject());
     while (done < prefixThrough && !budget.isSpent()) {
       long first = view.departures() == null ? done + 1 : firstToRelease(view, done);

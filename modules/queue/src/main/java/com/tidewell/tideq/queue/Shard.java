@@ -42,10 +42,10 @@ final class Shard implements Views.Observer {
     bodyBytes = new BodyBudget(stores.loop(), limits.bodyBytes());
     offers = new Offers(stores.loop());
     admission = new Admission(id, stores.loop(), courier, limits.memory());
-    views = new Views(stores, this, limits);
+    views = new Views(stores, this, limits, subject -> names.awaitsCopy(id, subject));
     retention = new Retention(stores);
     waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
-    sweeper = new Sweeper(stores, views, retention, this::lastReleasable);
+    sweeper = new Sweeper(stores, views, retention);
     deadLetters = new DeadLetters(this);
     mover = new Mover(id, stores, views, courier, names, limits.bodyBytes().moves);
     redriver = new Redriver(this, limits.bodyBytes().moves);
@@ -74,36 +74,13 @@ final class Shard implements Views.Observer {
     return stores.areAheadOf(names, id);
   }
 
+  /** See {@link Engine.Names#awaitsCopy}. */
+  boolean awaitsCopy(long subject) {
+    return names.awaitsCopy(id, subject);
+  }
+
   Part part(long subject) {
     return new Part(id, subject);
-  }
-
-  /**
-   * For a subject whose copy a second loss has put in doubt: the last message that the stream shows
-   * to be copied. The state store may have closed later ones, whose copies are gone. For any other
-   * subject, {@link SequenceSet#NONE}.
-   */
-  long lastSurelyCopied(long subject) {
-    var copies = names.doubtedCopiesOf(part(subject));
-    if (copies.isEmpty()) return SequenceSet.NONE;
-    return copies.stream()
-        .mapToLong(copy -> stores.stream().lastNumber(copy, subject))
-        .max()
-        .orElseThrow();
-  }
-
-  /** Whether it is closed, and only its {@link Transfer} can tell which bodies are still needed. */
-  boolean mayHoldUndoneMoves(long subject) {
-    return names.isClosed(part(subject))
-        && Handovers.hasAny(stores, subject)
-        && !stores.profile(subject).dropped();
-  }
-
-  /** How far the sweeper may release, or {@link SequenceSet#NONE} if no loss limits that. */
-  private long lastReleasable(long subject) {
-    if (missesALoss()) return 0;
-    long copied = lastSurelyCopied(subject);
-    return copied == SequenceSet.NONE && mayHoldUndoneMoves(subject) ? 0 : copied;
   }
 
   Stores stores() {

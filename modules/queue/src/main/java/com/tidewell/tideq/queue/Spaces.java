@@ -2,12 +2,16 @@ package com.tidewell.tideq.queue;
 
 /** Where a subject's records lie in the state store: each subject has two spaces. */
 final class Spaces {
-  /** The other keys of a profile space hold its {@link Handovers} and its {@link Lineage}. */
   static final long PROFILE_KEY = 1;
 
+  /** Beside a profile: the floor from before an earlier release began to copy the subject. */
   static final long OWN_FLOOR_KEY = 2;
 
-  private static final int SEQUENCE_BITS = 48;
+  /** Holds what concerns the whole shard. No queue has the subject 0. */
+  static final long SHARD = profile(0);
+
+  /** In {@link #SHARD}: see {@link Recovered}. */
+  static final long RECOVERED_KEY = 2;
 
   private Spaces() {}
 
@@ -19,15 +23,6 @@ final class Spaces {
   /** Holds the {@link Profile}, out of reach of the floor that a purge raises. */
   static long profile(long subject) {
     return subject << 1 | 1;
-  }
-
-  /** Below every stretch's. */
-  static long handoverKey(long targetSubject) {
-    return OWN_FLOOR_KEY + targetSubject;
-  }
-
-  static long stretchKey(int generation, long lastSequence) {
-    return (long) generation << SEQUENCE_BITS | lastSequence;
   }
 
   static boolean isProfile(long space) {

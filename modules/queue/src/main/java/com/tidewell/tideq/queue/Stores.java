@@ -7,6 +7,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.raft.Terms;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
@@ -117,6 +118,11 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
     state.archive(space, position(stream.replica()), listener);
   }
 
+  /** Any write to a space's floor lists it again, also one that does not raise it. */
+  void unarchive(long space, WriteListener listener) {
+    state.raiseFloor(space, state.floor(space).revision(), 0, position(stream.replica()), listener);
+  }
+
   /** Applies the change to the profile, again if it loses a race. False means "not known". */
   void updateProfile(long subject, UnaryOperator<Profile> change, Consumer<Boolean> done) {
     // A body or another shard's answer can come after this replica's pages have been dropped.
@@ -145,16 +151,6 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
         position(stream.replica()),
         Replica.NO_DEADLINE,
         listener);
-  }
-
-  /** Adds a record beside the profile, unless the key has one. False means "not known". */
-  void note(long subject, long key, Encodable value, Consumer<Boolean> done) {
-    putNote(
-        subject,
-        key,
-        0,
-        value,
-        WriteListener.of(outcome -> done.accept(!(outcome instanceof WriteOutcome.Failed))));
   }
 
   void putNote(long subject, long key, long revision, Encodable value, WriteListener listener) {
@@ -224,16 +220,16 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
   }
 
   /**
-   * Whether a replica has come through a loss of which this node's catalog has yet to hear. Closed
-   * subjects then look open, so a leader must leave them all alone.
+   * Whether a replica has come through an earlier release's loss of which this node's catalog has
+   * yet to hear. The subjects that await their copy then look open.
    */
   boolean areAheadOf(Engine.Names names, int shard) {
     long latest = Math.max(stream.replica().lossesAccepted(), state.replica().lossesAccepted());
-    return latest > 0 && latest > names.latestLoss(shard);
+    return latest > 0 && latest < Terms.FIRST_LOSS_IN_PLACE && latest > names.latestLoss(shard);
   }
 
   /** How far a replica has come. Its index alone would fall when an operator accepts a loss. */
-  private static long position(Replica<?> replica) {
+  static long position(Replica<?> replica) {
     return replica.lossesAccepted() << 48 | replica.appliedIndex();
   }
 

@@ -3,7 +3,6 @@ package com.tidewell.tideq.queue;
 import com.google.common.math.LongMath;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.stream.StreamOutcome;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +28,6 @@ final class Sweeper {
   private final Retirement retirement;
   private final Agenda agenda;
 
-  /** See {@link Shard#lastReleasable}. */
-  private final LongUnaryOperator lastReleasable;
-
   private Loop.@Nullable Timer timer;
   private long timerMillis = Chores.NEVER;
   private long pausedUntilMillis;
@@ -42,8 +38,7 @@ final class Sweeper {
   private final Runnable endOne = this::endOne;
   private boolean closed;
 
-  Sweeper(Stores stores, Views views, Retention retention, LongUnaryOperator lastReleasable) {
-    this.lastReleasable = lastReleasable;
+  Sweeper(Stores stores, Views views, Retention retention) {
     this.stores = stores;
     this.loop = stores.loop();
     this.views = views;
@@ -143,12 +138,11 @@ final class Sweeper {
       var enforced = begin();
       retention.enforce(view, _ -> enforced.run());
     }
-    long limit = lastReleasable.applyAsLong(view.subject());
-    if (limit == SequenceSet.NONE) releases.takeFinished(view);
-    releases.addPrefix(view, limit);
+    releases.takeFinished(view);
+    releases.addPrefix(view);
     boolean wrote = retirement.step(view, budget);
     if (budget.isSpent()) return 0;
-    if (wrote || limit != SequenceSet.NONE) return Agenda.GATHER_MILLIS;
+    if (wrote) return Agenda.GATHER_MILLIS;
     long expiry = QueueView.millisUntil(retention.nextExpiryMillis(view), stores.streamMillis());
     long retire = QueueView.millisUntil(view.retireMillis, stores.stateMillis());
     // Leases are lapsed as they end, so that no later call has to do millions at once.

@@ -21,9 +21,7 @@ final class TaskSteps {
   private void move(Exchange exchange, Call.MoveStep step, QueueView view) {
     var tasks = view.profile().tasks();
     var last = tasks.lastStep();
-    if (shard.names().isClosed(shard.part(view.subject()))) {
-      exchange.refuse(Refusal.STALE_ROUTE);
-    } else if (last.hasSpent(step)) {
+    if (last.hasSpent(step)) {
       report(exchange, step, Outcome.GOES_ON);
     } else if (tasks.legacy().active() != null) {
       report(exchange, step, Outcome.HELD_UP);

@@ -4,7 +4,9 @@ package com.tidewell.tideq.queue;
  * Builds a queue's view from the stores, reading only the records of unreleased messages.
  *
  * <p>It leaps between the stores: the stream skips each run of released messages, whose records are
- * all finished, and the state store skips each run of waiting messages, which have none.
+ * all finished, and the state store skips each run of waiting messages, which have none. So every
+ * released run must begin with a record, a retired key or the floor, or come first. After a loss
+ * the {@link Reconciler} sees to that.
  *
  * <p>A fragmented queue takes many turns, between which the stores change. The view follows the
  * changes to what the loader has passed, and the loader reads the rest as it is by then.
@@ -84,11 +86,19 @@ final class ViewLoader {
         Math.min(
             stores.recordAfter(subject, releasedThrough),
             stores.state().retiredAfter(Spaces.messages(subject), releasedThrough));
+    if (view.floor() > releasedThrough) recordsThrough = Math.min(recordsThrough, view.floor());
     if (recordsThrough != SequenceSet.NONE) {
       if (record.read(stores.state(), subject, recordsThrough))
         view.onWritten(recordsThrough, absent, record);
-      else view.removeVisible(recordsThrough);
+      else passRetired(recordsThrough);
     }
     view.recharge();
+  }
+
+  /** A loss may have undone its release. */
+  private void passRetired(long sequence) {
+    view.removeVisible(sequence);
+    if (sequence > view.floor() && !stores.stream().isReleased(view.subject(), sequence))
+      view.addFinished(sequence);
   }
 }

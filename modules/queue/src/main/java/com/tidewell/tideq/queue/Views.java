@@ -11,12 +11,16 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the views of a shard's queues in step with the stores, on every replica. After a start or a
  * snapshot they are loaded a few at a time, and sooner for a queue that is needed. No turn takes
  * more than a fixed number of steps for that.
+ *
+ * <p>From a loss until it is {@link Recovered} there are none, so nothing is delivered, moved or
+ * released.
  */
 final class Views implements Stream.Listener, StateStore.Listener {
   /** Called while a store is applying, so it only takes note of work to do. */
@@ -34,10 +38,12 @@ final class Views implements Stream.Listener, StateStore.Listener {
   private static final int LOADS_PER_TURN = 64;
   private static final int SPACES_PER_SCAN = 1024;
   private static final long ALL_LISTED = -1;
+  private static final long RECOVERY_POLL_MILLIS = 20;
 
   private final Stores stores;
   private final Observer observer;
   private final EngineLimits limits;
+  private final LongPredicate awaitsCopy;
   private final Long2ObjectMap<QueueView> loaded = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<ViewLoader> partial =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -51,9 +57,11 @@ final class Views implements Stream.Listener, StateStore.Listener {
   private boolean owesArchiving;
 
   private boolean loading;
+  private boolean suspended;
   private boolean closed;
 
-  Views(Stores stores, Observer observer, EngineLimits limits) {
+  Views(Stores stores, Observer observer, EngineLimits limits, LongPredicate awaitsCopy) {
+    this.awaitsCopy = awaitsCopy;
     this.limits = limits;
     this.stores = stores;
     this.observer = observer;
@@ -74,7 +82,11 @@ final class Views implements Stream.Listener, StateStore.Listener {
 
   /** The observer is told when it is over. */
   boolean isLoading(long subject) {
-    return partial.containsKey(subject);
+    return suspended || partial.containsKey(subject);
+  }
+
+  boolean areSuspended() {
+    return suspended;
   }
 
   @Nullable QueueView ifLoaded(long subject) {
@@ -178,6 +190,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
   @Override
   public void written(Change change) {
     if (!Spaces.isProfile(change.space())) messageWritten(change);
+    else if (change.space() == Spaces.SHARD && change.key() == Spaces.RECOVERED_KEY) reloaded();
     else if (change.key() == Spaces.PROFILE_KEY) profileWritten(change);
   }
 
@@ -195,6 +208,18 @@ final class Views implements Stream.Listener, StateStore.Listener {
   public void reloaded() {
     if (closed) return;
     discardAll();
+    if (suspended) return;
+    suspended = true;
+    resumeOnceRecovered();
+  }
+
+  private void resumeOnceRecovered() {
+    if (closed) return;
+    if (!Recovered.holdsFor(stores)) {
+      stores.loop().schedule(RECOVERY_POLL_MILLIS, this::resumeOnceRecovered);
+      return;
+    }
+    suspended = false;
     unlistedFrom = 0;
     listSome();
     loadLater();
@@ -261,7 +286,9 @@ final class Views implements Stream.Listener, StateStore.Listener {
     if (closed || isLoading(subject)) return null;
     var record = stores.state().get(Spaces.profile(subject), Spaces.PROFILE_KEY);
     if (record == null) return null;
-    var view = new QueueView(context, subject, Profile.of(record));
+    var profile = Profile.of(record);
+    if (!profile.dropped() && awaitsCopy.test(subject)) return null;
+    var view = new QueueView(context, subject, profile);
     return load(new ViewLoader(stores, view), steps);
   }
 

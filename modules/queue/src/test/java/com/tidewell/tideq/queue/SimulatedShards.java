@@ -52,7 +52,7 @@ final class SimulatedShards {
         }
 
         @Override
-        public boolean isClosed(Part part) {
+        public boolean awaitsCopy(int shard, long subject) {
           return false;
         }
 
@@ -64,26 +64,6 @@ final class SimulatedShards {
         @Override
         public long latestLoss(int shard) {
           return 0;
-        }
-
-        @Override
-        public Part heirOf(Part part) {
-          return part;
-        }
-
-        @Override
-        public List<Long> heirsOf(long subject) {
-          return List.of();
-        }
-
-        @Override
-        public boolean isRefilled(long subject) {
-          return false;
-        }
-
-        @Override
-        public List<Long> doubtedCopiesOf(Part part) {
-          return List.of();
         }
       };
 

@@ -203,6 +203,7 @@ final class Core<W extends Waiter> {
       case MEMBERSHIP -> {
         var epoch = entry.epoch();
         if (epoch != null) machine.begin(epoch);
+        machine.leap(Terms.lossesInPlace(entry.term));
         proposals.reached(entry.term);
       }
       case VERIFY -> verifier.applied(entry.index);

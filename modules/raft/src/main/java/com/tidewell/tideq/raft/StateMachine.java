@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * It is called on the group's loop only, and applying never waits.
  */
 public interface StateMachine<W extends Waiter> {
+  int LEAP_BITS = 48;
+
   /** Drops all state in memory and starts from these pages: at start, and after a snapshot. */
   void load(Pages pages);
 
@@ -36,6 +38,13 @@ public interface StateMachine<W extends Waiter> {
 
   /** Applies the start of an epoch, which comes before any command of its term. */
   default void begin(Epoch epoch) {}
+
+  /**
+   * Says how many losses the group has been through, before any command of each term. If that has
+   * risen, every counter leaps by 2 to the {@link #LEAP_BITS} for each, past all that the lost
+   * entries can have given out.
+   */
+  default void leap(long losses) {}
 
   /**
    * Puts all that has been applied into the pages. They are shipped as snapshots and hashed to

@@ -10,6 +10,15 @@ public final class Terms {
   /** An era names the node that began it, so two survivors can never begin the same one. */
   private static final int NODE_BITS = 16;
 
+  /**
+   * The number of a shard's first loss. Lower ones are those of releases that copied messages to
+   * new subjects, whose logs must replay as they always did.
+   */
+  public static final long FIRST_LOSS_IN_PLACE = 1024;
+
+  /** The numbers that carry a count of losses have room for no more. */
+  public static final long LAST_LOSS_IN_PLACE = FIRST_LOSS_IN_PLACE + 500;
+
   private Terms() {}
 
   static boolean sameEra(long a, long b) {
@@ -19,6 +28,11 @@ public final class Terms {
   /** It rises with each accepted loss, and may skip numbers. */
   public static long lossesAccepted(long term) {
     return term >>> (ERA_SHIFT + NODE_BITS);
+  }
+
+  /** The same from 1 up, for those that were recovered in place. */
+  static long lossesInPlace(long term) {
+    return Math.max(0, lossesAccepted(term) - FIRST_LOSS_IN_PLACE + 1);
   }
 
   static long firstOfEra(long term) {

@@ -2,6 +2,7 @@ package com.tidewell.tideq.simulator;
 
 import com.google.common.base.Throwables;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.harness.check.Checker;
 import com.tidewell.tideq.simulator.checks.Audit;
 import com.tidewell.tideq.simulator.checks.CopyAudit;
@@ -9,6 +10,7 @@ import com.tidewell.tideq.simulator.checks.RaftWatch;
 import com.tidewell.tideq.simulator.checks.StallBound;
 import com.tidewell.tideq.simulator.clients.Handouts;
 import com.tidewell.tideq.simulator.clients.History;
+import com.tidewell.tideq.simulator.clients.Ledger;
 import com.tidewell.tideq.simulator.clients.Redrives;
 import com.tidewell.tideq.simulator.clients.Workload;
 import com.tidewell.tideq.simulator.faults.ColdBackup;
@@ -17,6 +19,7 @@ import com.tidewell.tideq.simulator.faults.Nemesis;
 import com.tidewell.tideq.simulator.faults.TightDisks;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.World;
+import java.util.List;
 
 /** The story of one seed: found a cluster, break it under load, mend it, drain it, and check. */
 final class Run {
@@ -106,6 +109,31 @@ final class Run {
     workload.rest();
     accounts.forEach(Redrives::drain);
     workload.rest();
+    audit.demandEqualReplicas();
+    audit.demandEmptyLogs();
+    acceptLossesWithAStoreBehind();
+  }
+
+  private void acceptLossesWithAStoreBehind() {
+    phase("a survivor's stores are behind");
+    var ledger = new Ledger(world);
+    var loss = new MajorityLoss(world);
+    int stream = Groups.stream(ledger.shard());
+    int state = Groups.state(ledger.shard());
+    for (int losses = dice.between(1, 3); losses > 0; losses--) {
+      ledger.work(/* streamFollows= */ true, /* stateFollows= */ true);
+      var behind = dice.anyOf(List.of(List.of(stream), List.of(state), List.of(stream, state)));
+      loss.strikeWithASurvivorBehind(
+          ledger.shard(),
+          behind,
+          () -> ledger.work(!behind.contains(stream), !behind.contains(state)));
+      raftWatch.forgetThePast();
+      loss.accept();
+      for (int strikes = dice.between(0, 2); strikes > 0; strikes--) nemesis.strike();
+      recover();
+      ledger.demandExactly();
+    }
+    ledger.drain();
     audit.demandEqualReplicas();
     audit.demandEmptyLogs();
   }

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.raft.Epoch;
+import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -50,6 +51,8 @@ final class Records {
   /** No space from this one up has ever been archived, so new ones need no look there. */
   private long archivedBefore;
 
+  private long losses;
+
   private boolean unsaved;
 
   Records(Pages table, int cachedPages, List<StateStore.Listener> listeners) {
@@ -70,6 +73,7 @@ final class Records {
       revision = in.number();
       reliedOn = in.number();
       if (in.remaining() > 0) archivedBefore = in.number();
+      if (in.remaining() > 0) losses = in.number();
       if (version == FIRST_FORMAT_VERSION) convertSpaces();
     }
   }
@@ -81,7 +85,8 @@ final class Records {
     saveSpaces();
     bitmaps.save();
     var header = new Encoder(32).u8(FORMAT_VERSION).number(revision).number(reliedOn);
-    if (archivedBefore > 0) header.number(archivedBefore);
+    if (archivedBefore > 0 || losses > 0) header.number(archivedBefore);
+    if (losses > 0) header.number(losses);
     table.put(Rows.HEADER, header.toBytes());
   }
 
@@ -89,6 +94,17 @@ final class Records {
   void begin(Epoch epoch) {
     revision = epoch.skipFrom(revision, 20);
     unsaved = true;
+  }
+
+  /** Unlike an epoch's skip, this holds under a clock that is days slow. */
+  void leap(long newLosses) {
+    revision += (newLosses - losses) << StateMachine.LEAP_BITS;
+    losses = newLosses;
+    unsaved = true;
+  }
+
+  long losses() {
+    return losses;
   }
 
   /** Begins the writes of one log entry. */

@@ -125,6 +125,11 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
+  public long losses() {
+    return records().losses();
+  }
+
+  @Override
   public long read(long space, long key, Decoder value) {
     var known = records().space(space);
     return known == null ? 0 : records().read(known, key, value);
@@ -240,6 +245,13 @@ public final class ReplicatedStateStore implements StateStore {
     @Override
     public void begin(Epoch epoch) {
       records().begin(epoch);
+    }
+
+    @Override
+    public void leap(long losses) {
+      if (losses <= records().losses()) return;
+      records().leap(losses);
+      listeners.forEach(Listener::reloaded);
     }
 
     @Override

@@ -31,7 +31,7 @@ public interface StateStore {
 
     void floorRaised(long space, long from, long to);
 
-    /** A snapshot has replaced everything. */
+    /** A snapshot has replaced everything, or the count of losses has risen. */
     void reloaded();
   }
 
@@ -97,6 +97,9 @@ public interface StateStore {
 
   /** The highest {@code reliesOn} that has been applied here. */
   long reliedOn();
+
+  /** The count of accepted losses that has been applied here. Revisions leap with each. */
+  long losses();
 
   /**
    * Points the decoder at a record's value, which is valid until the next call to this store. A

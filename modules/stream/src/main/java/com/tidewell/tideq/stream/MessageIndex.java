@@ -1,9 +1,14 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.ArrayPool;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.Stream.Range;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,20 +25,25 @@ final class MessageIndex {
     void released(PageId page, long slots);
   }
 
+  private static final int SUBJECTS_PER_SCAN = 1024;
+
   private final Pages table;
   private final ArrayPool cells;
   private final RowWriter rows;
   private final RowCache<Subject> subjects;
   private final RowCache<IndexPage> closedPages;
+  private long losses;
 
   MessageIndex(Pages table, long cacheBytes) {
     this.table = table;
     cells = new ArrayPool(cacheBytes / 8);
     rows = new RowWriter(table);
+    var row = table.get(RowKind.LOSSES.key());
+    losses = row == null ? 0 : new Decoder(row).number();
     subjects =
         new RowCache<>(
             cacheBytes / 2,
-            (id, _) -> readSubject(table, id),
+            (id, _) -> leapIfEmpty(readSubject(table, id)),
             subject -> rows.put(RowKind.SUBJECT, subject.id, 0, subject));
     closedPages =
         new RowCache<>(
@@ -72,6 +82,47 @@ final class MessageIndex {
     subject.heldBytes += bodyBytes;
     subjects.changed(subject);
     return sequence;
+  }
+
+  long losses() {
+    return losses;
+  }
+
+  /**
+   * Makes every subject go on from the first number of that loss. The numbers in between read as
+   * released. Only subjects that hold messages are written: the others leap as they are read.
+   */
+  void leap(long newLosses) {
+    subjects.evictAll();
+    losses = newLosses;
+    table.put(RowKind.LOSSES.key(), new Encoder(10).number(losses).toBytes());
+    for (var ids = subjectsAfter(0, SUBJECTS_PER_SCAN);
+        !ids.isEmpty();
+        ids = subjectsAfter(ids.getLong(ids.size() - 1), SUBJECTS_PER_SCAN)) {
+      for (long id : ids) {
+        var subject = readSubject(table, id);
+        if (!subject.holdsMessages()) continue;
+        if (!subject.tail.isEmpty()) write(subject.tail);
+        subject.leapTo(losses << StateMachine.LEAP_BITS);
+        rows.put(RowKind.SUBJECT, id, 0, subject);
+      }
+    }
+  }
+
+  LongList subjectsAfter(long after, int max) {
+    subjects.writeBack();
+    var ids = new LongArrayList();
+    table.scan(
+        RowKind.SUBJECT.key(after + 1, 0),
+        RowKind.SUBJECT.end(),
+        (key, _) -> ids.add(RowKind.pageOf(key).subject()) && ids.size() < max);
+    return ids;
+  }
+
+  private Subject leapIfEmpty(Subject subject) {
+    long start = losses << StateMachine.LEAP_BITS;
+    if (subject.last < start) subject.leapTo(start);
+    return subject;
   }
 
   void fence(Subject subject, long version) {

@@ -10,6 +10,7 @@ import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.StreamOutcome.Failed;
 import com.tidewell.tideq.stream.StreamOutcome.Refused;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -157,6 +158,16 @@ public final class ReplicatedStream implements Stream {
   @Override
   public long reliedOn() {
     return context.state().reliedOn();
+  }
+
+  @Override
+  public long losses() {
+    return context.index().losses();
+  }
+
+  @Override
+  public LongList subjectsAfter(long subject, int max) {
+    return context.index().subjectsAfter(subject, max);
   }
 
   @Override

@@ -107,6 +107,11 @@ final class RowCache<V extends RowCache.Row> {
     dirty.clear();
   }
 
+  void evictAll() {
+    writeBack();
+    List.copyOf(rows.values()).forEach(this::remove);
+  }
+
   private void recount(Row row) {
     int bytes = ENTRY_BYTES + row.heapBytes();
     usedBytes += bytes - row.countedBytes;

@@ -12,6 +12,7 @@ enum RowKind {
   EPOCH('E'),
   INDEX_PAGE('I'),
   SUBJECT('J'),
+  LOSSES('L'),
   SOURCE('O'),
   RELIED_ON('R'),
 

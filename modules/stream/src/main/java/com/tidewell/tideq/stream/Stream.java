@@ -7,6 +7,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.Replica;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +114,7 @@ public interface Stream {
       return 0;
     }
 
-    /** A snapshot has replaced everything. */
+    /** A snapshot has replaced everything, or every subject has leapt. */
     void reloaded();
   }
 
@@ -203,7 +204,16 @@ public interface Stream {
   /** The highest {@code reliesOn} that has been applied here. */
   long reliedOn();
 
-  /** The last sequence number, or 0. */
+  /**
+   * The count of accepted losses that has been applied here. It is in the high bits of every later
+   * sequence number, and the numbers that are leapt over read as released.
+   */
+  long losses();
+
+  /** The next subjects that have ever been written to, in rising order. */
+  LongList subjectsAfter(long subject, int max);
+
+  /** The last sequence number, or the one before the first. */
   long last(long subject);
 
   /**

@@ -85,6 +85,13 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   }
 
   @Override
+  public void leap(long losses) {
+    if (losses <= context.index().losses()) return;
+    context.index().leap(losses);
+    listeners.forEach(Stream.Listener::reloaded);
+  }
+
+  @Override
   public void save() {
     if (context.isClosed()) return;
     context.state().save();

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /** A subject's replicated row. It holds the newest index page, so an append changes one row. */
@@ -65,6 +66,14 @@ final class Subject extends RowCache.Row implements Encodable {
   /** Says which base the next message's serial number has. */
   void useSerialBase(long base, long timeMillis) {
     if (base != spanBase) setSerials(serials.with(last + 1, base, timeMillis, floor));
+  }
+
+  /** The old tail must have been written as a page of its own. */
+  void leapTo(long start) {
+    Invariant.check(start > last, "subject %d has used up the numbers of one loss", id);
+    if (!holdsMessages()) floor = start;
+    last = start;
+    tail = new IndexPage(PageId.of(id, start));
   }
 
   boolean holdsMessages() {

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -64,6 +66,14 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
       parts.add(part.subject() == THIS_REVISION ? new Part(part.shard(), subject) : part);
     }
     return queue.withVersion(revision).withParts(List.copyOf(parts), queue.formerWidths());
+  }
+
+  /** What carries the change to the queue's shards. */
+  public Call<?> order(ClusterVersion version) {
+    var owner = queue.id() != Queue.NO_ID || version.isCurrent() ? queue.owner() : null;
+    return phase == Phase.DELETING
+        ? new Call.Drop(owner)
+        : new Call.Configure(owner, queue.settings().rules(), phase == Phase.HELD);
   }
 
   /** Whether the queue has changed since that part was made. */

@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 
 /**
  * All that the catalog holds. A table's number is the first byte of its keys, and never changes.
+ * Earlier releases used 42.
  */
 public final class Tables {
   private static final Codec<String> TEXT = new Codec<>(Encoder::text, Decoder::text);
@@ -45,7 +46,8 @@ public final class Tables {
           .keepingRevisions();
 
   /**
-   * For a shard whose loss was accepted, the revision of that write. The value written is unused.
+   * For a shard whose loss an earlier release accepted, the revision of that write. The value
+   * written is unused.
    */
   public final Table<Integer, Long> losses =
       new Table<>(7, ID, Encoder::number, (_, revision) -> revision);
@@ -56,16 +58,13 @@ public final class Tables {
   /** By shard, the number that its latest acceptance of a loss took, whether or not that ended. */
   public final Table<Integer, Long> lossNumbers = new Table<>(43, ID, NUMBER);
 
-  /** By the subject that is being salvaged. */
+  /** By the subject that is being copied after such a loss. */
   public final Table<Long, Salvage> salvages =
       new Table<>(8, NUMBER, Encoder::value, Salvage::decode);
 
   /** The same rows, kept for good, since moves and dead letters may name an old subject. */
   public final Table<Long, Salvage> heirs =
       new Table<>(40, NUMBER, Encoder::value, Salvage::decode);
-
-  /** By heir, the subject whose copy to it went on after a second loss had closed it. */
-  public final Table<Long, Long> refills = new Table<>(42, NUMBER, NUMBER);
 
   /**
    * The stretches of revisions whose writes a loss of the catalog may have taken: by the last
@@ -108,7 +107,6 @@ public final class Tables {
           budgets,
           salvages,
           heirs,
-          refills,
           adminKeys,
           recentCalls,
           markers,

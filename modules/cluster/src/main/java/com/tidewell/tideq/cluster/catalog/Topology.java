@@ -115,8 +115,8 @@ public final class Topology implements Exchange.AddressBook {
   }
 
   /**
-   * Whether the subject is older than a loss on its shard. Such a subject takes no more calls,
-   * since it could give out sequence numbers and revisions that it has given out before.
+   * Whether the subject is older than a loss that an earlier release accepted on its shard. Its
+   * numbers did not leap, so it takes no more calls, and its messages are copied to a new one.
    */
   public boolean isClosed(int shard, long subject) {
     var lostAt = tables.losses.get(shard);

@@ -16,6 +16,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.raft.Terms;
 import com.tidewell.tideq.storage.Storage;
 import java.util.Collection;
 import java.util.List;
@@ -371,7 +372,7 @@ public final class Control {
         done);
   }
 
-  /** A shard must know for good that its old subjects are closed before it serves again. */
+  /** A shard's survivor must know of every later era before it begins one. */
   private void acceptLoss(int sender, Orders.AcceptLoss order, Consumer<Boolean> done) {
     int group = order.group();
     Runnable accept =
@@ -389,6 +390,11 @@ public final class Control {
                 done);
     if (group == Groups.CATALOG) {
       afterHearingTheTime(sender, accept);
+      return;
+    }
+    // An earlier release's order would leave the shard's numbers where they are.
+    if (order.losses() < Terms.FIRST_LOSS_IN_PLACE) {
+      done.accept(false);
       return;
     }
     Job<Boolean> job = Job.detached(home);

@@ -8,7 +8,6 @@ import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
-import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.raft.Terms;
@@ -62,15 +61,15 @@ final class LastResort {
   }
 
   /**
-   * The rows that say how far a shard's losses have come, as edits that would leave them so: when
-   * its subjects were last closed, and the eras in which its groups were reopened.
+   * The rows that say how far a shard's losses have come, as edits that would leave them so: the
+   * number of the latest, and the eras in which its groups were reopened.
    */
-  record History(@Nullable Long closedAt, List<Edit> eras) {}
+  record History(@Nullable Long number, List<Edit> eras) {}
 
   History history(int shard) {
     var tables = catalog.tables();
     return new History(
-        tables.losses.get(shard),
+        tables.lossNumbers.get(shard),
         Groups.of(shard).stream()
             .map(group -> tables.eras.put(group, catalog.topology().era(group)))
             .toList());
@@ -109,9 +108,17 @@ final class LastResort {
             return;
           }
           long taken = Objects.requireNonNullElse(catalog.tables().lossNumbers.get(shard), 0L);
-          long number = nextLossNumber(shard, taken, survey);
+          long number = Math.max(Terms.FIRST_LOSS_IN_PLACE, nextLossNumber(shard, taken, survey));
+          if (!catalog.version().isCurrent()) {
+            job.reject("The loss of a shard cannot be accepted yet. %s", ClusterVersion.REMEDY);
+            return;
+          }
+          if (number > Terms.LAST_LOSS_IN_PLACE) {
+            job.reject("There is no number left for another loss of %s.", Groups.describe(shard));
+            return;
+          }
           var eras = fence(shard, lost, goneNodes, number);
-          closeSubjects(
+          takeNumber(
               job,
               shard,
               known,
@@ -256,7 +263,7 @@ final class LastResort {
                 : topology.era(group));
   }
 
-  private void closeSubjects(
+  private void takeNumber(
       Job<?> job, int shard, History known, long number, Map<Integer, Long> eras, Runnable next) {
     long asOf = catalog.revision();
     if (!history(shard).equals(known)) {
@@ -267,14 +274,13 @@ final class LastResort {
     var edits = new ArrayList<Edit>();
     eras.forEach((group, era) -> edits.add(catalog.tables().eras.put(group, era)));
     edits.add(catalog.tables().lossNumbers.put(shard, number));
-    edits.add(catalog.tables().losses.put(shard, QueueEntry.THIS_REVISION));
     catalog.write(
         job,
         asOf,
         edits,
         revision -> {
           if (revision == 0) {
-            closeSubjects(job, shard, known, number, eras, next);
+            takeNumber(job, shard, known, number, eras, next);
           } else {
             next.run();
           }

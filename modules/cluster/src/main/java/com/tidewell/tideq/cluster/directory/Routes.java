@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
@@ -256,20 +255,13 @@ final class Routes {
   /** Gives a reply for each part, in order. A deletion has nothing to do in another's subject. */
   private void callParts(QueueEntry entry, Consumer<List<Reply>> replied) {
     var queue = entry.queue();
-    boolean holds = entry.phase() == QueueEntry.Phase.HELD;
-    var owner = queue.id() != Queue.NO_ID || catalog.version().isCurrent() ? queue.owner() : null;
-    Call<?> call =
-        isLive(entry)
-            ? new Call.Configure(owner, queue.settings().rules(), holds)
-            : new Call.Drop(owner);
+    var call = entry.order(catalog.version());
     Gather.<Part, Reply>all(
         queue.parts(),
         (part, done) -> {
           Consumer<Reply> judge =
               reply -> done.accept(!isLive(entry) && reply.equals(TAKEN) ? DONE : reply);
-          // A closed part takes no message as it is.
-          if (holds && catalog.topology().isClosed(part)) done.accept(DONE);
-          else router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, judge);
+          router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, judge);
         },
         replied);
   }

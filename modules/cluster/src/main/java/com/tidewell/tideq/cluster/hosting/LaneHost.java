@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.recovery.ShardRecovery;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.routing.ShardHost;
 import com.tidewell.tideq.cluster.routing.ShardTransport;
@@ -151,12 +152,12 @@ public final class LaneHost {
             door.work(),
             streamHost.storage()::retainedBytes);
     stream.admitBy(holdings.add(local));
-    var salvager = new Salvager(local, catalog, index);
-    salvager.start();
+    var recovery = new ShardRecovery(shard, loop, engine, catalog, index);
+    recovery.start();
     Runnable stopAndDrop =
         () -> {
           holdings.remove(local);
-          salvager.close();
+          recovery.close();
           door.close();
           engine.close();
           state.close();

@@ -153,18 +153,11 @@ public final class ShardHost {
       // Log time stands still in an outage, so its deadline has not passed, yet its source may have
       // given it up.
       answer(attempt, retry());
-    } else if (topology.isClosed(shard, ask.subject) && !reachesClosed(head.kind())) {
-      answer(attempt, STALE_ROUTE);
     } else if (OpenCalls.isExclusive(head)) {
       handleUnlessLate(attempt);
     } else {
       calls.begin(ask, head);
     }
-  }
-
-  /** A move that was under way ends by what the closed subject has taken. */
-  private static boolean reachesClosed(CallKind kind) {
-    return kind == CallKind.DROP || kind == CallKind.FIND_ARRIVALS;
   }
 
   /**

@@ -8,7 +8,6 @@ import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
@@ -20,8 +19,9 @@ import com.tidewell.tideq.cluster.catalog.CatalogSizes;
 import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.queue.Census;
 import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.queue.FormerCopy;
+import com.tidewell.tideq.queue.Reconciler;
 import com.tidewell.tideq.queue.Responder;
-import com.tidewell.tideq.queue.Transfer;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.simkit.SimNetwork;
@@ -296,7 +296,12 @@ final class LoadModel {
     }
 
     @Override
-    public Transfer transfer(long from, long to, Rules rules) {
+    public Reconciler reconciler() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public FormerCopy formerCopy() {
       throw new UnsupportedOperationException();
     }
 

@@ -1,6 +1,9 @@
 package com.tidewell.tideq.simulator.faults;
 
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;
@@ -14,6 +17,7 @@ public final class MajorityLoss {
   public static final long FIRST_SEED = 3_000_000;
 
   private static final long PATIENCE_MILLIS = 120_000;
+  private static final long STEP_DOWN_MILLIS = 4_000;
 
   private final World world;
   private final Dice dice;
@@ -37,9 +41,7 @@ public final class MajorityLoss {
    * @param lastCalls made just before the disks go
    */
   public void strike(boolean survivorsHaveAll, Runnable lastCalls) {
-    int group = dice.anyOf(world.groups());
-    var hosts = new ArrayList<>(world.machines());
-    hosts.removeIf(machine -> !machine.boot().replicas().containsKey(group));
+    var hosts = hostsOf(dice.anyOf(world.groups()));
     var victims = List.of(takeAny(hosts), takeAny(hosts));
     world.trace.say("fault", "%s will lose their disks", victims);
     if (survivorsHaveAll) {
@@ -51,6 +53,51 @@ public final class MajorityLoss {
     }
     lastCalls.run();
     world.simulation.runFor(dice.between(1, 8));
+    wipeAndStart(victims);
+  }
+
+  /**
+   * Wipes two replicas of the shard, after a time in which only they have heard of these groups.
+   *
+   * @param work makes calls that write to both groups, and runs twice in that time
+   */
+  public void strikeWithASurvivorBehind(int shard, List<Integer> groups, Runnable work) {
+    world.demand(
+        "the shard's replicas are at rest",
+        PATIENCE_MILLIS,
+        () ->
+            world.isSound()
+                && hostsOf(Groups.stream(shard)).size() == Placement.REPLICAS
+                && Groups.of(shard).stream().allMatch(world::isLevel));
+    var victims = hostsOf(Groups.stream(shard));
+    int survivor = takeAny(victims).id();
+    world.trace.say("fault", "only %s hear of groups %s", victims, groups);
+    // It must lose its leads and fall behind, or it would be given them again.
+    starveAllBut(victims, groups);
+    world.network.isolate(survivor);
+    world.simulation.runFor(STEP_DOWN_MILLIS);
+    work.run();
+    world.network.heal();
+    starveAllBut(victims, groups);
+    work.run();
+    wipeAndStart(victims);
+  }
+
+  /** That also keeps a replica from moving to a node that would then survive. */
+  private void starveAllBut(List<Machine> fed, List<Integer> groups) {
+    for (var machine : world.machines()) {
+      if (fed.contains(machine)) continue;
+      for (int group : groups) world.network.starve(machine.id(), Ports.raft(group));
+    }
+  }
+
+  private List<Machine> hostsOf(int group) {
+    var hosts = new ArrayList<>(world.machines());
+    hosts.removeIf(machine -> !machine.boot().replicas().containsKey(group));
+    return hosts;
+  }
+
+  private void wipeAndStart(List<Machine> victims) {
     victims.forEach(victim -> victim.tamper().wipe());
     world.network.heal();
     for (var victim : victims) {

@@ -2,34 +2,36 @@ package com.tidewell.tideq.cluster;
 
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
-import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of messages, moves and delays when their shard's loss is accepted. */
-class SalvageTest extends LostShardScenario {
+class RecoveryTest extends LostShardScenario {
   private static final long DISK_BYTES = 8 << 20;
 
   @Test
-  void deadLettersThatWaitedForTheLostShardArriveInTheirSalvagedQueue() {
+  void deadLettersThatWaitedForTheLostShardArriveOnceItHasRecovered() {
     link(healthy, lost);
     cluster.kill(4, 5);
     var poison = send(healthy, 5);
     failAll(healthy);
 
     acceptLoss();
-    awaitSalvage();
+    awaitRecovery();
 
     awaitVisible(lost, 5);
     assertThat(cluster.drain(2, queue(lost))).isEqualTo(poison);
@@ -37,13 +39,13 @@ class SalvageTest extends LostShardScenario {
   }
 
   @Test
-  void redriveToTheLostShardGoesOnToTheSalvagedQueue() {
+  void redriveToTheLostShardGoesOnOnceItHasRecovered() {
     var jobs = send(healthy, 100);
     startRedrive(healthy, lost, 20);
     loseFirstDisk();
 
     acceptLoss();
-    awaitSalvage();
+    awaitRecovery();
 
     awaitVisible(lost, 100);
     assertThat(cluster.drain(2, queue(lost))).isEqualTo(jobs);
@@ -54,13 +56,13 @@ class SalvageTest extends LostShardScenario {
   }
 
   @Test
-  void deadLettersFromBeforeTheLossAreRedrivenToTheirSalvagedSource() {
+  void deadLettersFromBeforeTheLossAreRedrivenToTheirSource() {
     link(lost, healthy);
     var jobs = send(lost, 5);
     failAll(lost);
     awaitVisible(healthy, 5);
     acceptLoss();
-    awaitSalvage();
+    awaitRecovery();
 
     startRedrive(healthy, null, 0);
 
@@ -74,7 +76,7 @@ class SalvageTest extends LostShardScenario {
     send(lost, 10, 600, "");
     cluster.simulation.runFor(25_000);
     acceptLoss();
-    awaitSalvage();
+    awaitRecovery();
     assertThat(cluster.drain(2, queue(lost))).isEqualTo(due);
 
     cluster.simulation.runFor(30_000);
@@ -88,13 +90,13 @@ class SalvageTest extends LostShardScenario {
   }
 
   @Test
-  void salvagedDeadLetterIsFoundByItsId() {
+  void deadLetterIsStillFoundByItsId() {
     link(healthy, lost);
     var poison = send(healthy, 1);
     failAll(healthy);
     awaitVisible(lost, 1);
     acceptLoss();
-    awaitSalvage();
+    awaitRecovery();
 
     Message.Origin origin = call(lost, new Call.ListMessages(0, 1)).messages().getFirst().origin();
 
@@ -124,108 +126,117 @@ class SalvageTest extends LostShardScenario {
   }
 
   @Test
-  void queueThatHasFilledItsDisksIsSalvaged() {
+  void queueThatHasFilledItsDisksRecovers() {
     var jobs = fillDisks();
 
     acceptLoss();
-    awaitSalvage();
+    awaitRecovery();
 
     assertThat(cluster.drain(2, queue(lost))).hasSizeGreaterThan(600).isEqualTo(jobs);
   }
 
-  @Test
-  void queueOnDisksThatAreUnderTheirReserveIsSalvaged() {
-    var jobs = fillDisks();
-    cluster.simulation.runFor(10_000);
-    // With the ballast, this leaves about three quarters of the reserve of 512 KiB.
-    restartWithDisksOf(cluster.disk(1).usedBytes() + (320 << 10));
-
-    acceptLoss();
-    // There is room for one page at a time, so each of some 30 waits for cleanup.
-    cluster.simulation.runFor(180_000);
-    awaitSalvage();
-
-    assertThat(cluster.drain(2, queue(lost))).hasSizeGreaterThan(600).isEqualTo(jobs);
-  }
-
-  @Test
-  @KnownBug("After accept-loss, queues stay closed while a replica has under half of its reserve")
-  void queueOnDisksThatAreUnderHalfTheirReserveIsSalvaged() {
-    fillDisks();
-    cluster.simulation.runFor(10_000);
-    restartWithDisksOf(cluster.disk(1).usedBytes() + (128 << 10));
-
-    acceptLoss();
-    cluster.simulation.runFor(180_000);
-
-    awaitSalvage();
-  }
-
-  @Test
-  void secondLossJustAfterTheCopyBringsBackNothingThatItPassedOver() {
-    send(lost, 2);
-    var last = call(lost, new Call.Receive(2, 600, 0, 7, false)).messages().getLast();
-    call(lost, new Call.Delete(List.of(new Receipt(last.sequence(), last.claim()))));
-    long old = queue(lost).parts().getFirst().subject();
-    cluster.simulation.runFor(100);
-    acceptLoss();
-    var directory = cluster.node(1).backend(0).directory();
-    cluster.simulation.runUntil(() -> directory.queueOf(old) == null);
-
-    acceptLoss();
-    awaitSalvage();
-
-    assertThat(cluster.drain(2, queue(lost))).containsExactly(lost + " 0");
-  }
-
-  @Test
-  void secondLossDuringTheCopyLosesNothingThatTheSurvivorHolds() {
-    var jobs = send(lost, 1_600, 0, "x".repeat(20_000));
-    long old = queue(lost).parts().getFirst().subject();
-    cluster.simulation.runFor(500);
-    cluster.disk(1).setLatency(20_000, 20_000);
-    acceptLoss();
-    var stream = cluster.node(1).shards().getLast().stream();
-    cluster.simulation.runUntil(() -> stream.releasedThrough(old) > 0);
-    assertThat(cluster.node(1).backend(0).directory().queueOf(old)).isNotNull();
-
-    acceptLoss();
-    awaitSalvage();
-
-    assertThat(cluster.drain(2, queue(lost))).isEqualTo(jobs);
-  }
-
-  /** Nodes 4 and 5 are rebuilt and go on with the salvage, of which node 1 misses the rest. */
   @ParameterizedTest
-  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void secondLossLosesNothingThatASurvivorWhichMissedTheCopyHolds(
-      boolean inBothStores, boolean toItsEnd) {
-    var jobs = send(lost, 1_600, 0, "x".repeat(20_000));
-    long old = queue(lost).parts().getFirst().subject();
-    cluster.simulation.runFor(500);
-    acceptLoss();
-    letNodeOneMissTheCopy();
-    if (inBothStores) cluster.starve(1, Groups.state(SHARD));
-    List.of(4, 5).forEach(node -> cluster.disk(node).setLatency(20_000, 20_000));
-    cluster.start(1, 2, 3);
-    var stream = cluster.node(4).shards().getLast().stream();
-    long missedFrom = stream.releasedThrough(old);
-    cluster.simulation.runUntil(() -> stream.releasedThrough(old) > missedFrom + 200);
-    if (toItsEnd) cluster.simulation.runFor(60_000);
-    assertThat(cluster.node(2).backend(0).directory().queueOf(old) == null).isEqualTo(toItsEnd);
+  @ValueSource(ints = {320 << 10, 128 << 10})
+  void queueOnDisksThatAreUnderTheirReserveRecovers(int freeBytes) {
+    var jobs = fillDisks();
+    cluster.simulation.runFor(10_000);
+    // With the ballast, that is three quarters of the reserve of 512 KiB, or under half.
+    restartWithDisksOf(cluster.disk(1).usedBytes() + freeBytes);
 
-    cluster.kill(4, 5);
-    cluster.feedAll();
     acceptLoss();
-    awaitSalvage();
+    awaitRecovery();
 
-    assertThat(numbers(cluster.drain(2, queue(lost)))).isEqualTo(numbers(jobs));
-    var survivor = cluster.node(1).shards().getLast().stream();
-    cluster.eventually(30_000, () -> survivor.releasedThrough(old) == jobs.size());
+    assertThat(cluster.drain(2, queue(lost))).hasSizeGreaterThan(600).isEqualTo(jobs);
   }
 
-  private static List<String> numbers(List<String> jobs) {
-    return jobs.stream().map(job -> job.replace("x", "")).toList();
+  @Test
+  void queueKeepsItsSubjectIdsLeasesReceiveCountsAndDedupKeys() {
+    var parts = queue(lost).parts();
+    send(lost, 2);
+    var order = cluster.sendOf("order");
+    var id = call(lost, order).sequences();
+    var held = receive(lost, 1, 600).getFirst();
+    var failed = receive(lost, 1, 0).getFirst();
+    loseFirstDisk();
+
+    acceptLoss();
+    awaitRecovery();
+    cluster.eventually(120_000, () -> isRebuilt(4) && isRebuilt(5));
+
+    assertThat(queue(lost).parts()).isEqualTo(parts);
+    assertThat(call(lost, order).sequences()).isEqualTo(id);
+    var next = receive(lost, 10, 600);
+    assertThat(next).map(Message::serial).containsExactly(failed.serial(), id.getFirst());
+    assertThat(next).map(Message::receiveCount).containsExactly(2, 1);
+    assertThat(delete(lost, held)).isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
+  void receiveAfterALossIsReplayedThoughItsMessagesHaveLeftTheWindow() {
+    loseTheOthersAndRecover();
+    send(lost, 100);
+    var receive = new Call.Receive(10, 600, 0, 7, false);
+    var first = TestCluster.bodies(call(lost, receive));
+    while (!receive(lost, 10, 600).isEmpty()) {}
+
+    var retry = call(lost, new Call.Receive(10, 600, 0, 7, true));
+
+    assertThat(TestCluster.bodies(retry)).hasSize(10).isEqualTo(first);
+  }
+
+  @Test
+  void delaysAndDeadLettersThatOnlyTheStreamKnowsOfAreFound() {
+    link(healthy, lost);
+    starveNodeOne(Groups.state(SHARD));
+    send(lost, 10, 600, "");
+    var poison = send(healthy, 1);
+    failAll(healthy);
+    awaitVisible(lost, 1);
+    cluster.simulation.runFor(500);
+
+    loseTheOthersAndRecover();
+
+    assertThat(call(lost, new Call.Count()).delayed()).isEqualTo(10);
+    var origin = call(lost, new Call.ListMessages(0, 11)).messages().getLast().origin();
+    var found = call(lost, new Call.FindDeadLetter(origin.idSubject(), origin.idSequence()));
+    assertThat(TestCluster.bodies(found)).isEqualTo(poison);
+  }
+
+  @Test
+  void queuesThatTheSurvivorNeverSawCreatedOrChangedHaveTheirSettings() {
+    starveNodeOne(Groups.stream(SHARD), Groups.state(SHARD));
+    link(lost, healthy);
+    var created =
+        IntStream.range(0, 200)
+            .mapToObj(i -> cluster.create(2, "late-" + i))
+            .filter(queue -> TestCluster.shardOf(queue) == SHARD)
+            .toList();
+
+    loseTheOthersAndRecover();
+
+    assertThat(created).hasSizeGreaterThan(64);
+    for (var queue : created) {
+      cluster.send(2, queue, "job");
+      assertThat(cluster.drain(2, queue)).containsExactly("job");
+    }
+    send(lost, 1);
+    failAll(lost);
+    awaitVisible(healthy, 1);
+  }
+
+  @Test
+  void lossIsRefusedUntilTheUpgradeIsFinalized() {
+    cluster = TestCluster.unfinalized(71, 5, 2);
+    lost = cluster.queueOnEachShard(1).get(SHARD).name();
+    var jobs = send(lost, 5);
+    loseFirstDisk();
+
+    assertThatThrownBy(this::acceptLoss).hasMessageContaining(ClusterVersion.REMEDY);
+
+    cluster.finalizeUpgrade();
+    acceptLoss();
+    awaitRecovery();
+    assertThat(cluster.drain(2, queue(lost))).isEqualTo(jobs);
   }
 
   /** The survivor has every entry, so every message must end in just one of the two queues. */
@@ -254,7 +265,7 @@ class SalvageTest extends LostShardScenario {
       cluster.cutPower(leader);
       cluster.start(leader);
     }
-    awaitSalvage();
+    awaitRecovery();
 
     assertThat(settleAndDrain(failing)).containsExactlyInAnyOrderElementsOf(sent);
   }
@@ -284,19 +295,9 @@ class SalvageTest extends LostShardScenario {
     cluster.kill(4, 5);
     cluster.feedAll();
     acceptLoss();
-    awaitSalvage();
+    awaitRecovery();
 
     assertThat(settleAndDrain(lost)).containsAll(sent);
-  }
-
-  @Test
-  void statusCountsTheQueuesThatAreStillClosed() {
-    acceptLoss();
-    assertThat(cluster.status(2).shards().get(SHARD).closedQueues()).isPositive();
-
-    awaitSalvage();
-
-    cluster.eventually(10_000, () -> cluster.status(2).shards().get(SHARD).closedQueues() == 0);
   }
 
   /**

@@ -1,0 +1,225 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallKind;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.state.WriteListener;
+import com.tidewell.tideq.state.WriteOutcome;
+import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finishes what an earlier release began after a loss: the copy of a closed subject's live messages
+ * to a fresh one, in order and once each. It writes only that release's forms. The closed subject
+ * is sealed and has no view, so nothing else comes or goes, and any leader may repeat any step.
+ */
+public final class FormerCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(FormerCopy.class);
+  private static final int PAGE_MESSAGES = 256;
+  private static final int PAGE_BYTES = 256 << 10;
+
+  /** After this long, a body that no replica could give is taken for part of the loss. */
+  private static final long UNREADABLE_MILLIS = 20_000;
+
+  /** How a step has ended. */
+  public enum Outcome {
+    COMPLETE,
+    ADVANCED,
+    /** For a quorum, for room, for a body, or for the target of a move. */
+    WAITING
+  }
+
+  private final Shard shard;
+  private final Stores stores;
+
+  FormerCopy(Shard shard) {
+    this.shard = shard;
+    stores = shard.stores();
+  }
+
+  /** The calls that a closed subject still takes. */
+  static boolean letsThrough(CallKind kind) {
+    return kind == CallKind.DROP || kind == CallKind.FIND_ARRIVALS;
+  }
+
+  public boolean mayRun() {
+    return shard.leads() && !shard.views().areSuspended();
+  }
+
+  /** The first releases did not note in a fresh subject's profile what they had copied to it. */
+  public void amendProfile(long subject, Consumer<Boolean> done) {
+    if (!mayRun() || stores.profile(subject).equals(Profile.NONE)) done.accept(false);
+    else stores.updateProfile(subject, Profile::asCopied, done);
+  }
+
+  /** Copies at most a page. */
+  public void step(long from, long to, Rules rules, Consumer<Outcome> done) {
+    Runnable next =
+        () -> {
+          // It was loaded before this node had heard that it is closed.
+          if (shard.views().ifLoaded(from) != null) shard.views().reloaded();
+          if (!stores.areConsistent()) done.accept(Outcome.WAITING);
+          else if (stores.stream().isSealed(from) && isReady(to)) new Page(from, to, done).copy();
+          else prepare(from, to, rules, done);
+        };
+    if (mayRun()) stores.barriers(ifSure(next, done));
+    else done.accept(Outcome.WAITING);
+  }
+
+  private boolean isReady(long to) {
+    var profile = stores.profile(to);
+    return profile.equals(profile.asCopied());
+  }
+
+  private void prepare(long from, long to, Rules rules, Consumer<Outcome> done) {
+    Runnable seal = () -> stores.stream().seal(from, outcome -> end(isDone(outcome), done));
+    stores.updateProfile(
+        to,
+        profile -> profile.configured(to, rules, /* isHeld= */ false).asCopied(),
+        ifSure(seal, done));
+  }
+
+  private Consumer<Boolean> ifSure(Runnable next, Consumer<Outcome> done) {
+    return sure -> {
+      if (sure && mayRun()) next.run();
+      else done.accept(Outcome.WAITING);
+    };
+  }
+
+  private static void end(boolean sure, Consumer<Outcome> done) {
+    done.accept(sure ? Outcome.ADVANCED : Outcome.WAITING);
+  }
+
+  private static boolean isDone(StreamOutcome outcome) {
+    return outcome instanceof StreamOutcome.Done;
+  }
+
+  private final class Page implements Stream.Visitor {
+    private final long from;
+    private final long to;
+    private final Consumer<Outcome> done;
+
+    /** Each has the tag that its copy is to have. */
+    private final List<Stores.Entry> entries = new ArrayList<>();
+
+    private final List<Long> moving = new ArrayList<>();
+    private final MessageRecord record = new MessageRecord();
+    private long first;
+    private long through;
+    private long bytes;
+    private int steps;
+
+    Page(long from, long to, Consumer<Outcome> done) {
+      this.from = from;
+      this.to = to;
+      this.done = done;
+    }
+
+    void copy() {
+      stores.stream().scan(from, Math.max(floor(), stores.stream().lastNumber(to, from)), this);
+      if (steps == 0) done.accept(Outcome.COMPLETE);
+      else if (!moving.isEmpty())
+        Gather.<Long, Boolean>all(moving, this::endMove, all -> end(!all.contains(false), done));
+      else stores.readBodies(from, entries, this::append);
+    }
+
+    /** The earlier release raised it behind the copy, which a second loss may have undone. */
+    private long floor() {
+      if (!shard.names().hasLossAfter(shard.part(to).shard(), to))
+        return stores.state().floor(Spaces.messages(from)).key();
+      var own = stores.state().get(Spaces.profile(from), Spaces.OWN_FLOOR_KEY);
+      return own == null ? 0 : new Decoder(own.value()).number();
+    }
+
+    @Override
+    public boolean visit(long sequence, long timeMillis, long tag, int bodyBytes) {
+      if (steps++ == 0) first = sequence;
+      through = sequence;
+      stores.read(from, sequence, record);
+      if (record.isMoving()) {
+        moving.add(sequence);
+      } else if ((record.isAbsent() || record.isLeased()) && !isRetired(sequence)) {
+        long leftMillis = timeMillis + Tag.delaySeconds(tag) * 1000L - stores.streamMillis();
+        long copyTag = Tag.delayedAtMost(tag, Math.ceilDiv(Math.max(0, leftMillis), 1000));
+        entries.add(new Stores.Entry(sequence, timeMillis, copyTag, bodyBytes));
+        bytes += bodyBytes;
+      }
+      return steps < PAGE_MESSAGES && bytes < PAGE_BYTES;
+    }
+
+    private boolean isRetired(long sequence) {
+      return stores.state().retiredAfter(Spaces.messages(from), sequence - 1) == sequence;
+    }
+
+    /** No attempt has left since the subject was closed. So it has arrived, or it stays. */
+    private void endMove(long sequence, Consumer<Boolean> ended) {
+      var move = new MessageRecord();
+      stores.read(from, sequence, move);
+      shard
+          .courier()
+          .call(
+              move.target(),
+              new Call.FindArrivals(from),
+              reply -> {
+                if (!(reply instanceof Reply.Arrivals taken) || !mayRun()) {
+                  ended.accept(false);
+                  return;
+                }
+                if (move.revision() <= taken.lastNumber()) move.finish(stores.stateMillis());
+                else move.undoMove(stores.stateMillis());
+                stores.put(
+                    from,
+                    sequence,
+                    move,
+                    Replica.NO_DEADLINE,
+                    WriteListener.of(
+                        outcome -> ended.accept(outcome instanceof WriteOutcome.Written)));
+              });
+    }
+
+    private void append(List<@Nullable Bytes> bodies) {
+      var messages = new ArrayList<Stream.Numbered>();
+      boolean mayTurnUp = !mayRun();
+      for (int i = 0; i < entries.size() && !mayTurnUp; i++) {
+        var entry = entries.get(i);
+        var body = bodies.get(i);
+        if (body != null)
+          messages.add(new Stream.Numbered(entry.sequence(), new Stream.Draft(entry.tag(), body)));
+        else mayTurnUp = !stores.stream().isLostFor(from, entry.sequence(), UNREADABLE_MILLIS);
+      }
+      if (mayTurnUp) {
+        done.accept(Outcome.WAITING);
+        return;
+      }
+      int lost = entries.size() - messages.size();
+      if (lost > 0)
+        LOG.error("{} bodies of subject {} are on no replica, and are lost", lost, from);
+      var stored = ifSure(this::release, done);
+      if (messages.isEmpty()) stored.accept(true);
+      else
+        stores.stream()
+            .appendOnce(
+                to,
+                from,
+                messages,
+                Replica.NO_DEADLINE,
+                outcomes -> stored.accept(outcomes.stream().allMatch(FormerCopy::isDone)));
+    }
+
+    private void release() {
+      stores.release(
+          List.of(new Stream.Range(from, first, through)), outcome -> end(isDone(outcome), done));
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.state.WriteListener;
+import com.tidewell.tideq.state.WriteOutcome;
+import com.tidewell.tideq.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Tells the state store what only the stream knows of one subject after a loss. A message whose
+ * body the stream lacks is gone, whether it was released or never arrived.
+ *
+ * <ol>
+ *   <li>Each record without a body is finished.
+ *   <li>Each run of released numbers gets a finished record at its start, for the {@link
+ *       ViewLoader}.
+ *   <li>The profile learns of delayed and moved messages. That of a deleted queue is listed again,
+ *       so that its bodies are swept.
+ * </ol>
+ *
+ * <p>The other way needs no step: the sweeper releases what the state store has as gone.
+ */
+final class SubjectRepair implements Stream.Visitor {
+  private static final int READS_PER_TURN = 2048;
+  private static final int WRITES_PER_TURN = 128;
+
+  private record Write(long sequence, MessageRecord record) {}
+
+  private final Reconciler pass;
+  private final Stores stores;
+  private final long subject;
+  private final Consumer<Boolean> done;
+  private final List<Write> writes = new ArrayList<>();
+
+  private int reads;
+
+  /** The last message that the present step has dealt with. */
+  private long after;
+
+  private long firstDelayed;
+  private long firstMoved;
+
+  SubjectRepair(Reconciler pass, Stores stores, long subject, Consumer<Boolean> done) {
+    this.pass = pass;
+    this.stores = stores;
+    this.subject = subject;
+    this.done = done;
+  }
+
+  void start() {
+    finishRecords();
+  }
+
+  private void finishRecords() {
+    long floor = floor();
+    for (long key = stores.recordAfter(subject, after);
+        key != SequenceSet.NONE;
+        key = stores.recordAfter(subject, after)) {
+      if (isTurnOver()) {
+        endTurn(this::finishRecords);
+        return;
+      }
+      reads++;
+      after = key;
+      var record = new MessageRecord();
+      stores.read(subject, key, record);
+      boolean isOver = record.isFinished() || (record.isLeased() && key <= floor);
+      if (!isOver && stores.entry(subject, key) == null) finish(key, record);
+    }
+    after = Math.max(floor, stores.stream().releasedThrough(subject));
+    endTurn(this::markReleasedRuns);
+  }
+
+  private void markReleasedRuns() {
+    stores.stream().scan(subject, after, this);
+    if (isTurnOver()) {
+      endTurn(this::markReleasedRuns);
+      return;
+    }
+    if (after < stores.stream().last(subject)) markRunFrom(after + 1);
+    endTurn(this::amendProfile);
+  }
+
+  @Override
+  public boolean visit(long sequence, long timeMillis, long tag, int bodyBytes) {
+    if (sequence > after + 1) markRunFrom(after + 1);
+    if (firstDelayed == 0 && Tag.delaySeconds(tag) > 0) firstDelayed = sequence;
+    if (firstMoved == 0 && Tag.isMoved(tag)) firstMoved = sequence;
+    reads++;
+    after = sequence;
+    return !isTurnOver();
+  }
+
+  private void markRunFrom(long first) {
+    var record = new MessageRecord();
+    boolean isRetired = stores.state().retiredAfter(Spaces.messages(subject), first - 1) == first;
+    if (!isRetired && !stores.read(subject, first, record)) finish(first, record);
+  }
+
+  private void amendProfile() {
+    var profile = stores.profile(subject);
+    var amended = profile.withDelaysFrom(firstDelayed).withArrivalsFrom(firstMoved);
+    if (profile.dropped()) stores.unarchive(Spaces.profile(subject), ifWritten(done));
+    else if (profile.equals(Profile.NONE) || amended.equals(profile)) done.accept(true);
+    else stores.putProfile(subject, _ -> amended, ifWritten(done));
+  }
+
+  private void finish(long sequence, MessageRecord record) {
+    writes.add(new Write(sequence, record.finish(stores.stateMillis())));
+  }
+
+  private boolean isTurnOver() {
+    return reads >= READS_PER_TURN || writes.size() >= WRITES_PER_TURN;
+  }
+
+  private void endTurn(Runnable next) {
+    var turn = List.copyOf(writes);
+    writes.clear();
+    reads = 0;
+    var goOn = pass.then(next, done);
+    Gather.<Write, Boolean>all(
+        turn,
+        (write, written) ->
+            stores.put(
+                subject, write.sequence, write.record, Replica.NO_DEADLINE, ifWritten(written)),
+        all -> stores.loop().inBackground(() -> goOn.accept(!all.contains(false))));
+  }
+
+  private long floor() {
+    return stores.state().floor(Spaces.messages(subject)).key();
+  }
+
+  private static WriteListener ifWritten(Consumer<Boolean> done) {
+    return WriteListener.of(outcome -> done.accept(outcome instanceof WriteOutcome.Written));
+  }
+}
