@@ -12,7 +12,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -282,8 +281,7 @@ final class Redriver {
 
   private @Nullable Part target(Job job, Envelope envelope) {
     var destination = job.step().destination();
-    if (destination != null)
-      return destination;
+    if (destination != null) return destination;
     var origin = envelope.origin();
     return origin == null
         ? null

@@ -23,7 +23,6 @@ public final class ShardHost {
   static final long WATCH_MILLIS = 10_000;
 
   private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
-  private static final Reply STALE_ROUTE = new Reply.Refused(Refusal.STALE_ROUTE);
 
   private final int shard;
   private final ShardTransport transport;

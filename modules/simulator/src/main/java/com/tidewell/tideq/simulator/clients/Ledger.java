@@ -13,9 +13,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Uses one queue a call at a time, and works out exactly what an accepted loss must leave of it. A
@@ -112,10 +112,9 @@ public final class Ledger {
     }
     for (var messages = receive(); !messages.isEmpty(); messages = receive()) {
       for (var message : messages) {
-        var letter = live.remove(message.serial());
-        require(
-            letter != null && letter.key() == Letter.keyIn(message.payload()),
-            "a message comes once, with the ID that it was sent with");
+        require(live.containsKey(message.serial()), "a message comes once");
+        var letter = Objects.requireNonNull(live.remove(message.serial()));
+        require(letter.key() == Letter.keyIn(message.payload()), "a message keeps its ID");
         require(
             !fifo
                 || live.headMap(message.serial()).values().stream()
@@ -156,15 +155,13 @@ public final class Ledger {
   /** Every call here can be repeated. */
   @CanIgnoreReturnValue
   private <R extends Reply> R call(Call<R> call) {
-    var reply = new AtomicReference<Answer<R>>();
-    world.demand(
-        "a call on the ledger's queue succeeds",
-        Workload.PATIENCE_MILLIS,
-        () -> {
-          reply.set(world.simulation.await(done -> wire.call(QUEUE, call, done)));
-          return reply.get().ok();
-        });
-    return reply.get().get();
+    long endMillis = world.simulation.nowMillis() + Workload.PATIENCE_MILLIS;
+    while (true) {
+      Answer<R> answer = world.simulation.await(done -> wire.call(QUEUE, call, done));
+      if (answer.ok()) return answer.get();
+      require(world.simulation.nowMillis() < endMillis, "the queue serves: " + answer);
+      world.simulation.runFor(100);
+    }
   }
 
   private static void require(boolean holds, String promise) {
