@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import json
 import os
+import urllib.request
 
 import boto3
 from botocore.exceptions import ClientError
@@ -119,7 +120,21 @@ def dead_letters_are_configured_and_redriven():
     assert call("cancel_message_move_task", TaskHandle=task["TaskHandle"])["ApproximateNumberOfMessagesMoved"] < 60
 
 
+def other_forms_of_a_signature_are_accepted():
+    endpoint = clients[0].meta.endpoint_url
+    for path in "//", "/./", "/sqs/../":
+        boto3.client("sqs", endpoint_url=endpoint + path).list_queues()
+    dated = boto3.client("sqs", endpoint_url=endpoint)
+    # botocore then writes the time there, and sends no X-Amz-Date.
+    dated.meta.events.register("before-sign", lambda request, **_: request.headers.add_header("Date", "now"))
+    dated.list_queues()
+    if dated.meta.service_model.protocol == "query":
+        with urllib.request.urlopen(dated.generate_presigned_url("list_queues", HttpMethod="GET")) as answer:
+            assert b"ListQueuesResult" in answer.read()
+
+
 each_node_carries_a_message()
+other_forms_of_a_signature_are_accepted()
 a_retried_send_is_stored_once()
 batches_keep_their_order_and_fail_by_entry()
 a_queue_is_tagged_shared_listed_and_deleted()

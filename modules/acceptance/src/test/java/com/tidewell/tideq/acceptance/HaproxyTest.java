@@ -1,5 +1,8 @@
 package com.tidewell.tideq.acceptance;
 
+import java.net.NetworkInterface;
+import javax.net.SocketFactory;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static com.tidewell.tideq.acceptance.StockClients.SCRIPTS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +40,7 @@ class HaproxyTest {
   private String config = Files.readString(DevCluster.ROOT.resolve("deploy/haproxy.cfg"));
 
   private int maxConnections = 200;
+  private String listenHost = "127.0.0.1";
 
   HaproxyTest() throws IOException {}
 
@@ -78,6 +82,38 @@ class HaproxyTest {
     });
   }
 
+  @Test
+  void clientsComeOverIpv4AndIpv6AndMayNameAWholeUrl() throws Exception {
+    assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null);
+    listenHost = "[::]";
+    int port = FreePorts.take(1);
+    try (var cluster = DevCluster.start(3, "--shards", "1", "--tls")) {
+      var sockets = cluster.file().trust().sslContext().getSocketFactory();
+      var haproxy = startHaproxy(cluster, port);
+      try {
+        DevCluster.await(
+            "it listens",
+            () -> catchThrowable(() -> get(sockets, "127.0.0.1", port, "/health/live")) == null);
+
+        for (var host : List.of("127.0.0.1", "::1")) {
+          assertThat(get(sockets, host, port, "https://x/health/live")).endsWith("\r\nlive\n");
+          assertThat(get(sockets, host, port, "https://x/metrics")).startsWith("HTTP/1.1 403");
+        }
+      } finally {
+        haproxy.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  private static String get(SocketFactory sockets, String host, int port, String target)
+      throws IOException {
+    try (var socket = sockets.createSocket(host, port)) {
+      String request = "GET " + target + " HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
   /** Handshakes that queue for longer than the timeouts are wasted, and bring ever more. */
   @Test
   void aBurstOfClientsIsLetInAtASteadyRateAndSharesConnectionsToNodes() throws Exception {
@@ -87,17 +123,7 @@ class HaproxyTest {
     try (var cluster = DevCluster.start(3, "--shards", "1", "--tls");
         var threads = Executors.newFixedThreadPool(50)) {
       var sockets = cluster.file().trust().sslContext().getSocketFactory();
-      Callable<String> visit =
-          () -> {
-            try (var socket = sockets.createSocket("127.0.0.1", port)) {
-              socket
-                  .getOutputStream()
-                  .write(
-                      "GET /health/ready HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n"
-                          .getBytes(UTF_8));
-              return new String(socket.getInputStream().readAllBytes(), UTF_8);
-            }
-          };
+      Callable<String> visit = () -> get(sockets, "127.0.0.1", port, "/health/ready");
       var haproxy = startHaproxy(cluster, port);
       try {
         DevCluster.await("it listens", () -> catchThrowable(visit::call) == null);
@@ -213,7 +239,7 @@ class HaproxyTest {
     var tls = cluster.nodeDir(1).resolve("tls");
     var identity =
         Files.readString(tls.resolve("node.pem")) + Files.readString(tls.resolve("node-key.pem"));
-    replace(":443", "127.0.0.1:" + port);
+    replace("[::]:443", listenHost + ":" + port);
     replace("/etc/haproxy/queues.pem", Files.writeString(dir.resolve("queues.pem"), identity));
     replace("/etc/haproxy/tideq-ca.pem", authority(cluster));
     for (int node : cluster.ids())

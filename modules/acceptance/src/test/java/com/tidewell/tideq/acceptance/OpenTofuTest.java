@@ -21,7 +21,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @ExtendWith(SharedCluster.class)
 class OpenTofuTest {
   @Test
-  void appliesPlansNothingAndDestroys(Tenant tenant, @TempDir Path scratch) throws Exception {
+  void appliesImportsPlansNothingAndDestroys(Tenant tenant, @TempDir Path scratch) throws Exception {
     var clients = new StockClients(tenant, scratch);
     var installed = Program.install("tofu");
     var tofu = installed.resolve("bin/tofu");
@@ -30,6 +30,10 @@ class OpenTofuTest {
     String endpoint = "-var=endpoint=" + tenant.endpoints().getFirst();
 
     assertThat(clients.run(tofu, "apply", "-auto-approve", endpoint)).contains("3 added");
+    assertThat(clients.run(tofu, "plan", "-detailed-exitcode", endpoint)).contains("No changes");
+    clients.run(tofu, "state", "rm", "aws_sqs_queue.routes");
+    String url = "https://sqs.us-east-1.tideq.invalid/" + tenant.accountId() + "/routes.fifo";
+    clients.run(tofu, "import", endpoint, "aws_sqs_queue.routes", url);
     assertThat(clients.run(tofu, "plan", "-detailed-exitcode", endpoint)).contains("No changes");
     assertThat(clients.run(tofu, "destroy", "-auto-approve", endpoint)).contains("3 destroyed");
     assertThat(tenant.sqs().listQueues().queueUrls()).isEmpty();

@@ -19,13 +19,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The checker accepts what the AWS SDK signs, and nothing that differs in what was signed. */
 class SignatureFuzzTest {
-  private static final Pattern SIGNATURE = Pattern.compile("Signature=\\s*([0-9a-f]{64})");
-  private static final Pattern SIGNED_NAMES = Pattern.compile("SignedHeaders=\\s*([a-z0-9;-]+)");
+  private static final Pattern SIGNATURE = Pattern.compile("(?i:Signature)\\s*=\\s*\"?([0-9a-f]{64})");
+  private static final Pattern SIGNED_NAMES = Pattern.compile("(?i:SignedHeaders)\\s*=\\s*\"?([a-z0-9;-]+)");
   private static final String REQUEST =
       new TestNode().request("ListQueues", "{}", "X-Note", "a  b", "X-Note", "c");
 
   static Stream<byte[]> seeds() {
-    return Stream.of(REQUEST, REQUEST.replace(", ", ","), REQUEST.replace("a  b", "a\tb"))
+    return Stream.of(REQUEST, REQUEST.replace(", ", ","), REQUEST.replace("a  b", "a\tb"), REQUEST.replace("POST /", "POST http://node.test//a/../"))
         .map(seed -> seed.getBytes(ISO_8859_1));
   }
 
@@ -67,15 +67,26 @@ class SignatureFuzzTest {
 
   /** Read with strings, and so with none of the checker's code. */
   private static String signedParts(String request) {
+    request = request.stripLeading();
     int headEnd = request.indexOf("\r\n\r\n");
     var lines = Splitter.on("\r\n").splitToList(request.substring(0, headEnd));
     String authorization = values(lines.stream(), "authorization").findFirst().orElseThrow();
-    var parts = new StringBuilder(lines.getFirst().replaceFirst("(\\?&*)? HTTP/1.[01]$", "\n"));
+    var parts = new StringBuilder(normalLine(lines.getFirst()));
     for (String name : Splitter.on(';').split(group(SIGNED_NAMES, authorization))) {
       String joined = values(lines.stream(), name).collect(Collectors.joining(","));
       parts.append(name + ":" + joined.replaceAll("[ \t]+", " ") + "\n");
     }
     return parts + group(SIGNATURE, authorization) + request.substring(headEnd, headEnd + 6);
+  }
+
+  /** Without what a signer leaves out of a request for the root. */
+  private static String normalLine(String line) {
+    String path = line.replaceFirst("(\\?&*)? HTTP/1.\\d$", "/").replaceFirst(" (?i:https?)://[^/]+", " ");
+    for (String last = ""; !path.equals(last); ) {
+      last = path;
+      path = path.replaceFirst("/\\.?/|(/[^/]+)?/\\.\\./", "/");
+    }
+    return path + "\n";
   }
 
   private static Stream<String> values(Stream<String> lines, String name) {

@@ -94,6 +94,9 @@ final class TestNode {
     }
   }
 
+  /** What requests are signed for. */
+  String region = "eu-west-1";
+
   final List<Channel> movedAway = new ArrayList<>();
 
   Socket connect() {
@@ -155,7 +158,7 @@ final class TestNode {
                     .request(head.build())
                     .payload(ContentStreamProvider.fromByteArray(body))
                     .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "sqs")
-                    .putProperty(AwsV4HttpSigner.REGION_NAME, "eu-west-1")
+                    .putProperty(AwsV4HttpSigner.REGION_NAME, region)
                     .putProperty(
                         AwsV4HttpSigner.SIGNING_CLOCK,
                         Clock.fixed(Instant.ofEpochMilli(loop.wallMillis()), ZoneOffset.UTC)))

@@ -450,7 +450,10 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     var text = context.workspace().text;
     var head = http.headers();
     boolean byPath = head.pathEnd() - head.pathStart() > 1 && !parsed.has(QUEUE_URL);
-    return byPath ? view(head.pathStart(), head.pathEnd(), text) : parsed.text(QUEUE_URL, text);
+    if (!byPath) return parsed.text(QUEUE_URL, text);
+    return head.hasNormalPath()
+        ? view(head.pathStart(), head.pathEnd(), text)
+        : Slice.utf8(head.normalPath());
   }
 
   private Slice view(int start, int end, Slice into) {
@@ -468,7 +471,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   /** What queue URLs start with. */
   String baseUrl() {
     if (context.publicUrl() != null) return context.publicUrl();
-    String host = http.headers().get(Header.HOST);
+    String host = http.headers().authority();
     if (!HOST.matcher(host).matches())
       throw SqsError.INVALID_ADDRESS.because("The Host header is not valid.");
     return (http.isEncrypted() ? "https://" : "http://") + host;

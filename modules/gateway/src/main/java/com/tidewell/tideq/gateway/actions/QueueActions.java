@@ -39,7 +39,8 @@ final class QueueActions {
     }
     exchange.checkPrefix(name);
     var tags = params.textMap(params.has("tags") ? "tags" : "Tags");
-    var editor = new SettingsEditor(name, SettingsEditor.defaults(fifo)).set(attributes).tag(tags);
+    var version = exchange.context().backend().version();
+    var editor = new SettingsEditor(name, SettingsEditor.defaults(fifo), version).set(attributes).tag(tags);
     var result = urlOf(exchange, name);
     return SettingsActions.deadLetterRule(exchange, name, attributes)
         .thenCompose(rule ->
@@ -49,7 +50,7 @@ final class QueueActions {
                     name.account(),
                     name.name(),
                     editor.deadLetter(rule.orElse(null)).settings(),
-                    existing -> checkSame(new SettingsEditor(name, existing), attributes),
+                    existing -> checkSame(new SettingsEditor(name, existing, version), attributes),
                     exchange.stamp(name.name(), exchange.unlessUnique(List.of(attributes, tags)))))
         .thenApply(_ -> result);
   }

@@ -85,11 +85,12 @@ final class SettingsActions {
       if (Permission.named(action).isEmpty())
         throw Params.invalid("Actions", action + " cannot be granted to another account.");
     }
-    String arn = exchange.queueName().arn(exchange.region());
+    var queue = exchange.queueName();
+    String region = exchange.region();
     return edit(
         exchange,
         exchange.unlessUnique(List.of(label, accountIds, actions)),
-        (editor, current) -> editor.set(Policy.adding(current, arn, label, accountIds, actions)));
+        (editor, current) -> editor.set(Policy.adding(current, queue, region, label, accountIds, actions)));
   }
 
   static CompletableFuture<Result> removePermission(Exchange exchange) {
@@ -115,12 +116,13 @@ final class SettingsActions {
       String details,
       BiFunction<SettingsEditor, QueueSettings, SettingsEditor> change) {
     var name = exchange.ownQueueName();
+    var version = exchange.context().backend().version();
     return exchange
         .directory()
         .update(
             name.account(),
             name.name(),
-            current -> change.apply(new SettingsEditor(name, current), current).settings(),
+            current -> change.apply(new SettingsEditor(name, current, version), current).settings(),
             exchange.stamp(name.name(), details))
         .thenApply(_ -> Result.NONE);
   }

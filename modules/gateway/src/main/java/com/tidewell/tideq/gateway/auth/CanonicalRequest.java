@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.auth;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.Header;
@@ -13,22 +14,38 @@ import java.util.Comparator;
 /** Writes the form of a request that Signature Version 4 signs. */
 final class CanonicalRequest {
   private static final String HEX_DIGITS = "0123456789ABCDEF";
+  private static final Bytes SIGNATURE_FIELD = Bytes.utf8(SignedQuery.SIGNATURE);
 
   private record Field(Bytes name, Bytes value) {}
 
   private CanonicalRequest() {}
 
-  /** All but its last line, which is the hash of the body. The range holds the signed names. */
-  static void write(Encoder out, RequestHead head, int namesStart, int namesEnd) {
+  /**
+   * All but its last line, which is the hash of the body.
+   *
+   * @param normalises false for the path as it was sent
+   */
+  static void write(Encoder out, Signature signature, boolean normalises) {
+    var head = signature.head;
     line(out, head, 0, head.methodEnd());
-    for (int at = head.pathStart(); at < head.pathEnd(); at++) {
-      if (head.array()[at] == '/') out.u8('/');
-      else escape(out, head.array()[at]);
+    if (normalises) {
+      byte[] path = head.normalPath().getBytes(ISO_8859_1);
+      writePath(out, path, 0, path.length);
+    } else {
+      writePath(out, head.array(), head.pathStart(), head.pathEnd());
+    }
+    if (head.queryStart() < head.queryEnd()) writeQuery(out, signature);
+    writeHeaders(out.u8('\n'), head, signature.namesStart, signature.namesEnd);
+    line(out.u8('\n'), head, signature.namesStart, signature.namesEnd);
+  }
+
+  /** A percent sign is escaped again, as for every service but S3. */
+  private static void writePath(Encoder out, byte[] text, int start, int end) {
+    for (int at = start; at < end; at++) {
+      if (text[at] == '/') out.u8('/');
+      else escape(out, text[at]);
     }
     out.u8('\n');
-    if (head.queryStart() < head.queryEnd()) writeQuery(out, head);
-    writeHeaders(out.u8('\n'), head, namesStart, namesEnd);
-    line(out.u8('\n'), head, namesStart, namesEnd);
   }
 
   static void line(Encoder out, RequestHead head, int start, int end) {
@@ -80,11 +97,11 @@ final class CanonicalRequest {
     out.raw(text, start, end - start);
   }
 
-  private static void writeQuery(Encoder out, RequestHead head) {
+  private static void writeQuery(Encoder out, Signature signature) {
     var fields = new ArrayList<Field>();
-    Form.read(
-        Bytes.wrap(Arrays.copyOfRange(head.array(), head.queryStart(), head.queryEnd())),
-        (name, value) -> fields.add(new Field(escape(name), escape(value))));
+    SignedQuery.read(
+        signature.head, (name, value) -> fields.add(new Field(escape(name), escape(value))));
+    if (signature.isInQuery) fields.removeIf(field -> field.name.equals(SIGNATURE_FIELD));
     fields.sort(Comparator.comparing(Field::name).thenComparing(Field::value));
     for (int i = 0; i < fields.size(); i++) {
       if (i > 0) out.u8('&');

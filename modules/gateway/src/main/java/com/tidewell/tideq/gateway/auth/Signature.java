@@ -9,6 +9,7 @@ public final class Signature {
   /** The scope is {@code date/region/sqs/aws4_request}. */
   static final int DATE_LENGTH = 8;
 
+  static final int TIMESTAMP_LENGTH = "20270105T132613Z".length();
   static final String SCOPE_END = "/sqs/aws4_request";
 
   final RequestHead head;
@@ -19,7 +20,14 @@ public final class Signature {
   int namesEnd;
   int hexStart;
   int hexEnd;
+
+  /** Where the time is, in the form that is signed. */
+  int timestampStart;
+
   long signedSeconds;
+
+  /** Whether it is in the query, as in a presigned URL, and not in a header. */
+  boolean isInQuery;
 
   public Signature(RequestHead head) {
     this.head = head;

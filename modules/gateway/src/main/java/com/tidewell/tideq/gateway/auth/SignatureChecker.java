@@ -25,45 +25,54 @@ public final class SignatureChecker {
   public void verify(Signature signature, byte[] body, int bodyLength, Secret secret) {
     var head = signature.head;
     boolean keyKnown = head.is(signature.scopeStart(), signature.scopeEnd, secret.scope());
-    writeStringToSign(signature, body, bodyLength);
     if (keyKnown) {
       secret.setKeyOf(hmac);
-      compare(signature, hmac);
+      check(signature, body, bodyLength, hmac);
       return;
     }
     byte[] key = secret.derive(head.text(signature.scopeStart(), signature.scopeEnd));
-    compare(signature, new Hmac(key));
+    check(signature, body, bodyLength, new Hmac(key));
     // Only now, so that a stranger cannot push the tenant's key out.
     if (!head.is(signature.scopeStart(), signature.scopeEnd, lastScope))
       lastScope = Arrays.copyOfRange(head.array(), signature.scopeStart(), signature.scopeEnd);
     secret.keep(lastScope, key);
   }
 
-  private void writeStringToSign(Signature signature, byte[] body, int bodyLength) {
+  /** A signer should normalise the path first, but some sign it as they send it. */
+  private void check(Signature signature, byte[] body, int bodyLength, Hmac keyed) {
+    writeStringToSign(signature, body, bodyLength, false);
+    if (matches(signature, keyed)) return;
+    if (signature.head.hasNormalPath()) throw mismatch();
+    writeStringToSign(signature, body, bodyLength, true);
+    if (!matches(signature, keyed)) throw mismatch();
+  }
+
+  private void writeStringToSign(
+      Signature signature, byte[] body, int bodyLength, boolean normalises) {
     var head = signature.head;
     text.clear();
-    CanonicalRequest.write(text, head, signature.namesStart, signature.namesEnd);
+    CanonicalRequest.write(text, signature, normalises);
     Hex.write(text, sha256.finish(body, 0, bodyLength));
     byte[] requestHash = sha256.finish(text.array(), 0, text.size());
     text.clear();
     text.raw(FIRST_LINE);
-    CanonicalRequest.line(text, head, head.start(Header.X_AMZ_DATE), head.end(Header.X_AMZ_DATE));
+    text.raw(head.array(), signature.timestampStart, Signature.TIMESTAMP_LENGTH).u8('\n');
     CanonicalRequest.line(text, head, signature.scopeStart(), signature.scopeEnd);
     Hex.write(text, requestHash);
   }
 
   /** Takes the same time wherever the two differ. */
-  private void compare(Signature signature, Hmac keyed) {
+  private boolean matches(Signature signature, Hmac keyed) {
     byte[] expected = keyed.sign(text.array(), 0, text.size());
     text.clear();
     Hex.write(text, expected);
-    if (signature.hexEnd - signature.hexStart != text.size()) throw mismatch();
+    if (signature.hexEnd - signature.hexStart != text.size()) return false;
     long difference = 0;
     for (int i = 0; i < text.size(); i += Long.BYTES) {
       difference |=
           Words.get(text.array(), i) ^ Words.get(signature.head.array(), signature.hexStart + i);
     }
-    if (difference != 0) throw mismatch();
+    return difference == 0;
   }
 
   private static SqsException mismatch() {

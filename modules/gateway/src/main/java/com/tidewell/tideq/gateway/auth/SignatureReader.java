@@ -1,5 +1,10 @@
 package com.tidewell.tideq.gateway.auth;
 
+import static com.tidewell.tideq.gateway.auth.Signature.TIMESTAMP_LENGTH;
+import io.netty.handler.codec.DateFormatter;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 import static com.tidewell.tideq.gateway.auth.SignatureChecker.ALGORITHM;
 import static com.tidewell.tideq.gateway.auth.SignatureChecker.incomplete;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -17,36 +22,38 @@ public final class SignatureReader {
   private static final int MAX_KEY_ID_LENGTH = 128;
   private static final int MAX_REGION_LENGTH = 64;
   private static final long MAX_SKEW_SECONDS = 15 * 60;
-  private static final int TIMESTAMP_LENGTH = "20270105T132613Z".length();
-  private static final byte[] START = (ALGORITHM + " ").getBytes(ISO_8859_1);
-  private static final byte[] CREDENTIAL = "Credential=".getBytes(ISO_8859_1);
-  private static final byte[] SIGNED_HEADERS = "SignedHeaders=".getBytes(ISO_8859_1);
-  private static final byte[] SIGNATURE = "Signature=".getBytes(ISO_8859_1);
+  private static final DateTimeFormatter TIMESTAMP =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final byte[] SCOPE_END = Signature.SCOPE_END.getBytes(ISO_8859_1);
 
-  /** The last valid date, as a word. No head can hold the first. */
-  private long lastDate;
+  /** The last valid date, as a word, and when it began. */
+  private long lastDate = Words.of("19700101");
 
   private long lastDateSeconds;
 
   /** Fills in the signature from its head, or throws. */
   public void read(Signature signature, long wallMillis) {
     var head = signature.head;
-    if (head.start(Header.AUTHORIZATION) == head.end(Header.AUTHORIZATION)) {
-      throw SqsError.MISSING_SIGNATURE.because(
-          "The request must have an Authorization header with Signature Version 4.");
+    signature.isInQuery = head.start(Header.AUTHORIZATION) == head.end(Header.AUTHORIZATION);
+    long lifeSeconds = MAX_SKEW_SECONDS;
+    if (signature.isInQuery) {
+      var query = new SignedQuery(head);
+      if (!query.isPresigned()) {
+        throw SqsError.MISSING_SIGNATURE.because(
+            "The request must have an Authorization header with Signature Version 4.");
+      }
+      query.fillIn(signature);
+      lifeSeconds = query.expirySeconds();
+    } else {
+      AuthorizationHeader.fillIn(signature);
     }
-    if (!head.startsWith(Header.AUTHORIZATION, START))
-      throw incomplete("The algorithm must be " + ALGORITHM + ".");
-    signature.signedSeconds = seconds(head);
-    if (Math.abs(signature.signedSeconds - wallMillis / 1000) > MAX_SKEW_SECONDS) {
-      throw SqsError.WRONG_SIGNATURE.because(
-          "Signature expired: "
-              + head.get(Header.X_AMZ_DATE)
-              + " is more than 15 minutes from this server's time.");
-    }
-    findFields(signature);
-    if (signature.keyIdStart < 0) throw lacks("Credential=");
+    signature.timestampStart = findTimestamp(head);
+    signature.signedSeconds = seconds(head.array(), signature.timestampStart);
+    long ageSeconds = wallMillis / 1000 - signature.signedSeconds;
+    // What recognises a late request counts on this bound, so a presigned URL cannot extend it.
+    if (Math.abs(ageSeconds) > MAX_SKEW_SECONDS)
+      throw expired(signature, "is more than 15 minutes from this server's time.");
+    if (ageSeconds > lifeSeconds) throw expired(signature, "is longer ago than X-Amz-Expires.");
     signature.keyIdEnd = head.find('/', signature.keyIdStart, signature.scopeEnd);
     int keyIdLength = signature.keyIdEnd - signature.keyIdStart;
     if (signature.keyIdEnd == signature.scopeEnd
@@ -55,34 +62,7 @@ public final class SignatureReader {
       throw incomplete("The credential must start with an access key.");
     if (!hasValidScope(signature)) {
       throw SqsError.WRONG_SIGNATURE.because(
-          "Only SQS is served here. The credential's scope must be DATE/REGION/sqs/aws4_request, with the date of X-Amz-Date.");
-    }
-    if (signature.namesStart < 0) throw lacks("SignedHeaders=");
-    if (signature.hexStart < 0) throw lacks("Signature=");
-  }
-
-  /** The first of each name counts. One that is missing starts at -1. */
-  private static void findFields(Signature signature) {
-    var head = signature.head;
-    signature.keyIdStart = -1;
-    signature.namesStart = -1;
-    signature.hexStart = -1;
-    int last = head.end(Header.AUTHORIZATION);
-    for (int next = head.start(Header.AUTHORIZATION) + START.length; next < last; ) {
-      int start = skipBlanks(head, next, last);
-      int end = head.find(',', start, last);
-      next = end + 1;
-      while (end > start && isBlank(head.array()[end - 1])) end--;
-      if (signature.keyIdStart < 0 && head.startsWith(start, end, CREDENTIAL)) {
-        signature.keyIdStart = skipBlanks(head, start + CREDENTIAL.length, end);
-        signature.scopeEnd = end;
-      } else if (signature.namesStart < 0 && head.startsWith(start, end, SIGNED_HEADERS)) {
-        signature.namesStart = skipBlanks(head, start + SIGNED_HEADERS.length, end);
-        signature.namesEnd = end;
-      } else if (signature.hexStart < 0 && head.startsWith(start, end, SIGNATURE)) {
-        signature.hexStart = skipBlanks(head, start + SIGNATURE.length, end);
-        signature.hexEnd = end;
-      }
+          "Only SQS is served here. The credential's scope must be DATE/REGION/sqs/aws4_request, with the request's date.");
     }
   }
 
@@ -99,15 +79,25 @@ public final class SignatureReader {
     return text[start - 1] == '/'
         && head.is(end, signature.scopeEnd, SCOPE_END)
         && Words.get(text, signature.scopeStart())
-            == Words.get(text, head.start(Header.X_AMZ_DATE));
+            == Words.get(text, signature.timestampStart);
   }
 
-  private long seconds(RequestHead head) {
-    byte[] text = head.array();
+  /** AWS looks for X-Amz-Date as a header and in the query, and then for Date. */
+  private static int findTimestamp(RequestHead head) {
     int at = head.start(Header.X_AMZ_DATE);
-    int length = head.end(Header.X_AMZ_DATE) - at;
-    if (length == 0) throw incomplete("The X-Amz-Date header is missing.");
-    if (length != TIMESTAMP_LENGTH || text[at + 8] != 'T' || text[at + 15] != 'Z') throw badDate();
+    if (head.end(Header.X_AMZ_DATE) - at == TIMESTAMP_LENGTH) return at;
+    String date = head.get(Header.X_AMZ_DATE);
+    if (date.isEmpty()) date = new SignedQuery(head).date();
+    if (date.isEmpty()) date = head.get(Header.DATE);
+    if (date.isEmpty()) throw incomplete("The request has neither X-Amz-Date nor Date.");
+    if (date.length() == TIMESTAMP_LENGTH) return head.append(date);
+    var httpDate = DateFormatter.parseHttpDate(date);
+    if (httpDate == null) throw badDate();
+    return head.append(TIMESTAMP.format(httpDate.toInstant()));
+  }
+
+  private long seconds(byte[] text, int at) {
+    if (text[at + 8] != 'T' || text[at + 15] != 'Z') throw badDate();
     if (Words.get(text, at) != lastDate) {
       lastDateSeconds = startOfDay(text, at);
       lastDate = Words.get(text, at);
@@ -135,20 +125,13 @@ public final class SignatureReader {
     return 10 * tens + ones;
   }
 
-  private static int skipBlanks(RequestHead head, int at, int end) {
-    while (at < end && isBlank(head.array()[at])) at++;
-    return at;
-  }
-
-  private static boolean isBlank(byte b) {
-    return b == ' ' || b == '\t';
-  }
-
   private static SqsException badDate() {
-    return incomplete("X-Amz-Date must look like 20270105T132613Z.");
+    return incomplete("The date must look like 20270105T132613Z, or be an HTTP date.");
   }
 
-  private static SqsException lacks(String field) {
-    return incomplete("The Authorization header has no " + field);
+  private static SqsException expired(Signature signature, String reason) {
+    int at = signature.timestampStart;
+    return SqsError.WRONG_SIGNATURE.because(
+        "Signature expired: " + signature.head.text(at, at + TIMESTAMP_LENGTH) + " " + reason);
   }
 }

@@ -1,5 +1,10 @@
 package com.tidewell.tideq.gateway.http;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static com.tidewell.tideq.gateway.http.HeadParser.isBlank;
+import static com.tidewell.tideq.gateway.http.HeadParser.isToken;
 import static com.tidewell.tideq.gateway.http.HeadParser.require;
 
 import io.netty.buffer.ByteBuf;
@@ -7,37 +12,49 @@ import java.util.HexFormat;
 
 /**
  * Finds a request's body in its connection's bytes, by its length or by its chunks. Chunk
- * extensions and trailers are refused, as is any head that could be read in two ways.
+ * extensions and trailers are passed over. A head that could be read in two ways is refused.
  */
 final class BodyFraming {
-  private static final int MAX_LENGTH_DIGITS = 18;
-  private static final int MAX_CHUNK_DIGITS = 8;
+  /** Far beyond any body that is taken, and far from overflowing. */
+  private static final long ENDLESS_BYTES = 1L << 56;
 
   /** What comes once the bytes that are due have passed. */
   private enum Next {
     SIZE,
+    MORE_SIZE,
+    SEMICOLON,
+    EXTENSIONS,
     SIZE_LF,
     DATA_CR,
     DATA_LF,
+    TRAILER,
+    TRAILER_NAME,
+    TRAILER_VALUE,
+    TRAILER_LF,
+    LAST_LF,
     NOTHING
   }
 
   private Next next = Next.NOTHING;
   private long dueBytes;
   private long chunkBytes;
-  private int digits;
+
+  /** Of extensions and trailers, which together may be as long as a head. */
+  private int ignoredBytes;
 
   /** Begins on the body behind that head. */
   void start(RequestHead head) {
     boolean counted = head.has(Header.CONTENT_LENGTH);
     boolean chunked = head.has(Header.TRANSFER_ENCODING);
-    require(!head.isRepeated(Header.CONTENT_LENGTH) && !head.isRepeated(Header.TRANSFER_ENCODING));
     require(
         !chunked
-            || (!counted && head.isHttp11() && head.isWord(Header.TRANSFER_ENCODING, "chunked")));
+            || (!counted
+                && head.isHttp11()
+                && !head.isRepeated(Header.TRANSFER_ENCODING)
+                && head.isWord(Header.TRANSFER_ENCODING, "chunked")));
     next = chunked ? Next.SIZE : Next.NOTHING;
     dueBytes = counted ? contentLength(head) : 0;
-    digits = 0;
+    ignoredBytes = 0;
   }
 
   /** The length that the head gave. Ask before reading. */
@@ -58,35 +75,77 @@ final class BodyFraming {
   }
 
   private Next after(byte b) {
-    if (next == Next.SIZE && HexFormat.isHexDigit(b) && digits < MAX_CHUNK_DIGITS) {
-      chunkBytes = (digits++ == 0 ? 0 : chunkBytes << 4) | HexFormat.fromHexDigit(b);
-      return next;
-    }
-    require(digits > 0 && b == (next == Next.SIZE || next == Next.DATA_CR ? '\r' : '\n'));
     return switch (next) {
-      case SIZE -> Next.SIZE_LF;
+      case SIZE -> {
+        chunkBytes = 0;
+        yield afterDigit(b);
+      }
+      case MORE_SIZE -> {
+        if (HexFormat.isHexDigit(b)) yield afterDigit(b);
+        yield b == '\r' ? Next.SIZE_LF : beforeExtensions(b);
+      }
+      case SEMICOLON -> beforeExtensions(b);
+      case EXTENSIONS -> b == '\r' ? Next.SIZE_LF : ignore(b, true, next);
       case SIZE_LF -> {
         dueBytes = chunkBytes;
-        yield Next.DATA_CR;
+        yield expect(b, '\n', chunkBytes == 0 ? Next.TRAILER : Next.DATA_CR);
       }
-      case DATA_CR -> Next.DATA_LF;
-      case DATA_LF, NOTHING -> {
-        digits = 0;
-        yield chunkBytes == 0 ? Next.NOTHING : Next.SIZE;
-      }
+      case DATA_CR -> expect(b, '\r', Next.DATA_LF);
+      case DATA_LF -> expect(b, '\n', Next.SIZE);
+      case TRAILER -> b == '\r' ? Next.LAST_LF : ignore(b, isToken(b), Next.TRAILER_NAME);
+      case TRAILER_NAME -> b == ':' ? Next.TRAILER_VALUE : ignore(b, isToken(b), next);
+      case TRAILER_VALUE -> b == '\r' ? Next.TRAILER_LF : ignore(b, true, next);
+      case TRAILER_LF -> expect(b, '\n', Next.TRAILER);
+      case LAST_LF, NOTHING -> expect(b, '\n', Next.NOTHING);
     };
   }
 
+  private Next afterDigit(byte b) {
+    require(HexFormat.isHexDigit(b));
+    chunkBytes = Math.min(chunkBytes << 4 | HexFormat.fromHexDigit(b), ENDLESS_BYTES);
+    return Next.MORE_SIZE;
+  }
+
+  private Next beforeExtensions(byte b) {
+    return b == ';' ? Next.EXTENSIONS : ignore(b, isBlank(b), Next.SEMICOLON);
+  }
+
+  /** No control character passes, so a line ends only at its CRLF, even inside quotes. */
+  private Next ignore(byte b, boolean isAllowed, Next then) {
+    require(isAllowed && ((b & 0xFF) >= ' ' || b == '\t'));
+    require(++ignoredBytes <= HeadParser.MAX_BYTES);
+    return then;
+  }
+
+  private static Next expect(byte b, char wanted, Next then) {
+    require(b == wanted);
+    return then;
+  }
+
+  /** A proxy may have repeated it, on a line of its own or in a list. */
   private static long contentLength(RequestHead head) {
-    int start = head.start(Header.CONTENT_LENGTH);
-    int end = head.end(Header.CONTENT_LENGTH);
-    require(end > start && end - start <= MAX_LENGTH_DIGITS);
+    var header = Header.CONTENT_LENGTH;
+    long length = number(head.array(), head.start(header), head.end(header));
+    if (length >= 0 && !head.isRepeated(header)) return length;
+    long[] lengths =
+        Splitter.on(',')
+            .trimResults(CharMatcher.anyOf(" \t"))
+            .splitToStream(head.getAll(header))
+            .mapToLong(text -> number(text.getBytes(ISO_8859_1), 0, text.length()))
+            .distinct()
+            .toArray();
+    require(lengths.length == 1 && lengths[0] >= 0);
+    return lengths[0];
+  }
+
+  /** Negative unless the range is digits. */
+  private static long number(byte[] text, int start, int end) {
     long number = 0;
     for (int at = start; at < end; at++) {
-      int digit = head.array()[at] - '0';
-      require(digit >= 0 && digit <= 9);
-      number = 10 * number + digit;
+      int digit = text[at] - '0';
+      if (digit < 0 || digit > 9) return -1;
+      number = Math.min(10 * number + digit, ENDLESS_BYTES);
     }
-    return number;
+    return end > start ? number : -1;
   }
 }

@@ -365,7 +365,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
 
   /** Returns false if more bytes must come first. */
   private boolean take(ByteBuf in) {
-    if (phase == Phase.IDLE) enter(Phase.READING);
+    if (phase == Phase.IDLE) {
+      // Some clients end a body with a line break that they do not count. It begins no request.
+      byte first = in.getByte(in.readerIndex());
+      if (first == '\r' || first == '\n') {
+        in.skipBytes(1);
+        return true;
+      }
+      enter(Phase.READING);
+    }
     if (framing == null && isListening() && !takeHead(in)) return false;
     if (framing != null && isListening()) takeBody(in, framing);
     return true;

@@ -1,22 +1,25 @@
 package com.tidewell.tideq.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.regex.Pattern;
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.base.MalformedException;
 import io.netty.buffer.ByteBuf;
 
 /**
  * Parses the heads of one loop's requests. It is strict, so that a proxy in front cannot disagree
- * with it about where a request ends: lines end in CRLF, and none is folded.
+ * with it about where a request ends: it takes what RFC 9112 lets a client send, and nothing that a
+ * server is merely allowed to repair. So lines end in CRLF, and none is folded.
  */
 final class HeadParser {
-  private static final int MAX_BYTES = 32 << 10;
+  static final int MAX_BYTES = 32 << 10;
   private static final int MAX_HEADERS = 100;
 
   /** Most heads fit, so the body behind them need not be copied too. */
   private static final int USUAL_BYTES = 1_536;
 
-  private static final long HTTP_1_1 = Words.of("HTTP/1.1");
-  private static final long HTTP_1_0 = Words.of("HTTP/1.0");
+  private static final long HTTP_1 = Words.of("HTTP/1.");
+  private static final Pattern ORIGIN = Pattern.compile("(?i)https?://([^/?@]+)(?=[/?]|$)");
 
   /** For each byte that a method or a header's name may hold, its lower case; else 0. */
   private static final byte[] TOKEN = new byte[256];
@@ -57,6 +60,7 @@ final class HeadParser {
       end = lineEnd(start);
       if (end == start) {
         readRequestLine(firstEnd, head);
+        require(!head.isRepeated(Header.HOST));
         head.copyText(text, end);
         in.skipBytes(end + 2);
         return true;
@@ -93,19 +97,34 @@ final class HeadParser {
     int space = 0;
     while (TOKEN[text[space] & 0xFF] != 0) space++;
     require(space > 0 && text[space] == ' ');
+    int start = space + 1;
     int mark = -1;
-    int targetEnd = space + 1;
-    for (; text[targetEnd] > ' '; targetEnd++) {
+    int targetEnd = start;
+    for (; (text[targetEnd] & 0xFF) > ' '; targetEnd++) {
       if (mark < 0 && text[targetEnd] == '?') mark = targetEnd;
     }
-    require(targetEnd > space + 1 && text[targetEnd] == ' ' && end == targetEnd + 1 + Long.BYTES);
-    long version = Words.get(text, targetEnd + 1);
-    require(version == HTTP_1_1 || version == HTTP_1_0);
-    head.setLine(space + 1, mark < 0 ? targetEnd : mark, targetEnd, version == HTTP_1_1);
+    require(targetEnd > start && text[targetEnd] == ' ' && end == targetEnd + 1 + Long.BYTES);
+    int minor = text[end - 1] - '0';
+    require(Words.get(text, targetEnd + 1, end - 1) == HTTP_1 && minor >= 0 && minor <= 9);
+    head.setLine(space, mark < 0 ? targetEnd : mark, targetEnd, minor > 0);
+    if (text[start] != '/') readOtherTarget(start, targetEnd, head);
   }
 
-  private static boolean isBlank(byte b) {
+  /** A whole URL, as a proxy gets it, or the asterisk that stands for the server. */
+  private void readOtherTarget(int start, int end, RequestHead head) {
+    String target = new String(text, start, end - start, ISO_8859_1);
+    if (target.equals("*")) return;
+    var origin = ORIGIN.matcher(target);
+    require(origin.lookingAt());
+    head.setAuthority(start + origin.start(1), start + origin.end(1));
+  }
+
+  static boolean isBlank(byte b) {
     return b == ' ' || b == '\t';
+  }
+
+  static boolean isToken(byte b) {
+    return TOKEN[b & 0xFF] != 0;
   }
 
   static void require(boolean valid) {

@@ -17,6 +17,7 @@ public enum Header {
   EXPECT,
   AUTHORIZATION,
   USER_AGENT,
+  DATE,
   X_AMZ_DATE,
   X_AMZ_TARGET,
   X_AMZN_TRACE_ID,

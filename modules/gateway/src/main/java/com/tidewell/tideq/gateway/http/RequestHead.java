@@ -1,5 +1,8 @@
 package com.tidewell.tideq.gateway.http;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import java.util.ArrayDeque;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
@@ -41,9 +44,20 @@ public final class RequestHead {
 
   private int repeated;
   private int count;
-  private int pathStart = 1;
-  private int pathEnd = 1;
-  private int targetEnd = 1;
+  private char methodEnd;
+  private char pathStart;
+  private char pathEnd;
+  private char queryStart;
+  private char targetEnd;
+
+  /** Both 0 unless the target is a whole URL. */
+  private char authorityStart;
+
+  private char authorityEnd;
+
+  /** How much of the array is in use. */
+  private int textEnd;
+
   private boolean http11;
 
   RequestHead() {}
@@ -132,7 +146,7 @@ public final class RequestHead {
 
   /** The method starts at 0. */
   public int methodEnd() {
-    return pathStart - 1;
+    return methodEnd;
   }
 
   public boolean isPost() {
@@ -151,9 +165,48 @@ public final class RequestHead {
     return pathEnd == pathStart + 1 && bytes[pathStart] == '/';
   }
 
+  /** Whether the path surely has no empty segment, and none that is one dot or two. */
+  public boolean hasNormalPath() {
+    for (int at = pathStart + 1; at < pathEnd; at++) {
+      if (bytes[at - 1] == '/' && (bytes[at] == '/' || bytes[at] == '.')) return false;
+    }
+    return true;
+  }
+
+  /** Without such segments, as a signer sees it. A final slash stays. */
+  public String normalPath() {
+    String path = text(pathStart, pathEnd);
+    var kept = new ArrayDeque<String>();
+    for (String segment : Splitter.on('/').omitEmptyStrings().split(path)) {
+      if (segment.equals("..")) kept.pollLast();
+      else if (!segment.equals(".")) kept.add(segment);
+    }
+    return "/" + String.join("/", kept) + (path.endsWith("/") && !kept.isEmpty() ? "/" : "");
+  }
+
+  /** The host and port that the client has addressed. A target that names them overrides Host. */
+  public String authority() {
+    return authorityEnd == 0 ? get(Header.HOST) : text(authorityStart, authorityEnd);
+  }
+
+  /**
+   * Puts text behind the head, and returns where it starts. So a value that had to be decoded can
+   * be named by offsets too. The array may be another one afterwards.
+   */
+  public int append(String decoded) {
+    int start = textEnd;
+    textEnd += decoded.length();
+    if (bytes.length < textEnd + Long.BYTES) {
+      bytes = Arrays.copyOf(bytes, textEnd + Long.BYTES);
+      sizeBytes = measure();
+    }
+    System.arraycopy(decoded.getBytes(ISO_8859_1), 0, bytes, start, decoded.length());
+    return start;
+  }
+
   /** Behind the question mark. */
   public int queryStart() {
-    return Math.min(pathEnd + 1, targetEnd);
+    return queryStart;
   }
 
   public int queryEnd() {
@@ -173,6 +226,8 @@ public final class RequestHead {
   }
 
   boolean keepsAlive() {
+    if (isRepeated(Header.CONNECTION))
+      return http11 && !Ascii.toLowerCase(getAll(Header.CONNECTION)).contains("close");
     for (int at = start(Header.CONNECTION), end = end(Header.CONNECTION); at < end; at++) {
       if (hasWord(at, end, "close")) return false;
     }
@@ -228,11 +283,25 @@ public final class RequestHead {
     offsets[at + 3] = (char) valueEnd;
   }
 
-  void setLine(int pathStart, int pathEnd, int targetEnd, boolean http11) {
-    this.pathStart = pathStart;
-    this.pathEnd = pathEnd;
-    this.targetEnd = targetEnd;
+  /** The target follows the method after one space, and any query follows the path after a mark. */
+  void setLine(int methodEnd, int pathEnd, int targetEnd, boolean http11) {
+    this.methodEnd = (char) methodEnd;
+    pathStart = (char) (methodEnd + 1);
+    this.pathEnd = (char) pathEnd;
+    queryStart = (char) Math.min(pathEnd + 1, targetEnd);
+    this.targetEnd = (char) targetEnd;
+    authorityStart = 0;
+    authorityEnd = 0;
     this.http11 = http11;
+  }
+
+  /** The path begins behind it. An empty one means the root, for which a slash before it serves. */
+  void setAuthority(int start, int end) {
+    authorityStart = (char) start;
+    authorityEnd = (char) end;
+    boolean isEmpty = end == pathEnd;
+    pathStart = (char) (isEmpty ? start - 1 : end);
+    if (isEmpty) pathEnd = (char) start;
   }
 
   void copyText(byte[] text, int length) {
@@ -241,6 +310,7 @@ public final class RequestHead {
       sizeBytes = measure();
     }
     System.arraycopy(text, 0, bytes, 0, length);
+    textEnd = length;
   }
 
   private int measure() {

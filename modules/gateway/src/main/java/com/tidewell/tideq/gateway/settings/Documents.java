@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Reads the attributes whose values are JSON documents. */
 public final class Documents {
   private static final int MAX_BYTES = 8_192;
-  private static final Pattern REGION = Pattern.compile("(arn:aws[a-z-]*:sqs:)[^:]*(?=:\\d{12}:)");
+  private static final Pattern REGION = Pattern.compile("arn:aws[a-z-]*:sqs:[^:]*(?=:\\d{12}:)");
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -61,10 +61,10 @@ public final class Documents {
     }
   }
 
-  /** The document with that region in each ARN of a queue. */
+  /** The document with that region, and its partition, in each ARN of a queue. */
   static String inRegion(String text, String region) {
     String escaped = region.replace("\\", "\\\\").replace("\"", "\\\"");
-    return REGION.matcher(text).replaceAll("$1" + Matcher.quoteReplacement(escaped));
+    return REGION.matcher(text).replaceAll(Matcher.quoteReplacement("arn:" + Partitions.of(region) + ":sqs:" + escaped));
   }
 
   static ObjectNode object() {

@@ -21,11 +21,38 @@ public enum Permission {
     this.action = action;
   }
 
-  /** What an action's name, or {@code *}, stands for. Empty if it cannot be shared. */
-  public static List<Permission> named(String action) {
+  /**
+   * What an action's name stands for, of all that can be shared. As in IAM, its case is ignored,
+   * {@code *} is any text and {@code ?} any character.
+   */
+  public static List<Permission> named(String pattern) {
+    String lower = Ascii.toLowerCase(pattern);
     return Stream.of(values())
-        .filter(each -> action.equals("*") || Ascii.equalsIgnoreCase(each.action, action))
+        .filter(each -> matches(lower, Ascii.toLowerCase(each.action)))
         .toList();
+  }
+
+  /** Only the last star is ever retried. A regular expression would try them all, for seconds. */
+  private static boolean matches(String pattern, String name) {
+    int at = 0;
+    int afterStar = -1;
+    int starEnd = 0;
+    for (int matched = 0; matched < name.length(); ) {
+      char wanted = at < pattern.length() ? pattern.charAt(at) : 0;
+      if (wanted == '*') {
+        afterStar = ++at;
+        starEnd = matched;
+      } else if (wanted == '?' || wanted == name.charAt(matched)) {
+        at++;
+        matched++;
+      } else if (afterStar >= 0) {
+        at = afterStar;
+        matched = ++starEnd;
+      } else {
+        return false;
+      }
+    }
+    return pattern.chars().skip(at).allMatch(c -> c == '*');
   }
 
   public String action() {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.settings;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -58,10 +59,12 @@ public final class Policy {
   /** The attribute that adds a statement to the current policy. */
   public static Map<String, String> adding(
       QueueSettings settings,
-      String queueArn,
+      QueueName queue,
+      String region,
       String label,
       List<String> accountIds,
       List<String> actions) {
+    String queueArn = queue.arn(region);
     String current = settings.documents().get(ATTRIBUTE);
     var policy =
         current == null
@@ -81,7 +84,7 @@ public final class Policy {
     put(
         added.putObject("Principal"),
         "AWS",
-        accountIds.stream().map(id -> "arn:aws:iam::" + id + ":root").toList());
+        accountIds.stream().map(id -> "arn:" + Partitions.of(region) + ":iam::" + id + ":root").toList());
     put(added, "Action", actions.stream().map(action -> ACTION_PREFIX + action).toList());
     added.put("Resource", queueArn);
     if (statements.stream().anyMatch(statement -> hasLabel(statement, label))) {
@@ -101,7 +104,7 @@ public final class Policy {
     return Map.of(ATTRIBUTE, kept.isEmpty() ? "" : policy.toString());
   }
 
-  static void check(String text, QueueName queue) {
+  static void check(String text, QueueName queue, ClusterVersion version) {
     var policy = Documents.parse(ATTRIBUTE, text);
     Documents.allowOnly(ATTRIBUTE, policy, "Version", "Id", "Statement");
     checkLabels(policy);
@@ -111,6 +114,9 @@ public final class Policy {
           "A policy may have at most " + MAX_STATEMENTS + " statements.");
     for (var statement : statements) {
       var _ = grant(statement);
+      // The last release would fail every partner's call on such a queue.
+      if (!version.isCurrent() && hasPartialWildcard(statement))
+        throw invalid("An action has a wildcard in its name. " + ClusterVersion.REMEDY);
       if (statement.has("Resource") && !namesOnly(statement.path("Resource"), queue))
         throw invalid("A Resource must be this queue's ARN, or *.");
     }
@@ -122,6 +128,12 @@ public final class Policy {
       if (policy.findValues(label).stream().anyMatch(JsonNode::isContainer))
         throw invalid(label + " must be a string.");
     }
+  }
+
+  private static boolean hasPartialWildcard(JsonNode statement) {
+    return Documents.items(statement.path("Action")).stream()
+        .map(Policy::withoutPrefix)
+        .anyMatch(name -> !name.equals("*") && (name.contains("*") || name.contains("?")));
   }
 
   private static boolean namesOnly(JsonNode resource, QueueName queue) {
@@ -157,12 +169,18 @@ public final class Policy {
   }
 
   private static List<Permission> permissionsOf(JsonNode action) {
+    var permissions = Permission.named(withoutPrefix(action));
+    if (permissions.isEmpty()) {
+      throw invalid(
+          "The action '" + Documents.text(action) + "' cannot be granted to another account.");
+    }
+    return permissions;
+  }
+
+  private static String withoutPrefix(JsonNode action) {
     String name = Documents.text(action);
     boolean prefixed = name.regionMatches(true, 0, ACTION_PREFIX, 0, ACTION_PREFIX.length());
-    var permissions = Permission.named(prefixed ? name.substring(ACTION_PREFIX.length()) : name);
-    if (permissions.isEmpty())
-      throw invalid("The action '" + name + "' cannot be granted to another account.");
-    return permissions;
+    return prefixed ? name.substring(ACTION_PREFIX.length()) : name;
   }
 
   private static List<JsonNode> statements(JsonNode policy) {

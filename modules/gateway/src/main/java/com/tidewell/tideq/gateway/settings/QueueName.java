@@ -115,6 +115,6 @@ public record QueueName(long account, String name) {
   }
 
   public String arn(String region) {
-    return "arn:aws:sqs:" + region + ":" + accountId(account) + ":" + name;
+    return "arn:" + Partitions.of(region) + ":sqs:" + region + ":" + accountId(account) + ":" + name;
   }
 }

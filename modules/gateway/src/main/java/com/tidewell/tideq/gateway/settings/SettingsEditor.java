@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.settings;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.QueueSettings;
@@ -33,12 +34,14 @@ public final class SettingsEditor {
   private static final int MAX_TAG_VALUE_LENGTH = 256;
 
   private final QueueName queue;
+  private final ClusterVersion version;
   private final boolean fifo;
   private final QueueSettings.Draft draft;
   private boolean typeWasNamed;
 
-  public SettingsEditor(QueueName queue, QueueSettings current) {
+  public SettingsEditor(QueueName queue, QueueSettings current, ClusterVersion version) {
     this.queue = queue;
+    this.version = version;
     fifo = current.rules().fifo();
     draft = new QueueSettings.Draft(current);
   }
@@ -160,7 +163,7 @@ public final class SettingsEditor {
       draft.documents.put(name, policy.toJson());
       draft.deadLetterQueue = policy.target().name();
     } else {
-      if (name.equals(Policy.ATTRIBUTE)) Policy.check(value, queue);
+      if (name.equals(Policy.ATTRIBUTE)) Policy.check(value, queue, version);
       if (name.equals(RedriveAllowPolicy.ATTRIBUTE)) {
         var _ = RedriveAllowPolicy.parse(value);
       }

@@ -21,6 +21,7 @@ class FramingFuzzTest {
     return Stream.of(
             "POST /a?b=c HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\nUser-Agent:\t a  b \r\n\r\n{}GET",
             "POST / HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n\r\n1\r\n{\r\n0a\r\n\"a\":\"bcd\"}\r\n0\r\n\r\nGET",
+            "POST http://x?a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;a=\"b;c\"\r\n{}\r\n0;d\r\nE: f\r\n\r\nGET",
             "GET / HTTP/1.0\r\n\r\n")
         .map(seed -> seed.getBytes(ISO_8859_1));
   }
@@ -38,8 +39,10 @@ class FramingFuzzTest {
     FullHttpRequest theirs = netty.readInbound();
     if (theirs.decoderResult().isSuccess()) {
       assertThat(theirs.method().name()).isEqualTo(head.text(0, head.methodEnd()));
+      if (theirs.uri().startsWith("/"))
+        assertThat(theirs.uri()).startsWith(head.text(head.pathStart(), head.pathEnd()));
       assertThat(theirs.uri())
-          .startsWith(head.text(head.pathStart(), head.pathEnd()))
+          .contains(head.text(head.pathStart(), head.pathEnd()))
           .endsWith(head.text(head.queryStart(), head.queryEnd()));
       assertThat(theirs.headers().get("user-agent", "")).isEqualTo(head.get(Header.USER_AGENT));
       assertThat(theirs.content()).isEqualTo(body);
