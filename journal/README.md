@@ -119,6 +119,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 ## Security and operations
 
 - [Securing the two ports](securing-links.md)
+- [Reading settings files](reading-settings.md)
 - [Rotating the cluster's own credentials](rotating-credentials.md)
 - [Shutting out keys and nodes](shutting-out.md)
 - [Stopping a node without failing a call](stopping-a-node.md)

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @ExtendWith(SharedCluster.class)
 class OpenTofuTest {
   @Test
-  void appliesImportsPlansNothingAndDestroys(Tenant tenant, @TempDir Path scratch) throws Exception {
+  void appliesImportsPlansNothingAndDestroys(Tenant tenant, @TempDir Path scratch)
+      throws Exception {
     var clients = new StockClients(tenant, scratch);
     var installed = Program.install("tofu");
     var tofu = installed.resolve("bin/tofu");

@@ -55,7 +55,8 @@ class HttpFormsTest {
   @ParameterizedTest
   @ValueSource(strings = {"20, 20", "20\r\nContent-Length: 20", "000000000000000000000020"})
   void aLengthMayBeRepeatedOrPadded(String length) {
-    String head = unsignedLength().replace("Transfer-Encoding: chunked", "Content-Length: " + length);
+    String head =
+        unsignedLength().replace("Transfer-Encoding: chunked", "Content-Length: " + length);
     assertServed(head + BODY);
   }
 
@@ -93,7 +94,9 @@ class HttpFormsTest {
     assertRefused(unsignedLength() + ("1;" + "a".repeat(1_000) + "\r\nx\r\n").repeat(40));
     var huge = node.connect().write(unsignedLength() + "1" + "0".repeat(16) + "\r\n\r\n" + HEALTH);
     assertThat(huge.read()).isNull();
-    assertThat(node.exchange("POST / HTTP/1.1\r\nContent-Length: " + "9".repeat(30) + "\r\n\r\n").status())
+    assertThat(
+            node.exchange("POST / HTTP/1.1\r\nContent-Length: " + "9".repeat(30) + "\r\n\r\n")
+                .status())
         .isEqualTo(413);
   }
 
@@ -121,7 +124,9 @@ class HttpFormsTest {
 
   @Test
   void anyConnectionHeaderCanAskForTheEnd() {
-    var socket = node.connect().write(HEALTH.replace("x\r\n", "x\r\nConnection: TE\r\nConnection: Close\r\n"));
+    var socket =
+        node.connect()
+            .write(HEALTH.replace("x\r\n", "x\r\nConnection: TE\r\nConnection: Close\r\n"));
 
     assertThat(socket.read().status()).isEqualTo(200);
     assertThat(socket.channel().isOpen()).isFalse();
@@ -130,10 +135,9 @@ class HttpFormsTest {
   /** The head of a chunked request. No signer covers Transfer-Encoding, since proxies change it. */
   private String unsignedLength() {
     String whole =
-        new HandSigner(node)
-            .header("X-Amz-Target", "AmazonSQS.CreateQueue")
-            .sign("/", "/\n", BODY);
-    return whole.substring(0, whole.indexOf("Content-Length")) + "Transfer-Encoding: chunked\r\n\r\n";
+        new HandSigner(node).header("X-Amz-Target", "AmazonSQS.CreateQueue").sign("/", "/\n", BODY);
+    return whole.substring(0, whole.indexOf("Content-Length"))
+        + "Transfer-Encoding: chunked\r\n\r\n";
   }
 
   /** Whole, and a byte at a time. The next request shows where this one was taken to end. */

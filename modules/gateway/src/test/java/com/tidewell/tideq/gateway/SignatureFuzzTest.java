@@ -19,13 +19,19 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The checker accepts what the AWS SDK signs, and nothing that differs in what was signed. */
 class SignatureFuzzTest {
-  private static final Pattern SIGNATURE = Pattern.compile("(?i:Signature)\\s*=\\s*\"?([0-9a-f]{64})");
-  private static final Pattern SIGNED_NAMES = Pattern.compile("(?i:SignedHeaders)\\s*=\\s*\"?([a-z0-9;-]+)");
+  private static final Pattern SIGNATURE =
+      Pattern.compile("(?i:Signature)\\s*=\\s*\"?([0-9a-f]{64})");
+  private static final Pattern SIGNED_NAMES =
+      Pattern.compile("(?i:SignedHeaders)\\s*=\\s*\"?([a-z0-9;-]+)");
   private static final String REQUEST =
       new TestNode().request("ListQueues", "{}", "X-Note", "a  b", "X-Note", "c");
 
   static Stream<byte[]> seeds() {
-    return Stream.of(REQUEST, REQUEST.replace(", ", ","), REQUEST.replace("a  b", "a\tb"), REQUEST.replace("POST /", "POST http://node.test//a/../"))
+    return Stream.of(
+            REQUEST,
+            REQUEST.replace(", ", ","),
+            REQUEST.replace("a  b", "a\tb"),
+            REQUEST.replace("POST /", "POST http://node.test//a/../"))
         .map(seed -> seed.getBytes(ISO_8859_1));
   }
 
@@ -81,7 +87,8 @@ class SignatureFuzzTest {
 
   /** Without what a signer leaves out of a request for the root. */
   private static String normalLine(String line) {
-    String path = line.replaceFirst("(\\?&*)? HTTP/1.\\d$", "/").replaceFirst(" (?i:https?)://[^/]+", " ");
+    String path =
+        line.replaceFirst("(\\?&*)? HTTP/1.\\d$", "/").replaceFirst(" (?i:https?)://[^/]+", " ");
     for (String last = ""; !path.equals(last); ) {
       last = path;
       path = path.replaceFirst("/\\.?/|(/[^/]+)?/\\.\\./", "/");

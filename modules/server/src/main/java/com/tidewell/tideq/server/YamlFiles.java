@@ -1,29 +1,25 @@
 package com.tidewell.tideq.server;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.primitives.Primitives;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JavaType;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.exc.MismatchedInputException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.Node;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
-/** Reads and writes settings files. Whatever is wrong with one is refused by name. */
+/** Reads and writes settings files. Whatever is wrong with one is refused by name or line. */
 public final class YamlFiles {
-  private static final YAMLMapper MAPPER =
+  private static final YAMLMapper WRITER =
       YAMLMapper.builder()
-          .disable(
-              DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
-              DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
           .changeDefaultPropertyInclusion(
               value -> value.withValueInclusion(JsonInclude.Include.NON_EMPTY))
@@ -31,73 +27,45 @@ public final class YamlFiles {
 
   private YamlFiles() {}
 
+  /** The type is a record, with a component for each setting. */
   public static <T> T read(Path file, Class<T> type) throws IOException {
-    try (var in = Files.newInputStream(file)) {
-      var tree = MAPPER.readTree(in);
-      UserException.require(!tree.isMissingNode() && !tree.isNull(), file + " is empty");
-      UserException.require(
-          tree.isObject(), file + " must hold settings, as lines of 'name: value'");
-      requireKnownNames(file, tree, MAPPER.constructType(type));
-      return MAPPER.treeToValue(tree, type);
-    } catch (JacksonException e) {
-      throw new UserException(file + ": " + problem(e), e);
+    var documents = documentsIn(file);
+    UserException.require(!documents.isEmpty(), file + " is empty");
+    try {
+      if (documents.size() > 1)
+        throw YamlBinder.problem(
+            documents.get(1), "a second document begins. Remove the '---' before it.");
+      return YamlBinder.bind(documents.getFirst(), type);
+    } catch (UserException e) {
+      throw new UserException(file + ": " + e.getMessage(), e);
     }
   }
 
   /** Only the owner may read the new file, since settings hold secrets. */
   public static void create(Path file, Object value) throws IOException {
-    PrivateFiles.create(file, MAPPER.writeValueAsString(value));
+    PrivateFiles.create(file, WRITER.writeValueAsString(value));
   }
 
-  /** Done first, since a mistyped name would otherwise be reported as a missing setting. */
-  private static void requireKnownNames(Path file, JsonNode value, JavaType type) {
-    if (type.isCollectionLikeType()) {
-      for (var element : value) {
-        UserException.require(!element.isNull(), file + ": a list has an empty entry");
-        requireKnownNames(file, element, type.getContentType());
-      }
-    } else if (type.isRecordType()) {
-      var known = new TreeMap<String, JavaType>();
-      for (var setting : type.getRawClass().getRecordComponents()) {
-        known.put(setting.getName(), MAPPER.constructType(setting.getGenericType()));
-      }
-      for (var given : value.properties()) {
-        var settingType = known.get(given.getKey());
-        if (settingType == null) {
-          throw new UserException(
-              "%s: there is no setting '%s'. The settings here are %s."
-                  .formatted(file, given.getKey(), String.join(", ", known.keySet())));
-        }
-        requireKnownNames(file, given.getValue(), settingType);
-      }
+  /** Those that are not empty, with every alias replaced by what it names. */
+  private static List<Node> documentsIn(Path file) throws IOException {
+    var settings = LoadSettings.builder().setMaxAliasesForCollections(Integer.MAX_VALUE).build();
+    var documents = new ArrayList<Node>();
+    try (var in = Files.newInputStream(file)) {
+      new Compose(settings).composeAllFromInputStream(in).forEach(documents::add);
+    } catch (YamlEngineException e) {
+      throw new UserException(file + ": " + problem(e), e);
     }
+    documents.removeIf(YamlBinder::isNull);
+    return documents;
   }
 
-  private static String problem(JacksonException e) {
-    if (e.getCause() instanceof UserException cause) return String.valueOf(cause.getMessage());
+  private static String problem(YamlEngineException e) {
     // The parser's own message quotes the line, which may hold the secret.
-    if (e.getCause() instanceof MarkedYamlEngineException syntax) {
+    if (e instanceof MarkedYamlEngineException syntax) {
       return syntax.getProblemMark().map(mark -> "line " + (mark.getLine() + 1) + ": ").orElse("")
           + syntax.getProblem();
     }
-    if (e.getOriginalMessage().startsWith("Duplicate")) {
-      return "line %d: setting %s is given twice"
-          .formatted(
-              e.getLocation().getLineNr(),
-              e.getOriginalMessage().replaceAll("[^\"]*\"(.*)\"", "'$1'"));
-    }
-    var setting = e.getPath().isEmpty() ? null : e.getPath().getLast().getPropertyName();
-    if (setting != null && e instanceof MismatchedInputException mismatch) {
-      return "setting '%s' must be %s".formatted(setting, kind(mismatch.getTargetType()));
-    }
-    return (setting == null ? "" : "setting '" + setting + "': ") + e.getOriginalMessage();
-  }
-
-  private static String kind(Class<?> type) {
-    if (type == boolean.class) return "true or false";
-    if (type == String.class) return "text";
-    return Number.class.isAssignableFrom(Primitives.wrap(type))
-        ? "a whole number, without a unit"
-        : "a list of entries, each beginning with '- '";
+    if (e.getCause() instanceof CharacterCodingException) return "save it as UTF-8";
+    return String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
   }
 }

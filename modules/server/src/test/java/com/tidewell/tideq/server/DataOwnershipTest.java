@@ -216,8 +216,11 @@ class DataOwnershipTest {
   private void startAndStop(Path nodeDir) throws IOException {
     var config = NodeConfig.read(nodeDir);
     var disk = NodeServer.openDisk(nodeDir, config, failures::add);
-    try {
-      new NodeServer(config, nodeDir, disk, _ -> null, failures::add).close();
+    try (var server = new NodeServer(config, nodeDir, disk, _ -> null, failures::add)) {
+      // Closing is a crash, which could leave no trace of the run.
+      var saved = new CompletableFuture<Boolean>();
+      server.storage().checkpoint(() -> saved.complete(true));
+      saved.join();
     } catch (UserException e) {
       disk.close();
       throw e;

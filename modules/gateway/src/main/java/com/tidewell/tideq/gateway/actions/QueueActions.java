@@ -40,7 +40,8 @@ final class QueueActions {
     exchange.checkPrefix(name);
     var tags = params.textMap(params.has("tags") ? "tags" : "Tags");
     var version = exchange.context().backend().version();
-    var editor = new SettingsEditor(name, SettingsEditor.defaults(fifo), version).set(attributes).tag(tags);
+    var editor =
+        new SettingsEditor(name, SettingsEditor.defaults(fifo), version).set(attributes).tag(tags);
     var result = urlOf(exchange, name);
     return SettingsActions.deadLetterRule(exchange, name, attributes)
         .thenCompose(rule ->

@@ -90,7 +90,8 @@ final class SettingsActions {
     return edit(
         exchange,
         exchange.unlessUnique(List.of(label, accountIds, actions)),
-        (editor, current) -> editor.set(Policy.adding(current, queue, region, label, accountIds, actions)));
+        (editor, current) ->
+            editor.set(Policy.adding(current, queue, region, label, accountIds, actions)));
   }
 
   static CompletableFuture<Result> removePermission(Exchange exchange) {

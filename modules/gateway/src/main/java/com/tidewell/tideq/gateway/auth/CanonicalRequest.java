@@ -1,14 +1,13 @@
 package com.tidewell.tideq.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Words;
-import com.tidewell.tideq.gateway.wire.Form;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 
 /** Writes the form of a request that Signature Version 4 signs. */

@@ -2,7 +2,6 @@ package com.tidewell.tideq.gateway.auth;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
-import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.Hex;
 import com.tidewell.tideq.gateway.http.Words;
 import com.tidewell.tideq.gateway.wire.SqsError;

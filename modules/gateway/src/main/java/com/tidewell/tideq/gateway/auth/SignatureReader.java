@@ -1,11 +1,6 @@
 package com.tidewell.tideq.gateway.auth;
 
 import static com.tidewell.tideq.gateway.auth.Signature.TIMESTAMP_LENGTH;
-import io.netty.handler.codec.DateFormatter;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
-import static com.tidewell.tideq.gateway.auth.SignatureChecker.ALGORITHM;
 import static com.tidewell.tideq.gateway.auth.SignatureChecker.incomplete;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -14,8 +9,12 @@ import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Words;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
+import io.netty.handler.codec.DateFormatter;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 
 /** Finds a signature's parts in a head, and makes the checks that need no key. For one loop. */
 public final class SignatureReader {
@@ -78,8 +77,7 @@ public final class SignatureReader {
     }
     return text[start - 1] == '/'
         && head.is(end, signature.scopeEnd, SCOPE_END)
-        && Words.get(text, signature.scopeStart())
-            == Words.get(text, signature.timestampStart);
+        && Words.get(text, signature.scopeStart()) == Words.get(text, signature.timestampStart);
   }
 
   /** AWS looks for X-Amz-Date as a header and in the query, and then for Date. */

@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
-/** The parts of a signature that a query holds: all in a presigned URL, or else at most the date. */
+/**
+ * The parts of a signature that a query holds: all in a presigned URL, or else at most the date.
+ */
 final class SignedQuery {
   static final String SIGNATURE = "X-Amz-Signature";
 

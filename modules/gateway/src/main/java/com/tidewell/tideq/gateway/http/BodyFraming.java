@@ -1,12 +1,12 @@
 package com.tidewell.tideq.gateway.http;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static com.tidewell.tideq.gateway.http.HeadParser.isBlank;
 import static com.tidewell.tideq.gateway.http.HeadParser.isToken;
 import static com.tidewell.tideq.gateway.http.HeadParser.require;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.netty.buffer.ByteBuf;
 import java.util.HexFormat;
 

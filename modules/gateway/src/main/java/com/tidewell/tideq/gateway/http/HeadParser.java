@@ -1,10 +1,11 @@
 package com.tidewell.tideq.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.regex.Pattern;
+
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.base.MalformedException;
 import io.netty.buffer.ByteBuf;
+import java.util.regex.Pattern;
 
 /**
  * Parses the heads of one loop's requests. It is strict, so that a proxy in front cannot disagree

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import java.util.ArrayDeque;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.util.Arrays;
 import java.util.StringJoiner;
 

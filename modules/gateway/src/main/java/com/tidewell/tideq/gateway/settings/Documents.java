@@ -64,7 +64,9 @@ public final class Documents {
   /** The document with that region, and its partition, in each ARN of a queue. */
   static String inRegion(String text, String region) {
     String escaped = region.replace("\\", "\\\\").replace("\"", "\\\"");
-    return REGION.matcher(text).replaceAll(Matcher.quoteReplacement("arn:" + Partitions.of(region) + ":sqs:" + escaped));
+    return REGION
+        .matcher(text)
+        .replaceAll(Matcher.quoteReplacement("arn:" + Partitions.of(region) + ":sqs:" + escaped));
   }
 
   static ObjectNode object() {

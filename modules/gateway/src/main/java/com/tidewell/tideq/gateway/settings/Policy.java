@@ -1,11 +1,11 @@
 package com.tidewell.tideq.gateway.settings;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
@@ -84,7 +84,9 @@ public final class Policy {
     put(
         added.putObject("Principal"),
         "AWS",
-        accountIds.stream().map(id -> "arn:" + Partitions.of(region) + ":iam::" + id + ":root").toList());
+        accountIds.stream()
+            .map(id -> "arn:" + Partitions.of(region) + ":iam::" + id + ":root")
+            .toList());
     put(added, "Action", actions.stream().map(action -> ACTION_PREFIX + action).toList());
     added.put("Resource", queueArn);
     if (statements.stream().anyMatch(statement -> hasLabel(statement, label))) {

@@ -115,6 +115,13 @@ public record QueueName(long account, String name) {
   }
 
   public String arn(String region) {
-    return "arn:" + Partitions.of(region) + ":sqs:" + region + ":" + accountId(account) + ":" + name;
+    return "arn:"
+        + Partitions.of(region)
+        + ":sqs:"
+        + region
+        + ":"
+        + accountId(account)
+        + ":"
+        + name;
   }
 }

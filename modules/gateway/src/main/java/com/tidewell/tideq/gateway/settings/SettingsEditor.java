@@ -1,10 +1,10 @@
 package com.tidewell.tideq.gateway.settings;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;

@@ -174,10 +174,8 @@ record Founding(
             "only one of %s and %s has a zone. Give one to all nodes, or to none."
                 .formatted(other, host.host()));
       }
-      if (zone != null && zone.equalsIgnoreCase(host.zone()) && !zone.equals(host.zone())) {
-        throw new UserException(
-            "zones '%s' and '%s' differ only in case".formatted(zone, host.zone()));
-      }
+      Hosts.requireOneSpelling("zone", zone, host.zone());
+      Hosts.requireOneSpelling("machine", founder.machine(), host.machineName());
     }
   }
 

@@ -1,12 +1,16 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.UserException;
+import java.net.URI;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,13 @@ record Hosts(
   static final int PEER_PORT_OFFSET = 1000;
 
   private static final int MAX_PORT = 65_535;
+  private static final int MAX_NAME_LENGTH = 253;
+
+  /** By RFC 1123. The last label is never a number, so a mistyped address is no name. */
+  private static final Pattern HOST_NAME =
+      Pattern.compile(
+          "((?!-)[a-z0-9-]{1,63}(?<!-)\\.)*(?![0-9]+\\.?$)(?!-)[a-z0-9-]{1,63}(?<!-)\\.?");
+
   private static final String LOOPBACK = "127.0.0.1";
 
   /**
@@ -40,12 +51,41 @@ record Hosts(
       @Nullable Long maxDiskMb) {
     Host {
       UserException.require(host != null && !host.isBlank(), "each node needs a host");
-      UserException.require(
-          InetAddresses.isInetAddress(host) || host.matches("[A-Za-z0-9][A-Za-z0-9.-]*"),
-          "host must be a name or an IP address, without a port, not '" + host + "'");
+      host = canonical(host);
       UserException.require(
           zone == null || zone.matches("\\w([\\w. -]*\\w)?"),
           "zone must be a plain name, such as eu-west-1a, not '" + zone + "'");
+      UserException.require(
+          machine == null || machine.matches("\\w([\\w.:/ -]*\\w)?"),
+          "machine must be a plain name, such as rack4-host2, not '" + machine + "'");
+    }
+
+    /** Two spellings of one host must not pass for two machines. */
+    private static String canonical(String host) {
+      if (host.matches("[0-9A-Fa-f:.]+") && InetAddresses.isInetAddress(host)) {
+        var address = InetAddresses.forString(host);
+        UserException.require(
+            !address.isAnyLocalAddress(), "host must be where others reach it, not " + host);
+        return InetAddresses.toAddrString(address);
+      }
+      String name = Ascii.toLowerCase(host);
+      UserException.require(
+          name.length() <= MAX_NAME_LENGTH && HOST_NAME.matcher(name).matches() && fitsInUrl(name),
+          "host must be a name or an IP address, without a port, not '" + host + "'");
+      return name;
+    }
+
+    private static boolean fitsInUrl(String name) {
+      return URI.create("//" + name).getHost() != null;
+    }
+
+    /** A final dot changes how a name is looked up, and not what it names. */
+    private String bareHost() {
+      return CharMatcher.is('.').trimTrailingFrom(host);
+    }
+
+    String machineName() {
+      return Objects.requireNonNullElse(machine, bareHost());
     }
 
     int clientPort() {
@@ -71,7 +111,7 @@ record Hosts(
           address(linkPort()),
           (https ? "https://" : "http://") + address(clientPort()),
           zone,
-          Objects.requireNonNullElse(machine, host));
+          machineName());
     }
 
     private static int checked(int port) {
@@ -88,11 +128,19 @@ record Hosts(
     if (cellSize != null) NodeConfig.requireCellSize(cellSize);
     var taken = new HashSet<String>();
     for (var node : nodes) {
-      for (var address : List.of(node.address(node.clientPort()), node.address(node.linkPort()))) {
+      for (int port : List.of(node.clientPort(), node.linkPort())) {
+        var address = HostAndPort.fromParts(node.bareHost(), port).toString();
         UserException.require(
             taken.add(address), address + " is used twice. Give each node on a host its own port.");
       }
     }
+  }
+
+  /** A second spelling of one zone or machine would put two replicas where they fail together. */
+  static void requireOneSpelling(String kind, @Nullable String known, @Nullable String given) {
+    UserException.require(
+        known == null || known.equals(given) || !known.equalsIgnoreCase(given),
+        "%ss '%s' and '%s' differ only in case".formatted(kind, known, given));
   }
 
   static Hosts onLoopback(int count, int firstPort) {

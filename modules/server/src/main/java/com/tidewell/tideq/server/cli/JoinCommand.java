@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -104,13 +105,15 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
         replaces == null || cluster.nodes().stream().anyMatch(node -> node.id() == replaces),
         "--replaces: the cluster file has no node " + replaces);
     var config = founding.config(1, host);
-    if (zone != null) confirmIfNew(zone);
+    var members = tideq().admin("ListNodes", Map.of());
+    for (String known : members.findValuesAsString("machine"))
+      Hosts.requireOneSpelling("machine", known, host.machineName());
+    if (zone != null) confirmIfNew(zone, new TreeSet<>(members.findValuesAsString("zone")));
     NodeProcess.requireUnused(dir, config);
   }
 
   /** A second name for one zone would put two replicas where they fail together. */
-  private void confirmIfNew(String wanted) {
-    var zones = new TreeSet<>(tideq().admin("ListNodes", Map.of()).findValuesAsString("zone"));
+  private void confirmIfNew(String wanted, Set<String> zones) {
     if (zones.contains(wanted)) return;
     confirmation.require(
         "adds the zone %s, which must not fail together with any of %s"

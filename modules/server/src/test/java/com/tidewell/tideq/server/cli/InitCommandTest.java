@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.NodeConfig.Member;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -76,6 +77,25 @@ class InitCommandTest {
           memoryMb: 256  | memoryMb: 64         | memoryMb must be 256
           "2001:db8::7"  | b.example.com:9324   | without a port
           "2001:db8::7"  | 127.0.0.1            | all nodes on loopback, or none
+          "2001:db8::7"  | 127.0.1.256          | line 5: host must be a name or an IP address
+          "2001:db8::7"  | 10.0.0.010           | host must be a name or an IP address
+          "2001:db8::7"  | 10.1                 | host must be a name or an IP address
+          "2001:db8::7"  | 167772161            | host must be a name or an IP address
+          "2001:db8::7"  | a..test              | host must be a name or an IP address
+          "2001:db8::7"  | a-.test              | host must be a name or an IP address
+          "2001:db8::7"  | a.4test              | host must be a name or an IP address
+          "2001:db8::7"  | 0.0.0.0              | where others reach it
+          "2001:db8::7"  | A.Example.com.       | a.example.com:9324 is used twice
+          zone: west     | machine: rack\u00a04  | machine must be a plain name
+          west}          | west, machine: A.example.com} | differ only in case
+          zone: west     | zone: *w             | line 5: found undefined alias w
+          zone: west     | zone: !env WEST      | line 5: setting 'zone' has a tag
+          zone: west     | zone: [west]         | setting 'zone' must be one value
+          port: 9400     | port: 09400          | line 4: setting 'port' must be a whole number
+          port: 9400     | port: 4294976696     | setting 'port' is too large
+          port: 9400     | <<: {port: 9400}     | no setting '<<'
+          {host: "2001:db8::7", zone: west} | b.test | line 5: an entry of setting 'nodes' must hold settings
+          publicUrl: https://queues.example.com | behindTlsProxy: 2 | must be true or false
           https://queues | queues               | publicUrl must be like
           """)
   void aMistakeIsRefusedBeforeAnythingIsWritten(String right, String wrong, String complaint)
@@ -84,6 +104,66 @@ class InitCommandTest {
 
     assertThat(errors.toString()).contains(complaint).hasLineCount(1);
     assertThat(dir.resolve("out")).doesNotExist();
+  }
+
+  @Test
+  void anAliasStandsForWhatItsAnchorNames() throws IOException {
+    var hosts =
+        """
+        nodes:
+          - {host: a.test, zone: &z west, memoryMb: &m 512}
+          - {host: b.test, zone: *z, memoryMb: *m}
+          - {host: c.test, zone: east}
+        """;
+
+    assertThat(init(hosts)).isZero();
+
+    var second = NodeConfig.read(dir.resolve("out/node2"));
+    assertThat(second.founders()).map(Member::zone).containsExactly("west", "west", "east");
+    assertThat(second.memoryMb()).isEqualTo(512);
+    assertThat(errors.toString()).contains("with two zones");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.10", "010", "1e3", "0x1F", "True", "no", "1_000"})
+  void aNameThatLooksLikeSomethingElseStaysAsItIsWritten(String name) throws IOException {
+    assertThat(init("nodes: [{host: a.test, zone: %s, machine: %<s}]".formatted(name))).isZero();
+
+    var founder = NodeConfig.read(dir.resolve("out/node1")).founders().getFirst();
+    assertThat(List.of(founder.zone(), founder.machine())).containsOnly(name);
+  }
+
+  @Test
+  void everySpellingOfAHostIsOneMachine() throws IOException {
+    var hosts =
+        """
+        nodes:
+          - {host: a.test}
+          - {host: A.Test., port: 9400}
+          - {host: "2001:db8::7"}
+          - {host: "2001:DB8:0::0007", port: 9400}
+        """;
+
+    assertThat(init(hosts)).isZero();
+
+    assertThat(NodeConfig.read(dir.resolve("out/node1")).founders())
+        .map(Member::machine)
+        .containsExactly("a.test", "a.test", "2001:db8::7", "2001:db8::7");
+  }
+
+  @Test
+  void markersMaySurroundTheSettingsButNotPartThem() throws IOException {
+    assertThat(init(HOSTS + "---\nshards: 7\n")).isEqualTo(1);
+    assertThat(errors.toString()).contains("line 7: a second document");
+
+    assertThat(init("---\n" + HOSTS + "---\n")).isZero();
+  }
+
+  @Test
+  void aLineThatIsIndentedTooFarIsNotTakenForTheRestOfAName() throws IOException {
+    assertThat(init("nodes:\n  - host: a.test\n    zone: west\n     - b.test\n")).isEqualTo(1);
+
+    assertThat(errors.toString()).contains("line 3: setting 'zone' runs on");
   }
 
   @Test
