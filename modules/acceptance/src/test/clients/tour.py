@@ -129,7 +129,7 @@ def other_forms_of_a_signature_are_accepted():
     dated.meta.events.register("before-sign", lambda request, **_: request.headers.add_header("Date", "now"))
     dated.list_queues()
     if dated.meta.service_model.protocol == "query":
-        with urllib.request.urlopen(dated.generate_presigned_url("list_queues", HttpMethod="GET")) as answer:
+        with urllib.request.urlopen(clients[0].generate_presigned_url("list_queues", HttpMethod="GET")) as answer:
             assert b"ListQueuesResult" in answer.read()
 
 

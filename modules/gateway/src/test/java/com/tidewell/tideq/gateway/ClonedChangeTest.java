@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
@@ -80,12 +81,15 @@ class ClonedChangeTest {
   void onlyAGrantThatIsThereAsAskedOrNotThereIsAlreadySo() {
     var none = SettingsEditor.defaults(false);
     List<String> accounts = List.of("000000000001", "000000000002");
-    var policy = Policy.adding(none, "*", "a", accounts, List.of("SendMessage"));
-    var granted = new SettingsEditor(new QueueName(1, "jobs"), none).set(policy).settings();
+    var jobs = new QueueName(1, "jobs");
+    var version = new ClusterVersion(ClusterVersion.CURRENT);
+    var policy = Policy.adding(none, jobs, "r", "a", accounts, List.of("SendMessage"));
+    var granted = new SettingsEditor(jobs, none, version).set(policy).settings();
 
-    assertThatThrownBy(() -> Policy.adding(granted, "*", "a", accounts, List.of("SendMessage")))
+    assertThatThrownBy(
+            () -> Policy.adding(granted, jobs, "r", "a", accounts, List.of("SendMessage")))
         .isInstanceOf(AlreadySoException.class);
-    assertThatThrownBy(() -> Policy.adding(granted, "*", "a", accounts, List.of("*")))
+    assertThatThrownBy(() -> Policy.adding(granted, jobs, "r", "a", accounts, List.of("*")))
         .isInstanceOf(SqsException.class);
     assertThatThrownBy(() -> Policy.removing(none, "a")).isInstanceOf(AlreadySoException.class);
   }

@@ -1,11 +1,11 @@
 package com.tidewell.tideq.gateway;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PolicyTest {
   private final TestNode node = new TestNode();
@@ -76,7 +76,12 @@ class PolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"cn-north-1, aws-cn", "us-gov-west-1, aws-us-gov", "us-isob-east-1, aws-iso-b", "us-east-1, aws"})
+  @CsvSource({
+    "cn-north-1, aws-cn",
+    "us-gov-west-1, aws-us-gov",
+    "us-isob-east-1, aws-iso-b",
+    "us-east-1, aws"
+  })
   void arnsAreInThePartitionOfTheCallersRegion(String region, String partition) {
     String target = "arn:aws:sqs:eu-west-1:111122223333:jobs";
     String source = redriving("{'deadLetterTargetArn':'" + target + "','maxReceiveCount':3}");

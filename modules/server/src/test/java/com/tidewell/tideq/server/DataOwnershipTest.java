@@ -9,6 +9,7 @@ import com.tidewell.tideq.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -216,7 +217,7 @@ class DataOwnershipTest {
   private void startAndStop(Path nodeDir) throws IOException {
     var config = NodeConfig.read(nodeDir);
     var disk = NodeServer.openDisk(nodeDir, config, failures::add);
-    try (var server = new NodeServer(config, nodeDir, disk, _ -> null, failures::add)) {
+    try (var server = new NodeServer(config, nodeDir, disk, _ -> List.of(), failures::add)) {
       // Closing is a crash, which could leave no trace of the run.
       var saved = new CompletableFuture<Boolean>();
       server.storage().checkpoint(() -> saved.complete(true));
