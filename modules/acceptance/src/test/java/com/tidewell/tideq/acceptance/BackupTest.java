@@ -121,7 +121,9 @@ class BackupTest {
                       "acme",
                       "--yes")
                   .succeeds())
-          .contains("1 tenant and 1 queue", "Messages are not in a backup");
+          .contains("1 tenant and 1 queue", "Messages are not in a backup", "Check its keys");
+      assertThat(fresh.run("tenant", "show", "acme").succeeds()).containsIgnoringCase("suspended");
+      fresh.run("tenant", "resume", "acme").succeeds();
 
       var url = sqs.getQueueUrl(r -> r.queueName("invoices")).queueUrl();
       assertThat(

@@ -21,6 +21,8 @@ public interface Admin {
 
   Backups backups();
 
+  Orphans orphans();
+
   /** This node alone. */
   ClusterStatus.NodeStatus self();
 

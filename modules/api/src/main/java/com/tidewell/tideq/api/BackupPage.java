@@ -65,13 +65,6 @@ public record BackupPage(
     return new BackupPage(revision, tenants, queues, where);
   }
 
-  public BackupPage withTenantsSuspended() {
-    var changed =
-        tenants.stream()
-            .map(saved -> new SavedTenant(saved.tenant.with(Tenant.State.SUSPENDED), saved.keys));
-    return new BackupPage(revision, changed.toList(), queues, place);
-  }
-
   public BackupPage withKeys(UnaryOperator<TenantKey> change) {
     var changed =
         tenants.stream()

@@ -186,6 +186,11 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** Confirms with a quorum that the route is current. */
   record Check() implements Call<Reply.Done> {}
 
+  /**
+   * Gives a page of the shard's subjects that are configured and not dropped. It needs no route.
+   */
+  record ListSubjects(long afterSubject) implements Call<Reply.Subjects> {}
+
   /** From a follower: that tenant has spent its share of the follower's memory. */
   record Crowded(long account) implements Call<Reply.Done> {}
 

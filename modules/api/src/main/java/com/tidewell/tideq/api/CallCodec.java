@@ -54,6 +54,8 @@ final class CallCodec {
       case Call.Crowded crowded -> CallHead.write(out, CallKind.CROWDED).signed(crowded.account());
       case Call.FindArrivals find ->
           CallHead.write(out, CallKind.FIND_ARRIVALS).number(find.sourceSubject());
+      case Call.ListSubjects list ->
+          CallHead.write(out, CallKind.LIST_SUBJECTS).number(list.afterSubject());
       case Call.Check _ -> CallHead.write(out, CallKind.CHECK);
       case Call.Configure configure ->
           CallHead.write(out, CallKind.CONFIGURE, configure.owner())
@@ -126,6 +128,7 @@ final class CallCodec {
       case FIND_CLAIM -> new Call.FindClaim(head.attempt(), head.stamp());
       case CROWDED -> new Call.Crowded(in.signed());
       case FIND_ARRIVALS -> new Call.FindArrivals(in.number());
+      case LIST_SUBJECTS -> new Call.ListSubjects(in.number());
       case CHECK -> new Call.Check();
       case CONFIGURE -> new Call.Configure(head.owner(in), Rules.decode(in), in.bool());
       case DROP -> new Call.Drop(head.owner(in));

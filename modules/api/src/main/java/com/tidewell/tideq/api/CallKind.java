@@ -28,7 +28,9 @@ public enum CallKind {
   FIND_RECORDED_PURGE,
   MEASURE,
   START_TASK,
-  MOVE_STEP;
+  MOVE_STEP,
+  /** From version 7. */
+  LIST_SUBJECTS;
 
   static final CallKind[] ALL = values();
 

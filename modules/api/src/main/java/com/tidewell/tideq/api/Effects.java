@@ -22,6 +22,7 @@ public final class Effects {
           FIND_CLAIM,
           CHECK,
           MEASURE,
+          LIST_SUBJECTS,
           LIST_REDRIVES ->
           false;
       default -> true;

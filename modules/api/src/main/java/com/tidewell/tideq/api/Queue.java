@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * A queue's entry in the catalog, which is also the route to it.
@@ -31,6 +32,10 @@ public record Queue(
 
   /** Begins the form that has an ID. The earlier one begins with an account, and none has this. */
   private static final long WITH_ID = 0;
+
+  public static long newId(RandomGenerator random) {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
 
   /**
    * What its shards are to record. A queue with no ID gets a hash, so that every node and every

@@ -211,6 +211,23 @@ public sealed interface Reply extends Encodable {
   /** The highest number taken from a source, or 0, as of that time in the target's stream. */
   record Arrivals(long lastNumber, long streamMillis) implements Reply {}
 
+  /** The next page starts after {@code resumeAfter}, unless that is 0. */
+  record Subjects(List<Subject> subjects, long resumeAfter) implements Reply {}
+
+  /** What a shard knows of the queue that has a subject. */
+  record Subject(long subject, @Nullable Owner owner, Rules rules) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(subject).bool(owner != null);
+      if (owner != null) out.value(owner);
+      out.value(rules);
+    }
+
+    static Subject decode(Decoder in) {
+      return new Subject(in.number(), in.bool() ? Owner.decode(in) : null, Rules.decode(in));
+    }
+  }
+
   /** Any call may get this. */
   record Refused(Refusal refusal) implements Reply {}
 

@@ -53,6 +53,8 @@ final class ReplyCodec {
         out.choice(ReplyKind.STEPPED).bool(step.isSpent()).number(step.moved());
         out.number(step.moving()).choice(step.outcome());
       }
+      case Reply.Subjects page ->
+          out.choice(ReplyKind.SUBJECTS).list(page.subjects()).number(page.resumeAfter());
       case Reply.Refused refused -> out.choice(ReplyKind.REFUSED).choice(refused.refusal());
       case Reply.Retry retry -> out.choice(ReplyKind.RETRY).number(retry.leader());
     }
@@ -81,6 +83,7 @@ final class ReplyCodec {
       case STEPPED ->
           new Reply.Stepped(
               in.bool(), in.number(), in.number(), in.choice(Reply.Stepped.Outcome.values()));
+      case SUBJECTS -> new Reply.Subjects(in.list(Reply.Subject::decode), in.number());
       case REFUSED -> new Reply.Refused(in.choice(REFUSALS));
       case RETRY -> new Reply.Retry(in.smallNumber());
     };

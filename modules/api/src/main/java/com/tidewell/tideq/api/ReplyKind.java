@@ -20,7 +20,8 @@ public enum ReplyKind {
   ARRIVALS,
   EXTENT,
   STARTED,
-  STEPPED;
+  STEPPED,
+  SUBJECTS;
 
   static final ReplyKind[] ALL = values();
 

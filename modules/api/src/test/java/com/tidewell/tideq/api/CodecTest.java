@@ -40,6 +40,7 @@ class CodecTest {
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
         new Call.Configure(new Rules(false, 60, 100, null)),
         new Call.Drop(),
+        new Call.ListSubjects(12),
         new Call.StartRedrive(-2, PART, 500, 77, new Redrive.Start(-3, 1, 4, "jobs")),
         new Call.Receive(1, 30, 0, 7, false, Allowance.ANY, true, 3),
         new Call.StartTask(2, null, 0),
@@ -83,6 +84,11 @@ class CodecTest {
     var origin = new Message.Origin(6, 7, PART);
     return List.<Reply>of(
         new Reply.Done(),
+        new Reply.Subjects(
+            List.of(
+                new Reply.Subject(3, null, new Rules(true, 60, 100, null)),
+                new Reply.Subject(4, new Owner(5, 7, "orders"), new Rules(false, 60, 100, null))),
+            4),
         new Reply.Sent(List.of(1L, 1L << 40)),
         new Reply.Messages(
             List.of(

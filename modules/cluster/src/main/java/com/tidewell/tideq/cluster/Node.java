@@ -137,7 +137,7 @@ public final class Node {
       control.start();
       var widener = new AutoWidener(catalog, index, directories.getFirst());
       new Steward(catalog, control, spec.replaceAfterMillis(), spec.weighing(), widener).start();
-      directories.getFirst().startChores();
+      directories.getFirst().startChores(control::noteOrphans);
     });
 
     var backends = new ArrayList<Backend>();
@@ -150,7 +150,8 @@ public final class Node {
               directory.queues(),
               directory.directory(),
               directory.tenants(),
-              new LaneAdmin(loop, catalog, index, control, directory.backups()),
+              new LaneAdmin(
+                  loop, catalog, index, control, directory.backups(), directory.orphans()),
               storage.version()));
     }
     return new Node(catalog, hosting, control, backends, sizes, flow);

@@ -22,7 +22,6 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -59,7 +58,6 @@ class BackupTest {
 
   /** The file is the same whether or not the key was revoked after it. */
   @Test
-  @KnownBug("A backup that is restored to another cluster revives keys that were revoked since")
   void aNewClusterRefusesAKeyThatWasRevokedAfterTheBackup() {
     var backup = backUp();
     cluster.on(1, node -> node.tenants().revokeKey(KEY.id()));

@@ -13,6 +13,7 @@ import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
@@ -266,6 +267,11 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  @Override
+  public Orphans orphans() {
+    throw new UnsupportedOperationException("orphans need real shards");
   }
 
   @Override

@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Reply.Purged.Standing;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Management {
   private static final long MOVES_POLL_MILLIS = 20;
   private static final int MOVES_POLLS = 100;
+  private static final int SPACES_PER_PAGE = 256;
 
   private final Shard shard;
   private final Stores stores;
@@ -85,6 +87,34 @@ final class Management {
                     subject,
                     Profile::asDropped,
                     exchange.ifSure(() -> stores.raiseFloor(subject, last, done(exchange))))));
+  }
+
+  void listSubjects(Exchange exchange, Call.ListSubjects call) {
+    Runnable list =
+        () -> {
+          if (shard.leads()) exchange.answer(subjectsAfter(call.afterSubject()));
+          else exchange.retry();
+        };
+    stores.state().replica().barrier(exchange.ifSure(list));
+  }
+
+  private Reply.Subjects subjectsAfter(long afterSubject) {
+    var spaces = stores.state().spacesFrom(Spaces.profile(afterSubject + 1), SPACES_PER_PAGE);
+    var found = new ArrayList<Reply.Subject>();
+    long last = 0;
+    for (long space : spaces) {
+      if (!Spaces.isProfile(space)) continue;
+      last = Spaces.subject(space);
+      var profile = stores.profile(last);
+      if (profile.version() != 0 && !profile.dropped())
+        found.add(new Reply.Subject(last, profile.owner(), profile.rules()));
+      // An empty queue has no view, and must not come to take memory by being listed.
+      if (shard.views().ifLoaded(last) == null && !shard.views().isLoading(last))
+        stores.state().unload(space);
+    }
+    if (spaces.size() < SPACES_PER_PAGE) return new Reply.Subjects(found, 0);
+    long lastSpace = spaces.getLong(spaces.size() - 1);
+    return new Reply.Subjects(found, Math.max(last, Spaces.subject(lastSpace) - 1));
   }
 
   /** The mark is kept under the call's key, so that a late retry cannot take newer sends. */

@@ -163,6 +163,7 @@ public final class QueueEngine implements Engine {
       }
       case Call.Purge call -> management.purge(exchange, call);
       case Call.Configure call -> management.configure(exchange, call);
+      case Call.ListSubjects call -> management.listSubjects(exchange, call);
       case Call.Drop call -> management.drop(exchange, call);
       case Call.Measure _ -> shard.tasks().measure(exchange);
       case Call.StartTask call -> shard.tasks().start(exchange, call);

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.control;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Gather;
@@ -48,6 +49,7 @@ public final class Control {
   private final Storage storage;
   private final long run;
   private volatile Supplier<SortedMap<String, Long>> vitals = TreeMap::new;
+  private volatile int orphans;
 
   public Control(
       Loop home,
@@ -155,8 +157,13 @@ public final class Control {
     vitals = source;
   }
 
+  public void noteOrphans(int count) {
+    orphans = count;
+  }
+
   SortedMap<String, Long> vitals() {
     var all = new TreeMap<>(vitals.get());
+    if (orphans > 0) all.put(Orphans.VITAL, (long) orphans);
     all.put(NodeStatus.VERSION, (long) storage.version().active());
     all.put(NodeStatus.BUILD_VERSION, (long) ClusterVersion.CURRENT);
     return all;

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Loop;
@@ -35,8 +36,16 @@ public final class LaneAdmin implements Admin {
   private final LastResort lastResort;
   private final BusyQueues busyQueues;
   private final Backups backups;
+  private final Orphans orphans;
 
-  public LaneAdmin(Loop loop, Catalog catalog, QueueIndex index, Control control, Backups backups) {
+  public LaneAdmin(
+      Loop loop,
+      Catalog catalog,
+      QueueIndex index,
+      Control control,
+      Backups backups,
+      Orphans orphans) {
+    this.orphans = orphans;
     this.backups = backups;
     this.loop = loop;
     this.catalog = catalog;
@@ -95,6 +104,11 @@ public final class LaneAdmin implements Admin {
   @Override
   public Backups backups() {
     return backups;
+  }
+
+  @Override
+  public Orphans orphans() {
+    return orphans;
   }
 
   @Override

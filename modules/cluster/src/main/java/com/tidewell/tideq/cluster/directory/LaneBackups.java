@@ -100,16 +100,8 @@ final class LaneBackups implements Backups {
   private void restore(Job<Verdict> job, BackupPage.SavedTenant saved, boolean rehearsal) {
     long asOf = catalog.revision();
     var tenant = saved.tenant();
-    var known = tables.accounts.get(tenant.account());
-    // Its keys may have been revoked for a reason, so someone must look before they work again.
-    boolean wasRemoved = known != null;
-    var restored =
-        new Verdict(
-            Result.RESTORED,
-            wasRemoved || tenant.state() == Tenant.State.SUSPENDED
-                ? "It is suspended. Check its keys, and resume it."
-                : "");
-
+    // No backup knows of a later revocation, so someone must look before its keys work again.
+    var restored = new Verdict(Result.RESTORED, "It is suspended. Check its keys, and resume it.");
     if (isPresent(tenant.name(), tenant.account())) {
       job.succeed(new Verdict(Result.PRESENT, missingKeys(saved)));
     } else if (!isFree(tenant.name(), tenant.account())) {
@@ -123,8 +115,7 @@ final class LaneBackups implements Backups {
       edits.add(tables.tenants.put(tenant.name(), tenant.account()));
       edits.add(
           tables.accounts.put(
-              tenant.account(),
-              tenant.withFull(false).with(wasRemoved ? Tenant.State.SUSPENDED : tenant.state())));
+              tenant.account(), tenant.withFull(false).with(Tenant.State.SUSPENDED)));
       saved.keys().forEach(key -> edits.add(tables.keys.put(key.id(), key)));
       catalog.write(
           job,

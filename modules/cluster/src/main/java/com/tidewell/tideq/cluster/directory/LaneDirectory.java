@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.directory;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Directory;
+import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Refusal;
@@ -15,6 +16,7 @@ import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Puts together one loop's access to the catalog, and its calls under the catalog's routes. */
 public final class LaneDirectory {
@@ -27,6 +29,7 @@ public final class LaneDirectory {
   private final Routes routes;
   private final FormerQueues former;
   private final SendTraces sends;
+  private final ChangeSteps steps;
   private final Holds holds;
   private final QueueChanges changes;
   private final QueueCalls calls;
@@ -48,7 +51,7 @@ public final class LaneDirectory {
     routes = new Routes(loop, catalog, router, lobby);
     former = new FormerQueues(router);
     sends = new SendTraces(loop, router, catalog.version());
-    var steps = new ChangeSteps(loop, catalog, routes, lobby);
+    steps = new ChangeSteps(loop, catalog, routes, lobby);
     holds = new Holds(loop, catalog, routes, steps);
     changes =
         new QueueChanges(
@@ -78,12 +81,18 @@ public final class LaneDirectory {
     return new LaneBackups(loop, catalog, tenantIndex, changes);
   }
 
+  public Orphans orphans() {
+    return new LaneOrphans(loop, catalog, index, router, steps);
+  }
+
   public Tenants tenants() {
     return tenants;
   }
 
   /** Call it once a node, on the home loop. */
-  public void startChores() {
+  public void startChores(IntConsumer orphansCounted) {
+    new OrphanWatch(loop, catalog, new OrphanSearch(catalog, index, router), orphansCounted)
+        .start();
     new Housekeeping(loop, catalog, index, tenantIndex, changes, routes, holds, queues).start();
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }

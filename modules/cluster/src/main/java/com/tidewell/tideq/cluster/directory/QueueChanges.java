@@ -132,7 +132,7 @@ final class QueueChanges {
   private Queue newQueue(QueueName name, List<Part> parts, QueueSettings settings) {
     long now = loop.wallMillis() / 1000;
     return new Queue(
-        catalog.version().isCurrent() ? loop.random().nextLong(1, Long.MAX_VALUE) : Queue.NO_ID,
+        catalog.version().isCurrent() ? Queue.newId(loop.random()) : Queue.NO_ID,
         name.account(),
         name.name(),
         QueueEntry.THIS_REVISION,

@@ -16,7 +16,7 @@ public final class WorkMeter {
         switch (call.kind()) {
           case SEND, DELETE -> call.count();
           // The cluster's own calls come in waves that say nothing of the traffic to come.
-          case CONFIGURE, CHECK, DROP, CROWDED -> 0;
+          case CONFIGURE, CHECK, DROP, LIST_SUBJECTS, CROWDED -> 0;
           default -> 1;
         };
   }

@@ -72,6 +72,9 @@ final class Actions {
               named("VerifyShard", NodeActions::verify),
               named("BackUpCatalog", BackupActions::save),
               named("RestoreCatalog", BackupActions::restore),
+              named("ListOrphans", OrphanActions::list),
+              named("RestoreOrphan", OrphanActions::restore),
+              named("DeleteOrphan", OrphanActions::delete),
               named("DeleteLostMessages", NodeActions::deleteLostMessages),
               named("PreviewLoss", NodeActions::previewLoss),
               named("AcceptLoss", NodeActions::acceptLoss)));

@@ -50,12 +50,10 @@ final class BackupActions {
       throw new RejectedException(
           "The backup is damaged, or was taken from a cluster with another secret. For another cluster's, give --founding with its founding.yaml.");
     }
-    // A cluster that has lost a tenant of its own has lost the revocations of its keys too.
-    var wanted = params.has("vaultKey") ? page : page.withTenantsSuspended();
     var place = page.place();
     return backups(exchange)
         .restore(
-            wanted.of(Objects.requireNonNullElse(params.optionalText("tenant"), "")),
+            page.of(Objects.requireNonNullElse(params.optionalText("tenant"), "")),
             params.integer("rehearse", 0, 1, 0) == 1)
         .thenApply(outcomes ->
             out -> {

@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.ClusterStatus.ReplicaStatus;
 import com.tidewell.tideq.api.ClusterStatus.ShardStatus;
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.base.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -126,6 +127,7 @@ final class Diagnosis {
                 "shard",
                 shardsThat(shard -> shard.closedQueues > 0),
                 "Wait. The copy needs a little room, and the shards that its queues were moving messages to."),
+            orphans(),
             problem(
                 "Down",
                 "node",
@@ -315,6 +317,14 @@ final class Diagnosis {
     if (zone.isEmpty() || other.length() <= zone.length() || !other.endsWith(zone)) return false;
     char before = other.charAt(other.length() - zone.length() - 1);
     return Character.getType(before) != Character.getType(zone.charAt(0));
+  }
+
+  private Stream<String> orphans() {
+    long count = nodes.stream().mapToLong(node -> vital(node, Orphans.VITAL)).max().orElse(0);
+    if (count == 0) return Stream.empty();
+    return Stream.of(
+        "Queues that the catalog has lost are set aside with their messages: %d. Restore or delete each: see 'tideq orphan list'."
+            .formatted(count));
   }
 
   private Condition condition(Shard shard) {

@@ -32,6 +32,7 @@ final class Guards {
           "QueueInfo",
           "ListNodes",
           "CanStopNode",
+          "ListOrphans",
           "ListAdminKeys",
           "ListTenants",
           "DescribeTenant");

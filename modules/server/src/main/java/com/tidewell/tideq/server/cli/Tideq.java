@@ -58,6 +58,7 @@ import tools.jackson.databind.JsonNode;
       NodesCommand.class,
       ShardCommand.class,
       CatalogCommand.class,
+      OrphanCommand.class,
       UpgradeCommand.class,
       InspectCommand.class,
       AdoptCommand.class,
