@@ -32,6 +32,10 @@ final class Followers {
     return all;
   }
 
+  boolean areJoint() {
+    return joint != null;
+  }
+
   long prefetch() {
     long sum = 0;
     for (var follower : all)

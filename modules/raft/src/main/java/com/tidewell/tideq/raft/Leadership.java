@@ -168,7 +168,6 @@ final class Leadership {
   void end() {
     replication.end();
     rounds.end();
-    reconfiguration.finish(false);
     donor.end();
     log.pin(RaftLog.NO_PIN);
   }

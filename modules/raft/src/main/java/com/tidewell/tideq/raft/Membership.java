@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,16 @@ record Membership(SortedMap<Integer, Seat> seats) implements Encodable {
     changed.values().remove(Seat.OUTGOING);
     changed.replaceAll((_, seat) -> seat == Seat.INCOMING ? Seat.VOTER : seat);
     return new Membership(changed);
+  }
+
+  /** What it is to become if nobody asks for anything else. */
+  MembershipGoal ownGoal() {
+    var staying = settled().seats;
+    var isLearner =
+        staying.keySet().stream()
+            .collect(Collectors.partitioningBy(node -> staying.get(node) == Seat.LEARNER));
+    return new MembershipGoal(
+        isLearner.getOrDefault(false, List.of()), isLearner.getOrDefault(true, List.of()));
   }
 
   Membership withSoleVoter(int survivor) {

@@ -149,23 +149,10 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
-  public void addLearner(int node, Consumer<Boolean> done) {
-    reconfigure(done, members -> members.addLearner(node, done));
-  }
-
-  @Override
-  public void promote(int node, Consumer<Boolean> done) {
-    reconfigure(done, members -> members.promote(node, done));
-  }
-
-  @Override
-  public void remove(int node, Consumer<Boolean> done) {
-    reconfigure(done, members -> members.remove(node, done));
-  }
-
-  @Override
-  public void replace(int voter, int learner, Consumer<Boolean> done) {
-    reconfigure(done, members -> members.replace(voter, learner, done));
+  public void reconfigure(MembershipGoal goal, Consumer<Boolean> done) {
+    var leadership = core.leadership();
+    if (leadership != null) leadership.reconfiguration.pursue(goal, done);
+    else group.loop.execute(() -> done.accept(false));
   }
 
   @Override
@@ -235,12 +222,6 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
     core.puller.pause();
     core.verifier.close();
     checkpointer.close();
-  }
-
-  private void reconfigure(Consumer<Boolean> done, Consumer<Reconfiguration> change) {
-    var leadership = core.leadership();
-    if (leadership != null) change.accept(leadership.reconfiguration);
-    else group.loop.execute(() -> done.accept(false));
   }
 
   private ReplicaStatus.Member member(int node) {

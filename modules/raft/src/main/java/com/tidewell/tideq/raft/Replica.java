@@ -88,26 +88,12 @@ public interface Replica<W extends Waiter> {
   void transferLeadership(int node);
 
   /**
-   * Adds a member that gets the log but no vote. Like the other changes of membership, it gives
-   * true once that is committed, also if it was so already. False means try again, on the leader.
+   * Takes one step toward the goal, if this replica leads and a step is enabled. Gives true if none
+   * was left to take, a quorum has confirmed the membership, and the goal's learners have caught up
+   * or, if it has none, nobody else is a member. False means ask again, on the leader. A member
+   * that is taken out is not told.
    */
-  void addLearner(int node, Consumer<Boolean> done);
-
-  /** Makes a learner a voter. Refused until it is trusted and has caught up. */
-  void promote(int node, Consumer<Boolean> done);
-
-  /**
-   * Takes a member out, unless the rest would have no working majority. The member is not told. A
-   * leader that is asked to remove itself hands over and gives false.
-   */
-  void remove(int node, Consumer<Boolean> done);
-
-  /**
-   * Gives a voter's seat to a learner that has caught up, and takes the voter out. The two never
-   * count as two, so the group survives losing both at any moment. True means that the exchange
-   * will be completed unasked. A leader that is replaced hands over in the course of it.
-   */
-  void replace(int voter, int learner, Consumer<Boolean> done);
+  void reconfigure(MembershipGoal goal, Consumer<Boolean> done);
 
   /**
    * An operator's last resort when a majority has lost its data: this replica's log becomes the

@@ -55,7 +55,7 @@ public final class Succession {
   }
 
   /** Whether this replica leads, and that voter or learner is sound and close behind. */
-  public boolean keepsUp(int node) {
+  private boolean keepsUp(int node) {
     var leadership = core.leadership();
     return leadership != null && leadership.reconfiguration.hasCaughtUp(node);
   }

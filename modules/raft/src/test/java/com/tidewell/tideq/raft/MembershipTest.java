@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.raft.Proposal.Failed;
 import com.tidewell.tideq.raft.Proposal.Failure;
-import java.util.function.Consumer;
+import java.util.List;
 
 class MembershipTest {
   private static final int SPARE = 4;
@@ -17,9 +17,7 @@ class MembershipTest {
     int dead = trio.follower(0);
     trio.nodes.crash(dead);
 
-    untilDone(trio, done -> trio.replica(trio.leader()).addLearner(SPARE, done));
-    untilDone(trio, done -> trio.replica(trio.leader()).promote(SPARE, done));
-    untilDone(trio, done -> trio.replica(trio.leader()).remove(dead, done));
+    trio.reach(replacing(dead));
     trio.nodes.crash(trio.leader());
     trio.write(51, 60);
 
@@ -32,9 +30,8 @@ class MembershipTest {
     var trio = new Trio(seed, RaftSettings.defaults(), 1);
     int leader = trio.leader();
     trio.nodes.crash(SPARE);
-    untilDone(trio, done -> trio.replica(leader).addLearner(SPARE, done));
-    assertThat(trio.simulation.<Boolean>await(done -> trio.replica(leader).promote(SPARE, done)))
-        .isFalse();
+    for (int i = 0; i < 10; i++) assertThat(trio.stepToward(replacing(trio.follower(0)))).isFalse();
+    assertThat(trio.voters()).isEqualTo(Trio.FOUNDERS);
     trio.nodes.restart(SPARE);
     trio.read(SPARE);
 
@@ -48,7 +45,7 @@ class MembershipTest {
     var trio = new Trio(seed);
     int old = trio.leader();
 
-    untilDone(trio, done -> trio.replica(trio.leader()).remove(old, done));
+    trio.reach(new MembershipGoal(foundersWithout(old), List.of()));
     long term = trio.replica(trio.leader()).status().term();
     trio.simulation.runFor(10_000);
 
@@ -59,13 +56,24 @@ class MembershipTest {
   @Story
   void removalThatWouldLeaveNoWorkingMajorityIsRefused(long seed) {
     var trio = new Trio(seed);
-    int leader = trio.leader();
     int healthy = trio.follower(0);
     trio.nodes.crash(trio.follower(1));
     trio.simulation.runFor(1_000);
 
-    assertThat(trio.simulation.<Boolean>await(done -> trio.replica(leader).remove(healthy, done)))
-        .isFalse();
+    assertThat(trio.stepToward(new MembershipGoal(foundersWithout(healthy), List.of()))).isFalse();
+    assertThat(trio.voters()).isEqualTo(Trio.FOUNDERS);
+  }
+
+  @Story
+  void soleVoterIsReplacedByItsLearner(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults(), 1);
+    trio.write(1, 10);
+    trio.reach(new MembershipGoal(List.of(1), List.of()));
+
+    trio.reach(new MembershipGoal(List.of(SPARE), List.of()));
+
+    Trio.FOUNDERS.forEach(trio.nodes::crash);
+    assertThat(trio.read(SPARE)).isEqualTo(numbers(1, 10));
   }
 
   @Story
@@ -123,17 +131,19 @@ class MembershipTest {
   /** Returns the voter that is to go, with the joint membership in the leader's log alone. */
   private static int beginReplacement(Trio trio) {
     int old = trio.follower(0);
-    untilDone(trio, done -> trio.replica(trio.leader()).addLearner(SPARE, done));
+    trio.reach(new MembershipGoal(Trio.FOUNDERS, List.of(SPARE)));
     trio.simulation.runFor(1_000);
-    trio.replica(trio.leader()).replace(old, SPARE, _ -> {});
+    trio.replica(trio.leader()).reconfigure(replacing(old), _ -> {});
     assertThat(trio.voters()).hasSize(4);
     return old;
   }
 
-  private static void untilDone(Trio trio, Consumer<Consumer<Boolean>> change) {
-    for (int tries = 0; !trio.simulation.await(change); tries++) {
-      assertThat(tries).isLessThan(50);
-      trio.simulation.runFor(100);
-    }
+  private static MembershipGoal replacing(int old) {
+    return new MembershipGoal(
+        Trio.FOUNDERS.stream().map(node -> node == old ? SPARE : node).toList(), List.of());
+  }
+
+  private static List<Integer> foundersWithout(int gone) {
+    return Trio.FOUNDERS.stream().filter(node -> node != gone).toList();
   }
 }

@@ -3,6 +3,7 @@ package com.tidewell.tideq.raft;
 import com.tidewell.tideq.raft.ReplicaStatus.Member;
 import com.tidewell.tideq.simkit.SimNetwork.Weather;
 import com.tidewell.tideq.simkit.Simulation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,16 +86,19 @@ final class Nemesis {
     if (leader != 0) action.accept(world.replica(leader, group));
   }
 
+  /** The goal differs from the present members by one seat, and has at least three voters. */
   private void changeSeat(Replica<Outcomes<Integer>> leader, int node) {
-    var voters = voters(leader);
+    var voters = new ArrayList<>(voters(leader));
+    var learners = new ArrayList<>(learners(leader));
     if (voters.contains(node)) {
-      if (voters.size() > 3) leader.remove(node, _ -> {});
-    } else if (leader.status().members().stream().anyMatch(member -> member.node() == node)) {
-      if (random.nextBoolean()) leader.promote(node, _ -> {});
-      else leader.replace(world.anyOf(voters), node, _ -> {});
+      if (voters.size() > 3) voters.remove(Integer.valueOf(node));
+    } else if (learners.remove(Integer.valueOf(node))) {
+      if (random.nextBoolean()) voters.add(node);
+      else voters.set(voters.indexOf(world.anyOf(voters)), node);
     } else {
-      leader.addLearner(node, _ -> {});
+      learners.add(node);
     }
+    leader.reconfigure(new MembershipGoal(voters, learners), _ -> {});
   }
 
   private void loseData(int node) {
@@ -170,10 +174,21 @@ final class Nemesis {
     int leader = nodes.currentLeader(group);
     if (leader == 0) return false;
     var replica = world.replica(leader, group);
-    // A change that changes nothing succeeds only if no other is under way.
-    return simulation.<Boolean>await(done -> replica.addLearner(leader, done))
+    // No change of members may be under way.
+    var electorates = replica.status().electorates();
+    return electorates.size() == 1
+        && simulation.<Boolean>await(replica::drain)
+        && simulation.<Boolean>await(replica::barrier)
+        && replica.status().electorates().equals(electorates)
         && voters(replica).stream()
             .noneMatch(voter -> world.replica(voter, group).status().suspect());
+  }
+
+  private static List<Integer> learners(Replica<?> replica) {
+    return replica.status().members().stream()
+        .filter(member -> !member.voter())
+        .map(Member::node)
+        .toList();
   }
 
   private static List<Integer> voters(Replica<?> replica) {

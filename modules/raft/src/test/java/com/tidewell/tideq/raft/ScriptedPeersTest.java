@@ -12,6 +12,7 @@ import com.tidewell.tideq.raft.Message.VoteRequest;
 import com.tidewell.tideq.raft.Message.Vouch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** Orders of events that are too rare for random faults to find reliably. */
 class ScriptedPeersTest {
@@ -157,16 +158,17 @@ class ScriptedPeersTest {
     var puppets = new Puppets(seed);
     puppets.electReal();
     var replica = puppets.ledger.replica;
-    var outcomes = new ArrayList<Boolean>();
+    IntConsumer addLearner =
+        node -> replica.reconfigure(new MembershipGoal(List.of(1, 2, 3), List.of(node)), _ -> {});
     puppets.acknowledge(2, Trust.TRUSTED, 0);
 
-    replica.addLearner(4, outcomes::add);
+    addLearner.accept(4);
+    assertThat(replica.status().members()).hasSize(3);
     puppets.acknowledge(2, Trust.TRUSTED, 1);
-    replica.addLearner(5, outcomes::add);
-    replica.addLearner(6, outcomes::add);
+    addLearner.accept(5);
+    addLearner.accept(6);
     puppets.acknowledge(2, Trust.TRUSTED, 2);
 
-    assertThat(outcomes).containsExactly(false, false, true);
     assertThat(replica.status().members())
         .extracting(ReplicaStatus.Member::node)
         .containsExactly(1, 2, 3, 5);

@@ -100,7 +100,7 @@ class SuspicionTest {
   void lateWitnessOfALossThatWasMadeGoodRaisesNoSuspicion(long seed) {
     var trio = new Trio(seed, RaftSettings.defaults(), 1);
     int wiped = trio.leader();
-    trio.simulation.<Boolean>await(done -> trio.replica(wiped).addLearner(4, done));
+    trio.reach(new MembershipGoal(Trio.FOUNDERS, List.of(4)));
     trio.write(1, 20);
     trio.simulation.runFor(1_500);
     trio.nodes.crash(4);

@@ -93,6 +93,18 @@ final class Trio {
     return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
+  /** Asks the leader once, and lets the step take effect. */
+  boolean stepToward(MembershipGoal goal) {
+    var leader = replica(leader());
+    boolean reached = simulation.await(done -> leader.reconfigure(goal, done));
+    if (!reached) simulation.runFor(100);
+    return reached;
+  }
+
+  void reach(MembershipGoal goal) {
+    for (int tries = 0; !stepToward(goal); tries++) assertThat(tries).isLessThan(50);
+  }
+
   List<Integer> voters() {
     return replica(leader()).status().members().stream()
         .filter(ReplicaStatus.Member::voter)

@@ -371,7 +371,7 @@ public final class Control {
               .topology()
               .placement(Groups.shardOf(order.group()))
               .equals(order.placement())) {
-            new Aligner(replica, order.placement(), aligned).step();
+            replica.reconfigure(order.placement().goal(), aligned);
           } else {
             aligned.accept(false);
           }

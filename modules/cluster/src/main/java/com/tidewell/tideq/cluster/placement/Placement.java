@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.placement;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.raft.MembershipGoal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -53,6 +54,11 @@ public record Placement(List<Integer> replicas, int preferred, int joining, int 
 
   public Placement preferring(int node) {
     return new Placement(replicas, node, joining, leaving);
+  }
+
+  /** The members that the shard's groups need before the move's next step. */
+  public MembershipGoal goal() {
+    return new MembershipGoal(replicas, joining == 0 ? List.of() : List.of(joining));
   }
 
   /** Every node that runs a replica. */
