@@ -78,14 +78,14 @@ final class Following {
   void onAppend(int leader, Append append) {
     if (core.puller.isInstalling()) return;
     if (core.suspicion.isOfEarlierEra()
-        || !log.contains(append.previousIndex, append.previousTerm)) {
+        || !holds(append.previousIndex, append.previousTerm)) {
       group.send(leader, reject(append));
       return;
     }
     boolean wrote = false;
     for (int i = 0; i < append.entries.size(); i++) {
       var entry = group.scratch.entry.read(append.entries.get(i));
-      if (log.contains(entry.index, entry.term)) {
+      if (holds(entry.index, entry.term)) {
         group.scratch.entryArrays.giveBack(entry.encoded());
       } else {
         log.append(entry);
@@ -116,6 +116,16 @@ final class Following {
   /** A sync comes once a turn at most, so its acknowledgement need not wait for the turn's end. */
   void acknowledge() {
     if (mayAnswer()) group.send(core.leader(), ack());
+  }
+
+  /** An index and a term name one entry, unless their leader forgot that it had written one. */
+  private boolean holds(long index, long term) {
+    return log.contains(index, term)
+        && (index <= certainIndex() || !core.rollCall.mayHaveWrittenTwiceIn(term));
+  }
+
+  private long certainIndex() {
+    return Math.max(agreedIndex, log.appliedIndex());
   }
 
   private boolean mayAnswer() {
@@ -161,6 +171,7 @@ final class Following {
         Math.max(
             log.baseIndex(),
             log.window().newestWithTermAtMost(append.previousIndex, append.previousTerm));
+    if (!holds(hint, log.window().term(hint))) hint = certainIndex();
     return new Reject(core.term(), append.previousIndex, hint, log.window().term(hint));
   }
 }

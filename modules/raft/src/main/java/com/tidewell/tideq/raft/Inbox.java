@@ -54,6 +54,7 @@ final class Inbox {
       return;
     }
     core.suspicion.refresh();
+    core.rollCall.beginAgainAfterBreak();
     if (message.term() > core.term()) core.enterTerm(message.term(), 0);
     if (message.term() == core.term() || message instanceof Hail || message instanceof Present) {
       dispatch(node, message);
@@ -76,6 +77,7 @@ final class Inbox {
 
   void tick() {
     core.suspicion.refresh();
+    core.rollCall.beginAgainAfterBreak();
     core.rollCall.tick();
     core.proposals.tick();
     core.barriers.tick();

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.raft.Message.Hail;
 import com.tidewell.tideq.raft.Message.Present;
 import com.tidewell.tideq.raft.Message.Tail;
@@ -14,13 +15,20 @@ import java.util.TreeMap;
  * Holds back a replica's votes and acknowledgements after its start, until every other voter has
  * answered it or is absent. Only they can tell it that its disk went back in time, which their
  * greetings do, or that a loss was accepted without it, which their terms do.
+ *
+ * <p>A break in the cluster clock counts as a start, since the machine may have been restored with
+ * its memory.
  */
 final class RollCall {
   /** A voter that is silent for this long is absent. A new link takes some five round trips. */
   static final long PATIENCE_MILLIS = 5_000;
 
+  /** A restored machine finds its old links reset, which says nothing of its peers. */
+  private static final long RESETS_MILLIS = 1_000;
+
   private final Core<?> core;
   private final Group group;
+  private final ClusterClock clock;
   private final Set<Integer> settled = new HashSet<>();
 
   /**
@@ -33,19 +41,48 @@ final class RollCall {
   private long ledTerm;
   private int ticksLeft;
   private boolean open;
+  private int clockBreaks;
+
+  /** Lost links count once no more ticks than this are left. */
+  private int ticksLeftAfterResets = Integer.MAX_VALUE;
 
   RollCall(Core<?> core) {
     this.core = core;
     group = core.group;
+    clock = group.loop.clusterClock();
+    clockBreaks = clock.breaks();
   }
 
   /** Call it once the log is recovered. A suspect waits for every voter anyway. */
   void begin() {
+    if (core.promises.state().vote() == group.self) ledTerm = core.term();
     if (core.suspicion.isSuspect()) return;
     open = true;
     ticksLeft = group.ticks(PATIENCE_MILLIS);
-    if (core.promises.state().vote() == group.self) ledTerm = core.term();
     group.after(0, this::hail);
+  }
+
+  /** It runs before any message is handled, and the clock hears of a break before that. */
+  void beginAgainAfterBreak() {
+    if (clock.breaks() == clockBreaks) return;
+    clockBreaks = clock.breaks();
+    settled.clear();
+    holders.clear();
+    ticksLeftAfterResets = group.ticks(PATIENCE_MILLIS - RESETS_MILLIS);
+    core.election.standDown();
+    if (core.leadership() != null) {
+      core.withdraw();
+      core.election.hurry();
+    }
+    begin();
+  }
+
+  /**
+   * Whether this replica may have written an index of that term twice: once in a run that it has
+   * forgotten, and again before it found that out.
+   */
+  boolean mayHaveWrittenTwiceIn(long term) {
+    return term == ledTerm && core.suspicion.trust() == Trust.LOST;
   }
 
   boolean isOpen() {
@@ -114,7 +151,7 @@ final class RollCall {
 
   void linkLost(int node) {
     holders.remove(node);
-    if (open) settle(node);
+    if (open && ticksLeft <= ticksLeftAfterResets) settle(node);
   }
 
   void tick() {

@@ -45,6 +45,11 @@ final class Puppets {
   /** One entry of that term for each value. */
   static Append append(
       long term, long previousIndex, long previousTerm, long commit, long... values) {
+    return appendAt(0, term, previousIndex, previousTerm, commit, values);
+  }
+
+  static Append appendAt(
+      long timeMillis, long term, long previousIndex, long previousTerm, long commit, long... values) {
     var scratch = newScratch();
     var append = scratch.appendOut.set(term, previousIndex, previousTerm, commit);
     for (long value : values) {
@@ -52,6 +57,7 @@ final class Puppets {
       entry.previousTerm = append.entries.isEmpty() ? previousTerm : term;
       entry.index = previousIndex + append.entries.size() + 1;
       entry.term = term;
+      entry.timeMillis = timeMillis;
       entry.commit = commit;
       entry.encode(new Decoder(Ledger.command(value, 0).toBytes()), scratch);
       append.entries.add(entry.encoded());

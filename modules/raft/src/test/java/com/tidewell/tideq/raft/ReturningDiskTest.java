@@ -2,12 +2,11 @@ package com.tidewell.tideq.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
 
 /** Nodes 2 and 3 run for a while without their disks, and then get them back. */
 class ReturningDiskTest {
@@ -133,13 +132,94 @@ class ReturningDiskTest {
     write(nodes, 9);
   }
 
+  @Story
+  void restoredMachineElectsNobodyBeforeAFarWitnessIsHeard(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    int witness = trio.leader();
+    int restored = trio.follower(0);
+    int behind = trio.follower(1);
+    trio.nodes.isolate(behind);
+    trio.nodes.isolate(restored);
+    trio.nodes.process(restored).suspend();
+    trio.simulation.runFor(60_000);
+    var own = trio.nodes.greeter(restored);
+    greetingOfOneThatSaw(trio.nodes, witness, restored, own.stamp() + 1_000_000);
+
+    trio.nodes.heal();
+    trio.nodes.isolate(witness);
+    trio.nodes.resume(restored);
+    for (int i = 0; i < 40; i++) {
+      if (i < 8) trio.nodes.network().breakLink(restored, witness);
+      trio.simulation.runFor(100);
+      assertThat(trio.hasLeader()).isFalse();
+    }
+
+    trio.nodes.heal();
+    trio.simulation.runUntil(() -> trio.isSuspect(restored));
+    assertThat(trio.read(restored)).isEqualTo(Trio.numbers(1, 5));
+  }
+
+  @Story
+  void leaderThatMayHaveBeenRestoredCommitsNothingBeforeAFarWitnessIsHeard(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    int restored = trio.leader();
+    int witness = trio.follower(0);
+    int behind = trio.follower(1);
+    trio.nodes.isolate(witness);
+    trio.nodes.isolate(restored);
+    trio.nodes.process(restored).suspend();
+    trio.simulation.runFor(60_000);
+
+    trio.nodes.heal();
+    trio.nodes.isolate(witness);
+    trio.nodes.resume(restored);
+    trio.replica(restored).propose(Ledger.command(6, 0), Replica.NO_DEADLINE, null);
+    trio.simulation.runFor(4_000);
+
+    assertThat(trio.values(restored)).doesNotContain(6L);
+    assertThat(trio.values(behind)).doesNotContain(6L);
+  }
+
+  /** The forgotten run wrote 8 where the restored one has written 7. */
+  @Story
+  void restoredLeaderGivesUpWhatItWroteInPlaceOfForgottenEntries(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.electReal();
+    puppets.acknowledge(2, Trust.TRUSTED, 1);
+    var replica = puppets.ledger.replica;
+    long term = replica.status().term();
+    var own = puppets.nodes.greeter(Puppets.REAL);
+    puppets.nodes.isolate(Puppets.REAL);
+    puppets.nodes.process(Puppets.REAL).suspend();
+    puppets.simulation.runFor(5_000);
+    puppets.nodes.heal();
+    puppets.nodes.resume(Puppets.REAL);
+    replica.propose(Ledger.command(7, 0), Replica.NO_DEADLINE, null);
+    long timeMillis = replica.timeMillis();
+    greetingOfOneThatSaw(puppets.nodes, 2, Puppets.REAL, own.stamp() + 1_000_000);
+    own.greeted(2, puppets.nodes.greeter(2).greeting(Puppets.REAL), () -> {});
+    puppets.simulation.runFor(20);
+    assertThat(replica.status().lastIndex()).isEqualTo(2);
+
+    puppets.say(2, Puppets.append(term + 1, 2, term, 2));
+    var forgotten = Puppets.append(term + 1, 1, term, 2);
+    forgotten.entries.addAll(Puppets.appendAt(timeMillis, term, 1, term, 1, 8).entries);
+    puppets.say(2, forgotten);
+    puppets.say(2, new Message.Commit(term + 1, 2));
+
+    assertThat(puppets.heard(2, Message.Reject.class).getLast().hintIndex()).isOne();
+    assertThat(puppets.ledger.values).containsExactly(8L);
+  }
+
   /**
-   * The sleeper's history is also that of a machine that ran on with the leader, and was restored.
+   * The limit: this is also all that the two see if the sleeper ran on with the leader, and was
+   * restored. To wait for the leader would close the group for good.
    */
-  @Test
-  @KnownBug("A machine that is restored with its memory can lose sends")
-  void machineThatMayHaveBeenRestoredElectsNobodyWithALaggingPeer() {
-    var trio = new Trio(1);
+  @Story
+  void sleeperAndALaggingPeerServeThoughTheirLeaderNeverReturns(long seed) {
+    var trio = new Trio(seed);
     trio.write(1, 5);
     int leader = trio.leader();
     int sleeper = trio.follower(0);
@@ -150,9 +230,10 @@ class ReturningDiskTest {
 
     trio.nodes.heal();
     trio.nodes.resume(sleeper);
-    trio.simulation.runFor(30_000);
+    trio.simulation.runFor(RollCall.PATIENCE_MILLIS);
 
-    assertThat(trio.hasLeader()).isFalse();
+    assertThat(trio.hasLeader()).isTrue();
+    assertThat(trio.read(sleeper)).isEqualTo(Trio.numbers(1, 5));
   }
 
   private static void sleepAndWrite(SimulatedNodes<Map<Integer, Ledger>> nodes, int sleeper) {
@@ -167,6 +248,7 @@ class ReturningDiskTest {
     nodes.simulation().runFor(2_000);
   }
 
+  @CanIgnoreReturnValue
   private static Bytes greetingOfOneThatSaw(
       SimulatedNodes<?> nodes, int peer, int node, long stamp) {
     var witness = nodes.greeter(peer);
