@@ -22,6 +22,7 @@ import com.tidewell.tideq.cluster.hosting.LaneHost;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.hosting.ShardSizes;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.routing.Budget;
 import com.tidewell.tideq.cluster.routing.FlowControl;
 import com.tidewell.tideq.cluster.routing.Router;
@@ -229,6 +230,11 @@ public final class Node {
   /** How many replicas each shard should have, as the catalog should. */
   public int replicasPerShard() {
     return catalog.topology().placement(Groups.CATALOG_SHARD).replicas().size();
+  }
+
+  /** By this node's copy of the catalog. */
+  public Placement placement(int shard) {
+    return catalog.topology().placement(shard);
   }
 
   public Catalog.Usage catalogUsage() {

@@ -261,7 +261,10 @@ class MoveSafetyTest {
     cluster.kill(3);
     shard.awaitMoveOff(3);
     cluster.eventually(60_000, () -> cluster.hosts(Admin.CATALOG).contains(4));
+    cluster.simulation.runFor(5_000);
     List.of(1, 2, 4).forEach(shard::damage);
+    // The move may have left a good copy in a cache.
+    cluster.start(1, 2, 4);
     cluster.setBodyTraffic(3, SHARD, false);
 
     cluster.start(3);
@@ -279,8 +282,8 @@ class MoveSafetyTest {
     cluster.kill(3);
     cluster.join(1, 4, "");
     cluster.on(1, node -> node.admin().setDraining(3, true));
-    cluster.eventually(60_000, 1, () -> shard.status().joining() == 4);
-    cluster.eventually(60_000, 1, () -> shard.status().joining() != 4);
+    cluster.eventually(60_000, 1, () -> cluster.node(1).placement(SHARD).joining() == 4);
+    cluster.eventually(60_000, 1, () -> cluster.node(1).placement(SHARD).joining() != 4);
     cluster.simulation.runFor(delayMillis);
 
     cluster.kill(4);
