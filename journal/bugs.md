@@ -104,6 +104,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A FIFO move task completed with nothing moved](bug-fifo-redrive-completed-early.md)
 - [A FIFO redrive moved messages past their group's first](bug-fifo-redrive-overtook.md)
 - [On a FIFO queue, an unmarked repeat of a release got a final 400](bug-fifo-repeat-of-a-release.md)
+- [A power cut in an empty node's first start left a half-made database in `damaged/`](bug-first-start-set-pages-aside.md)
 - [The survivor of an earlier acceptance overwrote that of a later one](bug-first-survivor-outranked-the-second.md)
 - [The copy of the catalog's first survivor looked newer than the second one's catalog](bug-first-survivors-copy-looked-newer.md)
 - [A disk that came back was trusted by a follower that had helped to replace it](bug-follower-missed-the-empty-run.md)

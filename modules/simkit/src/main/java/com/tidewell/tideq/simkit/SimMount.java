@@ -104,6 +104,12 @@ final class SimMount implements Disk {
   }
 
   @Override
+  public void deletePages() {
+    step();
+    disk.removePages();
+  }
+
+  @Override
   public long totalBytes() {
     return disk.capacityBytes();
   }

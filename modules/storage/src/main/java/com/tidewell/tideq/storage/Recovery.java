@@ -59,6 +59,8 @@ final class Recovery {
   private Recovered startAfresh(String reason) {
     if (condition != Condition.EMPTY) damaged(reason + "; it and the log go to damaged/");
     Identity.save(disk, version, logId, condition);
+    // All that an empty node stores goes to its log first, so these pages are a first start's.
+    if (condition == Condition.EMPTY && disk.list(Segments.DIRECTORY).isEmpty()) disk.deletePages();
     disk.setAside(Segments.DIRECTORY);
     disk.setAside(PageDatabase.DIRECTORY);
     return readLog(createPages(disk, version));

@@ -63,6 +63,9 @@ public interface Disk extends AutoCloseable {
    */
   PageDatabase openPages();
 
+  /** Deletes that database, which must not be open, if it exists. */
+  void deletePages();
+
   long totalBytes();
 
   long freeBytes();

@@ -228,6 +228,13 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public void deletePages() {
+    list(PageDatabase.DIRECTORY).forEach(this::delete);
+    delete(PageDatabase.DIRECTORY);
+    syncDirectory("");
+  }
+
+  @Override
   public long totalBytes() {
     return Io.get(root, store::getTotalSpace);
   }

@@ -54,6 +54,22 @@ class LocalDiskTest {
   }
 
   @Test
+  void powerCutInTheFirstStartOfAnEmptyNodeSetsNothingAside() throws IOException {
+    new RealNode(data(), SETTINGS).close();
+    // As it is before the database is whole, and so before there is a log.
+    try (var disk = LocalDisk.open(data(), SETTINGS, _ -> {})) {
+      disk.list("log").forEach(disk::delete);
+      disk.delete("log");
+      disk.delete("pages/CURRENT");
+    }
+
+    try (var node = new RealNode(data(), SETTINGS)) {
+      assertThat(node.storage.condition()).isEqualTo(Condition.EMPTY);
+    }
+    assertThat(data().resolve("damaged")).doesNotExist();
+  }
+
+  @Test
   void anUncachedReadGivesAnyRangeAndStopsWhereTheFileEnds() throws IOException {
     var content = new byte[600_001];
     new Random(1).nextBytes(content);
