@@ -196,6 +196,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [After a change of scope, a resend got another message's ID](bug-resend-got-another-groups-id.md)
 - [The resend of a stored message was refused](bug-resend-refused.md)
 - [After a restart, new purges of an often reused name are refused](bug-restart-refuses-purges.md)
+- [A restart of a quiet shard added up to a minute to its leases](bug-restart-lengthened-leases.md)
 - [Records were retired late](bug-retired-late.md)
 - [A replaced node deleted the last good copy of a body on its return](bug-returning-node-deleted-last-copy.md)
 - [Sends under one invocation ID froze every replica](bug-reused-invocation-id.md)

@@ -28,19 +28,16 @@ import org.slf4j.LoggerFactory;
 final class Inbox {
   private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
 
-  /** How much log time an idle group can lose when all its replicas restart. */
-  private static final long SAVE_TIME_MILLIS = 60_000;
-
   private final Core<?> core;
   private final Group group;
   private final StallLog stalls;
-  private long minute;
+  private final IdleTime idleTime;
 
   Inbox(Core<?> core) {
     this.core = core;
     group = core.group;
     stalls = new StallLog(core);
-    minute = Math.floorDiv(group.loop.nowMillis(), SAVE_TIME_MILLIS);
+    idleTime = new IdleTime(core);
     core.rollCall.begin();
   }
 
@@ -84,7 +81,7 @@ final class Inbox {
     core.puller.tick();
     core.verifier.tick();
     core.log.boundWindow();
-    saveIdleTime();
+    idleTime.tick();
     var leadership = core.leadership();
     if (leadership != null) {
       leadership.tick();
@@ -136,15 +133,5 @@ final class Inbox {
       case Offer offer -> core.puller.onOffer(offer);
       case Chunk chunk -> core.puller.onChunk(leader, chunk);
     }
-  }
-
-  /** All groups of a node do this on the same tick, so it costs one write a minute. */
-  private void saveIdleTime() {
-    long now = Math.floorDiv(group.loop.nowMillis(), SAVE_TIME_MILLIS);
-    if (now == minute) return;
-    minute = now;
-    long saved = Math.max(core.log.lastTimeMillis(), core.promises.state().time().millis());
-    if (core.clock.reading().millis() - saved > group.settings.electionMillis())
-      core.promises.saveTime();
   }
 }

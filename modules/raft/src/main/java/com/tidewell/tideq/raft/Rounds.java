@@ -72,7 +72,7 @@ final class Rounds {
   void tick() {
     boolean stuck = appliedAtTick < lastAtTick && core.log.appliedIndex() == appliedAtTick;
     stuckTicks = stuck ? stuckTicks + 1 : 0;
-    if (core.machine.stopsTimeInAStall())
+    if (core.machine.runsLeases())
       core.clock.setHeld(stuckTicks >= core.group.ticks(core.group.settings.electionMillis()));
     appliedAtTick = core.log.appliedIndex();
     lastAtTick = core.log.lastIndex();

@@ -58,8 +58,11 @@ public interface StateMachine<W extends Waiter> {
     return false;
   }
 
-  /** Whether its log time stops while nothing can commit, as it does while there is no leader. */
-  default boolean stopsTimeInAStall() {
+  /**
+   * Whether its log time runs leases. That time then stops while nothing can commit, as it does
+   * while there is no leader, and is saved often enough that a restart adds little to any lease.
+   */
+  default boolean runsLeases() {
     return false;
   }
 

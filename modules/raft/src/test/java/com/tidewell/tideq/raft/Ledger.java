@@ -23,6 +23,7 @@ final class Ledger implements StateMachine<Outcomes<Integer>> {
   final GroupHost host;
   final Replica<Outcomes<Integer>> replica;
   int snapshots;
+  boolean runsLeases;
   long prepareMillis = 20;
 
   private final Observer observer;
@@ -89,6 +90,11 @@ final class Ledger implements StateMachine<Outcomes<Integer>> {
     observer.applied(index, timeMillis, value, values.size());
     values.add(value);
     if (waiter != null) waiter.applied(values.size() - 1);
+  }
+
+  @Override
+  public boolean runsLeases() {
+    return runsLeases;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.raft.Proposal.Failed;
 import com.tidewell.tideq.raft.Proposal.Failure;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class LogTimeTest {
   @Story
@@ -45,6 +46,38 @@ class LogTimeTest {
     Trio.FOUNDERS.forEach(trio.nodes::restart);
 
     assertThat(trio.replica(trio.leader()).timeMillis()).isBetween(before - 61_000, before + 100);
+  }
+
+  @Story
+  void fullRestartAddsLittleToALeaseOfAnyAge(long seed) {
+    var trio = new Trio(seed);
+    for (long ageMillis : List.of(20_000L, 90_000L, 500_000L)) {
+      Trio.FOUNDERS.forEach(node -> trio.nodes.get(node).runsLeases = true);
+      trio.write(1, 1);
+      trio.simulation.runFor(ageMillis);
+      long before = trio.replica(trio.leader()).timeMillis();
+
+      Trio.FOUNDERS.forEach(trio.nodes::powerCut);
+      trio.simulation.runFor(8_000);
+      Trio.FOUNDERS.forEach(trio.nodes::restart);
+
+      assertThat(before - trio.replica(trio.leader()).timeMillis())
+          .isBetween(-100L, Math.max(2_000, ageMillis / 32));
+    }
+  }
+
+  @Test
+  void groupThatRunsLeasesComesToWriteOnceAMinute() {
+    var trio = new Trio(1);
+    Trio.FOUNDERS.forEach(node -> trio.nodes.get(node).runsLeases = true);
+    trio.write(1, 1);
+    trio.simulation.runFor(33 * 60_000);
+    long before = trio.nodes.storage(1).stats().syncs();
+
+    trio.simulation.runFor(120_000);
+
+    // Each note is one sync, and the checkpoint that follows it another.
+    assertThat(trio.nodes.storage(1).stats().syncs() - before).isLessThanOrEqualTo(5);
   }
 
   @Story

@@ -209,7 +209,7 @@ public final class ReplicatedStateStore implements StateStore {
   private final class Machine implements StateMachine<Waiters> {
     /** A lease must not run out while its worker's heartbeats cannot commit. */
     @Override
-    public boolean stopsTimeInAStall() {
+    public boolean runsLeases() {
       return true;
     }
 
