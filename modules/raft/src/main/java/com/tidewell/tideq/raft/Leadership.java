@@ -120,6 +120,7 @@ final class Leadership {
     var follower = followers.find(node);
     if (follower == null) return;
     switch (message) {
+      case Ack _ when core.rollCall.isOpen() -> {}
       case Ack ack -> onAck(follower, ack);
       case Reject reject -> replication.onReject(follower, reject);
       case Submit submit -> onSubmit(follower, submit);
@@ -131,6 +132,11 @@ final class Leadership {
   void linkLost(int node) {
     var follower = followers.find(node);
     if (follower != null) replication.suspend(follower);
+  }
+
+  /** Each follower gets only probes until it has acknowledged one. */
+  void suspendReplication() {
+    for (var follower : followers.all()) replication.suspend(follower);
   }
 
   void tick() {

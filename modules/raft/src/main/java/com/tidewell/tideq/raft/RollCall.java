@@ -17,7 +17,7 @@ import java.util.TreeMap;
  * greetings do, or that a loss was accepted without it, which their terms do.
  *
  * <p>A break in the cluster clock counts as a start, since the machine may have been restored with
- * its memory.
+ * its memory. A leader then ships no entry and takes no acknowledgement until the call is over.
  */
 final class RollCall {
   /** A voter that is silent for this long is absent. A new link takes some five round trips. */
@@ -70,10 +70,8 @@ final class RollCall {
     holders.clear();
     ticksLeftAfterResets = group.ticks(PATIENCE_MILLIS - RESETS_MILLIS);
     core.election.standDown();
-    if (core.leadership() != null) {
-      core.withdraw();
-      core.election.hurry();
-    }
+    var leadership = core.leadership();
+    if (leadership != null) leadership.suspendReplication();
     begin();
   }
 
