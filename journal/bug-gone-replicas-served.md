@@ -8,7 +8,7 @@
 Nodes 2 and 3 have the same disks in both, and get the same messages, so they act alike. In the second they are a sound majority after a crash, and must serve. So they serve in the first.
 There the survivor may have acknowledged a delete of any message that they hold, so even joining the two logs afterwards could not make their answers right.
 The same holds until the first message from any node that knows: to wait for every node would let one dead node close every shard.
-`RollCallTest.replicasThatWereGivenUpAcknowledgeNothingWhileTheSurvivorIsDown` shows it, and is expected to fail.
+To refuse `--gone` for a majority would close for good a shard whose machines were destroyed. `RollCallTest.replicasThatWereGivenUpServeTheirOldStateOnlyUntilTheSurvivorIsHeard` shows the limit and its end.
 
 **What that proof left out.** It needs them to hear nothing. [The roll call](bug-vote-before-the-witness.md) made them listen to the survivor, but in a larger cluster other nodes knew too, and did not tell.
 In simulation the two elected a leader beside a working catalog. Two former replicas of the catalog created a queue, while two other nodes held the newer copy.

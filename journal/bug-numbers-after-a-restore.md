@@ -15,4 +15,4 @@
 To be above the numbers of step 2, step 3 must skip a week ahead, and so must every ordinary restart. But then the restarts of step 2 did so too, any number of times that step 3 cannot know.
 No bounded counter allows for that. Numbers that stay in order need a witness outside the copy.
 
-**Test.** `EpochTest.laterRestoreOfACounterThatIsAheadOfTheClockGoesHigher` is expected to fail.
+**Test.** `EpochTest.laterRestoreOfACounterThatIsAheadOfTheClockDiffersThoughItMayBeLower` shows it.

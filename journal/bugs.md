@@ -17,7 +17,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A late change of visibility won once four more had followed its retry](bug-fifth-change-forgets.md)
 - [Forks that all created one queue under one ID waited in line to write a note](bug-forks-queued-for-one-note.md)
 - [Comparing founders shut out nodes of the same cluster](bug-founders-compared-too-strictly.md)
-- [Replicas that were named as gone served their old state](bug-gone-replicas-served.md)
 - [What the harness and the simulator left out](bug-harness-blind-spots.md)
 - [With no invocation ID, a change that the network held undid a newer one](bug-held-change-with-no-id.md)
 - [A deletion that was given up ran 40 s later](bug-late-catalog-write.md)
@@ -28,11 +27,9 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bug-named-receive-has-no-order.md)
 - [A node that had woken refused new heartbeats as late](bug-new-change-refused-after-pause.md)
 - [A new leader of the catalog let a full tenant send again](bug-new-leader-cleared-a-full-mark.md)
-- [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
 - [Pages could take every open file](bug-pages-took-the-open-files.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bug-restarts-after-a-clock-step.md)
 - [A restore revived revoked keys, and missed a page that was cut out](bug-restore-revived-keys.md)
-- [A machine that is restored with its memory can lose sends](bug-restored-with-memory.md)
 - [The retry of a cancellation that took effect got 404](bug-retried-cancellation-refused.md)
 - [A retried start of a move task began a second task](bug-retried-start-began-a-second-task.md)
 - [A late receive claimed for nobody after a failover](bug-retries-forgotten-at-a-failover.md)
@@ -58,6 +55,14 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 - [After `accept-loss catalog`, one tenant's queue could show another's messages](bug-tail-took-subjects.md)
+
+## Limits
+
+Each has two histories that no node can tell apart, and [the manual](../docs/guarantees.md#where-the-promises-end) has its remedy.
+
+- [Replicas that were named as gone served their old state](bug-gone-replicas-served.md)
+- [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
+- [A machine that is restored with its memory can lose sends](bug-restored-with-memory.md)
 
 ## Fixed
 

@@ -122,7 +122,8 @@ final class Election {
 
   /** For the log. */
   String describe() {
-    if (core.rollCall.isOpen()) return "has just started or woken, and waits to hear from the other voters";
+    if (core.rollCall.isOpen())
+      return "has just started or woken, and waits to hear from the other voters";
     if (!canLead())
       return "cannot stand (voter: %b, %s, installing a snapshot: %b)"
           .formatted(

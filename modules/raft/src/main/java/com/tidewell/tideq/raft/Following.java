@@ -77,8 +77,7 @@ final class Following {
 
   void onAppend(int leader, Append append) {
     if (core.puller.isInstalling()) return;
-    if (core.suspicion.isOfEarlierEra()
-        || !holds(append.previousIndex, append.previousTerm)) {
+    if (core.suspicion.isOfEarlierEra() || !holds(append.previousIndex, append.previousTerm)) {
       group.send(leader, reject(append));
       return;
     }

@@ -6,13 +6,13 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.tidewell.tideq.raft.Membership.Seat;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Arrays;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -41,9 +41,10 @@ class MembershipReconcilerTest {
 
   private record Role(Place present, Place wanted, Health health) {}
 
-  private record Case(Membership present, MembershipGoal goal, Set<Integer> sound, Set<Integer> level) {
+  private record Case(
+      Membership present, MembershipGoal goal, Set<Integer> sound, Set<Integer> level) {
     MembershipReconciler ledBy(int leader) {
-      Predicate<Integer> isMember = present.seats()::containsKey;
+      Predicate<Integer> isMember = node -> present.seats().containsKey(node);
       return new MembershipReconciler(
           present, goal, leader, isMember.and(sound::contains), isMember.and(level::contains));
     }
@@ -133,7 +134,8 @@ class MembershipReconcilerTest {
                 others -> visit(Lists.asList(leader, others.toArray(Role[]::new)), visitor)));
   }
 
-  private static void forEachMultiset(List<Role> left, List<Role> chosen, Consumer<List<Role>> visitor) {
+  private static void forEachMultiset(
+      List<Role> left, List<Role> chosen, Consumer<List<Role>> visitor) {
     if (chosen.size() == NODES - 1) {
       visitor.accept(chosen);
       return;
@@ -153,12 +155,15 @@ class MembershipReconcilerTest {
     var sound = new TreeSet<>(nodes(roles, role -> role.health != Health.SILENT));
     var level = new TreeSet<>(nodes(roles, role -> role.health == Health.CAUGHT_UP));
     var learners = nodes(roles, role -> role.present == Place.LEARNER);
-    var seats = new TreeMap<>(Membership.ofVoters(nodes(roles, role -> role.present == Place.VOTER)).seats());
+    var seats =
+        new TreeMap<>(
+            Membership.ofVoters(nodes(roles, role -> role.present == Place.VOTER)).seats());
     learners.forEach(node -> seats.put(node, Seat.LEARNER));
     var plain = new Membership(seats);
     var starts = new ArrayList<>(List.of(plain));
     for (int in : learners) {
-      for (int out : plain.voters()) starts.add(plain.with(out, Seat.OUTGOING).with(in, Seat.INCOMING));
+      for (int out : plain.voters())
+        starts.add(plain.with(out, Seat.OUTGOING).with(in, Seat.INCOMING));
     }
     for (var start : starts) {
       if (start.hasMajority(sound::contains)) visitor.accept(new Case(start, goal, sound, level));
@@ -166,6 +171,9 @@ class MembershipReconcilerTest {
   }
 
   private static List<Integer> nodes(List<Role> roles, Predicate<Role> test) {
-    return IntStream.rangeClosed(1, NODES).filter(node -> test.test(roles.get(node - 1))).boxed().toList();
+    return IntStream.rangeClosed(1, NODES)
+        .filter(node -> test.test(roles.get(node - 1)))
+        .boxed()
+        .toList();
   }
 }

@@ -49,7 +49,12 @@ final class Puppets {
   }
 
   static Append appendAt(
-      long timeMillis, long term, long previousIndex, long previousTerm, long commit, long... values) {
+      long timeMillis,
+      long term,
+      long previousIndex,
+      long previousTerm,
+      long commit,
+      long... values) {
     var scratch = newScratch();
     var append = scratch.appendOut.set(term, previousIndex, previousTerm, commit);
     for (long value : values) {

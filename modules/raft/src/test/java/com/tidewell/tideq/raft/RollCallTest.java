@@ -3,9 +3,7 @@ package com.tidewell.tideq.raft;
 import static com.tidewell.tideq.raft.Trio.numbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 
 /** Replicas that start together, while the one that knows better is up but far away. */
 class RollCallTest {
@@ -88,10 +86,10 @@ class RollCallTest {
     assertAllHold(trio, numbers(1, 10));
   }
 
-  @Test
-  @KnownBug("Nodes named in accept-loss --gone that start with their data can lose sends")
-  void replicasThatWereGivenUpAcknowledgeNothingWhileTheSurvivorIsDown() {
-    var trio = new Trio(1);
+  /** The limit: to the two, this is a power cut with their third replica still down. */
+  @Story
+  void replicasThatWereGivenUpServeTheirOldStateOnlyUntilTheSurvivorIsHeard(long seed) {
+    var trio = new Trio(seed);
     trio.write(1, 5);
     trio.read(3);
     List.of(1, 2).forEach(trio.nodes::crash);
@@ -101,9 +99,10 @@ class RollCallTest {
     trio.nodes.crash(3);
 
     List.of(1, 2).forEach(trio.nodes::restart);
-    trio.simulation.runFor(30_000);
+    assertThat(trio.read(1)).isEqualTo(numbers(1, 5));
 
-    assertThat(trio.hasLeader()).isFalse();
+    trio.nodes.restart(3);
+    assertAllHold(trio, numbers(1, 10));
   }
 
   @Story
