@@ -69,7 +69,6 @@ class DeadLetterLinkTest {
   }
 
   @Test
-  @KnownBug("A dead letter that arrives after its source was created again fails its move task")
   void deadLetterThatArrivesAfterItsSourceWasCreatedAgainIsMovedBack() {
     createSource();
     var old = cluster.lookUp(2, "jobs");

@@ -348,7 +348,7 @@ final class Mover {
             ? envelope.redriven(stores.loop().wallMillis())
             : envelope.deadLettered(
                 new Part(shard, lane.subject),
-                names.nameOf(lane.subject),
+                sourceName(lane.subject),
                 stores.stream().serial(lane.subject, entry.sequence()),
                 move.record);
     var origin = next.origin();
@@ -357,6 +357,12 @@ final class Mover {
             ? Tag.ofRedriven(entry.tag())
             : Tag.ofDeadLetter(entry.tag(), origin, move.record.allReceives());
     return new Call.Moved(move.record.revision(), tag, next.toBody());
+  }
+
+  /** The profile outlives the queue's deletion. It has no owner until the upgrade is finalized. */
+  private String sourceName(long subject) {
+    var owner = stores.profile(subject).owner();
+    return owner == null ? names.nameOf(subject) : owner.name();
   }
 
   /** Finishes the messages that the target has taken, and sends back those that it never will. */
