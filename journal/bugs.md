@@ -30,8 +30,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Pages could take every open file](bug-pages-took-the-open-files.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bug-restarts-after-a-clock-step.md)
 - [A restore revived revoked keys, and missed a page that was cut out](bug-restore-revived-keys.md)
-- [The retry of a cancellation that took effect got 404](bug-retried-cancellation-refused.md)
-- [A retried start of a move task began a second task](bug-retried-start-began-a-second-task.md)
 - [A late receive claimed for nobody after a failover](bug-retries-forgotten-at-a-failover.md)
 - [After `accept-loss` on disks under their reserve, no queue ever opened](bug-salvage-under-the-reserve.md)
 - [A second loss took messages that its survivor held](bug-second-loss-undid-the-copy.md)
@@ -42,9 +40,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Calls that reach no shard were not slowed](bug-unrouted-calls-took-no-turns.md)
 - [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
 - [`accept-loss catalog` preferred a survivor's uncommitted writes to newer copies](bug-uncommitted-tail-outranked-the-copies.md)
-- [After a step of the clocks, a retried start began a second move task](bug-move-task-after-a-clock-step.md)
-- [A move task counted messages that a purge had taken](bug-task-counted-purged-messages.md)
-- [A dead letter that arrived after its source was created again failed every move task](bug-nameless-dead-letter.md)
 - [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
 - [After `accept-loss`, a deleted queue's bodies came back and took room](bug-deleted-bodies-returned.md)
 - [After `accept-loss`, each page with a lost body closed the queue for another 20 s](bug-salvage-waited-for-each-page.md)
@@ -160,11 +155,13 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Delays or leases that ended together stalled other tenants](bug-mass-deadlines-stalled-a-loop.md)
 - [A node took more memory than `memoryMb`](bug-memory-off-the-heap.md)
 - [A move between two dead nodes never ended](bug-move-between-dead-nodes.md)
+- [After a step of the clocks, a retried start began a second move task](bug-move-task-after-a-clock-step.md)
 - [A move task moved expired messages](bug-move-task-moved-expired.md)
 - [A held-up move task spent its count on newer messages](bug-move-task-took-newer-messages.md)
 - [Move tasks ran nodes out of heap](bug-move-tasks-stopped-nodes.md)
 - [After a move, discovery and new certificates named a node's old host](bug-moved-node-kept-old-host.md)
 - [Moves filled the disks that they went to, and then never ended](bug-moves-filled-their-targets.md)
+- [A dead letter that arrived after its source was created again failed every move task](bug-nameless-dead-letter.md)
 - [Just after an outage, a new change of visibility was refused as late](bug-new-change-refused-after-outage.md)
 - [A new purge with an ID and no number was refused](bug-new-purge-with-no-number-refused.md)
 - [No queue could be created on slow links, and no wide one beside eight dead shards](bug-no-shard-for-a-new-queue.md)
@@ -203,6 +200,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [After a restart, new purges of an often reused name are refused](bug-restart-refuses-purges.md)
 - [A restart of a quiet shard added up to a minute to its leases](bug-restart-lengthened-leases.md)
 - [Records were retired late](bug-retired-late.md)
+- [The retry of a cancellation that took effect got 404](bug-retried-cancellation-refused.md)
+- [A retried start of a move task began a second task](bug-retried-start-began-a-second-task.md)
 - [A replaced node deleted the last good copy of a body on its return](bug-returning-node-deleted-last-copy.md)
 - [Sends under one invocation ID froze every replica](bug-reused-invocation-id.md)
 - [Going back to 0.1.0 by the manual's install ran a mixture of both builds](bug-rollback-mixed-jars.md)
@@ -231,6 +230,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`status` gave wrong advice on lost bodies, and after an accepted loss](bug-status-gave-wrong-advice.md)
 - [`can-stop` and `status` called a replica up to date that was not](bug-status-missed-stalls-and-cuts.md)
 - [A stuck dead letter blocked its queue for a tenant past its memory share](bug-stuck-moves-blocked-receives.md)
+- [A move task counted messages that a purge had taken](bug-task-counted-purged-messages.md)
 - [A move task waited for a dead letter, or slept on an empty queue](bug-task-waited-for-a-dead-letter.md)
 - [An unnumbered repeat of a purge emptied the name's next queue](bug-unnumbered-purge-hit-next-queue.md)
 - [A directory that could not be read was taken for missing](bug-unreadable-directory-taken-for-missing.md)

@@ -321,3 +321,15 @@ Nobody but their author has judged these yet.
 | `MoveSafetyTest.aNodeThatOnlyOffersItsBodiesIsReady` | It damaged three disks, but a cache could still mend them, and the old node then rightly dropped its replica. That was so for 7 of 16 seeds before the reconciler, and for 10 after. | The three nodes restart first. All 16 seeds pass. |
 | The Raft module's `MembershipTest` and `Nemesis` | The four calls for members [became one](reconciling-members.md). | The same stories and the same changes of one seat, given as goals. The random faults' seeds draw other histories. |
 | The four tests that were marked as known bugs for gone replicas, a restored machine, a revoked key and numbers after a restore | Each demanded what [no node can do](../docs/guarantees.md#where-the-promises-end). | Each demands the behaviour that the manual states. |
+
+## Tests of move tasks
+
+They changed with [the task's one record](one-record-for-a-move-task.md). Nobody but their author has judged these yet.
+
+| Change | Why | Now |
+|---|---|---|
+| `WideQueueTest`'s tasks, and `OtherPartsTest` | They drove the copies on each part, by calls that are gone. | `WideTaskTest` and `TaskStepsTest` have each story that can still happen. `LegacyTaskTest` and `MoveTasksTest` have the copies that are half started, overtaken, or started again after many others. |
+| `RedriveScopeTest`: a flood of tasks | It demanded that the oldest of 260 starts be forgotten. | None is forgotten, and the 2,049th is refused. |
+| `MoveTargetsTest.taskDoesNotEndWhileItsLastMovesWaitForASilentShard` | It counted ten messages that had not arrived. | 10 moved, not 20. |
+| `WideTaskAfterLossTest` | It demanded that a task be forgotten, or stop on its sound part, after another part's loss. | The task stays listed, ends rightly, and moves nothing newer. |
+| `MoveTasksTest`: starts on a queue that was created again | It watched for a call that is no longer made. | The same story, and two more orders of attempts. |
