@@ -29,6 +29,17 @@ public final class Effects {
     };
   }
 
+  /** False if the reply shows that a call which may write has done nothing that a client sees. */
+  public static boolean mayHaveActed(Call<?> call, Reply reply) {
+    return switch (reply) {
+      case Reply.Started started -> started.decision() == Reply.Started.Decision.STARTED;
+      case Reply.Purged purged -> purged.standing() != Reply.Purged.Standing.BARRED;
+      case Reply.Redrives tasks when call instanceof Call.CancelRedrive cancel ->
+          tasks.find(cancel.id()).filter(task -> task.status().isCancelled()).isPresent();
+      default -> true;
+    };
+  }
+
   /** What the reply proves if an earlier attempt at the call went unanswered. */
   @SuppressWarnings("unchecked") // Verdicts stay verdicts.
   public static <R extends Reply> R afterUnansweredAttempt(Call<R> call, R reply) {

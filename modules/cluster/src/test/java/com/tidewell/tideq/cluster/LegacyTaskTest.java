@@ -52,6 +52,23 @@ class LegacyTaskTest {
     assertThat(cluster.drain(1, target)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void startThatIsHeldUpWhileManyMoreTasksBeginDoesNotRunAgain(int part) {
+    for (long id = 7; id < 30; id++) {
+      var start = new Redrive.Start(0, 0, 2, "target", id - 1);
+      on(0, new Call.StartRedrive(id, target.parts().getFirst(), 0, 0, start));
+      cluster.simulation.runFor(1_200);
+    }
+    assertThat(tasks.list()).hasSize(23);
+    send(part, 3, "new");
+
+    startOn(part, 0, 3);
+
+    cluster.simulation.runFor(2_000);
+    assertThat(cluster.drain(1, target)).isEmpty();
+  }
+
   @Test
   void runningTaskEndsAtItsRateAfterFinalizingAndKeepsNewOnesOutUntilThen() {
     send(1, 30, "old");

@@ -70,6 +70,15 @@ class MoveTasksTest {
   }
 
   @Test
+  void aWideQueuesRefusalsOfFirstAttemptsLeaveNoDoubt() {
+    widen();
+    assertThat(start("id-1", 1).status()).as("beside an active task").isEqualTo(400);
+
+    String cancel = startedTask();
+    assertThat(node.call("CancelMessageMoveTask", cancel).status()).isBetween(400, 404);
+  }
+
+  @Test
   void aWideTaskIsMeasuredOnTheOtherPartsAndIsThenKnownToTheFirstAlone() {
     widen();
     String cancel = startedTask();

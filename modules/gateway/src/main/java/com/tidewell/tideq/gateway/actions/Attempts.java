@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Effects;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Reply;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +50,13 @@ final class Attempts {
   }
 
   /** Takes every other call. One part of a wide queue can fail while another succeeds. */
-  <R> CompletableFuture<R> watch(Queue queue, Call<?> call, CompletableFuture<R> reply) {
+  <R extends Reply> CompletableFuture<R> watch(
+      Queue queue, Call<?> call, CompletableFuture<R> reply) {
     if (!Effects.mayWrite(call)) return reply;
     writesTo(queue);
     if (queue.parts().size() == 1 || call instanceof Call.Receive) return reply;
-    return reply.whenComplete((_, failure) -> {
-      if (failure == null) partDone = true;
+    return reply.whenComplete((answer, failure) -> {
+      if (failure == null) partDone |= Effects.mayHaveActed(call, answer);
       else inDoubt |= leavesDoubt(failure);
     });
   }
