@@ -39,6 +39,14 @@ groups:
         annotations:
           summary: "Some shards have no running replica"
           runbook: docs/operations.md#tideqshardsaremissing
+      # A cluster of one node misses no replica.
+      - alert: TideqShardHasOneVoter
+        expr: max by (shard) (tideq_group_voters{store="stream"} == 1 and tideq_group_missing_replicas > 0)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Only one replica of shard {{ $labels.shard }} votes, which stops its sends"
+          runbook: docs/operations.md#tideqshardhasonevoter
       - alert: TideqShardLacksAReplica
         expr: max by (shard) (tideq_group_missing_replicas) > 0
         for: 20m

@@ -63,6 +63,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Noticing a failed leader](noticing-a-failed-leader.md)
 - [Exchanging voters](exchanging-voters.md)
 - [The next membership is one pure function](reconciling-members.md)
+- [One voter takes no message](one-voter.md)
 - [Snapshots are pulled into a spare table](pulled-snapshots.md)
 - [Catching up under load](catching-up-under-load.md)
 - [Two donors for a rebuild](two-donors.md)

@@ -13,4 +13,4 @@ The planner's other branch for a move that cannot end already counted drained no
 
 **Test.** `LeavingSurvivorTest`.
 
-**Cost.** The survivor's replica moves once more. Until a lost node is drained, dead or back, the survivor is still the only voter.
+**Cost.** The survivor's replica moves once more. Until a lost node is drained, dead or back, the survivor may be the only voter, and [takes no sends](one-voter.md).

@@ -310,7 +310,7 @@ These demanded rules that [were replaced](a-retry-undoes-nothing.md). Nobody but
 | `LatePurgeTest`: an old queue's shard, and a flood of deletions | They demanded that a purge forget a deleted queue after 320 s, while its signature lasts. | They wait 2,120 s, and the second also demands that it is remembered at 1,300 s. |
 | `SendToDeletedQueueTest`: a shard that is down | It demanded "not stored" from a shard that had not answered, and for all but eight callers at once. | All are left in doubt, within the same 2.1 s. |
 | Six tests that were marked as known bugs, in `RetriesTest`, `SharedKeyTest` and `LatePurgeTest`, and one in `WideningTest` | They demanded what are now stated [limits](../docs/guarantees.md#retries). | Five state what happens or its remedy, and two have gone. |
-## Tests of moves that rested on their timing
+
 ## Tests of members, and of limits
 
 Nobody but their author has judged these yet.
@@ -320,6 +320,7 @@ Nobody but their author has judged these yet.
 | `MoveSafetyTest.aMoveWhoseNewNodeDiesAfterItsOldOneGoesOnToAThird` | It watched for a move's first stage through `status`, which takes 1.5 s beside a dead node. The stage is shorter, so it saw it only by luck. | It reads the placement each millisecond, so its four delays count from the stage's very end. |
 | `MoveSafetyTest.aNodeThatOnlyOffersItsBodiesIsReady` | It damaged three disks, but a cache could still mend them, and the old node then rightly dropped its replica. That was so for 7 of 16 seeds before the reconciler, and for 10 after. | The three nodes restart first. All 16 seeds pass. |
 | The Raft module's `MembershipTest` and `Nemesis` | The four calls for members [became one](reconciling-members.md). | The same stories and the same changes of one seat, given as goals. The random faults' seeds draw other histories. |
+| `LossTest.nodesNamedAsGoneThatReturnWithoutTheSurvivorLearnOfTheLossFromTheCatalog` | It had the survivor alone [acknowledge a send](one-voter.md). | The survivor's write that must outlast the others' return is a delete. |
 | The four tests that were marked as known bugs for gone replicas, a restored machine, a revoked key and numbers after a restore | Each demanded what [no node can do](../docs/guarantees.md#where-the-promises-end). | Each demands the behaviour that the manual states. |
 
 ## Tests of move tasks

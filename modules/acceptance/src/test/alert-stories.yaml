@@ -14,7 +14,8 @@ tests:
       - {series: 'tideq_expired_messages_total{shard="0"}', values: 0x5 500x55}
       - {series: 'tideq_ready', values: 1x60}
       - {series: 'tideq_group_term{shard="0"}', values: 500x60}
-      - {series: 'tideq_group_missing_replicas{shard="0"}', values: 0x60}
+      - {series: 'tideq_group_missing_replicas{shard="0", store="stream"}', values: 0x60}
+      - {series: 'tideq_group_voters{shard="0", store="stream"}', values: 1x60}
       - {series: 'tideq_group_lag_entries{shard="0"}', values: 900x60}
       - {series: 'tideq_call_duration_seconds_count{action="send"}', values: 0+6000x60}
       - {series: 'tideq_call_duration_seconds_bucket{action="send", le="0.02"}', values: 0+6000x60}
@@ -55,6 +56,21 @@ tests:
           - {labels: '{alertname="TideqNodeDown"}', value: 1}
           - {labels: '{alertname="TideqShardLacksAReplica"}', value: 1}
           - {labels: '{alertname="TideqReplicaLags"}', value: 1}
+
+  - name: a loss is accepted, and no second replica comes
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - *shard
+      - {series: 'tideq_group_missing_replicas{shard="0", store="stream"}', values: 0x30 2x30}
+      - {series: 'tideq_group_voters{shard="0", store="stream"}', values: 3x30 1x30}
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqShardHasOneVoter"}', value: 1}
 
   - name: a shard loses its majority, and every call fails
     interval: 1m

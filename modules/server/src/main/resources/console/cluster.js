@@ -10,7 +10,7 @@ const POLL_MILLIS = 2_000;
 const MAX_SAMPLES = 150;
 const MAX_SHARD_ROWS = 200;
 const OTHER_NODES_OFFERED = 5;
-const SHORT_OF_A_REPLICA = ["stalled", "short", "suspect", "incomplete"];
+const SHORT_OF_A_REPLICA = ["stalled", "few_voters", "short", "suspect", "incomplete"];
 
 export function clusterView(session, signal) {
   const content = h("div", { class: "stack" });
@@ -165,7 +165,7 @@ function shardTable(shards, down) {
         shard.shard,
         replicaChips(shard.stream, down, shard.condition, lag(shard, down)),
         replicaChips(shard.state, down, shard.condition, lag(shard, down)),
-        h("span", { class: shard.urgency > 1 ? "warn" : "quiet" }, shard.condition),
+        h("span", { class: shard.urgency > 1 ? "warn" : "quiet" }, shard.condition.replace("_", " ")),
         count(lag(shard, down)),
         move(shard),
       ),
@@ -180,9 +180,10 @@ function shardTable(shards, down) {
 
 function replicaChips(group, down, condition, worst) {
   if (!group) return "";
-  const chips = group.replicas.map(({ node, lag, suspect, missingBodies }) => {
+  const chips = group.replicas.map(({ node, lag, learner, suspect, missingBodies }) => {
     if (down.has(node)) return h("span", { class: "chip bad" }, `${node} down`);
     if (suspect) return h("span", { class: "chip warn" }, `${node} suspect`);
+    if (learner) return h("span", { class: "chip warn" }, `${node} no vote`);
     if (missingBodies > 0) return h("span", { class: "chip warn" }, `${node} lacks bodies`);
     if (condition === "lagging" && lag === worst) return h("span", { class: "chip warn" }, `${node} behind`);
     return node === group.leader

@@ -320,13 +320,17 @@ class LossTest {
   void nodesNamedAsGoneThatReturnWithoutTheSurvivorLearnOfTheLossFromTheCatalog(long seed) {
     cluster = new TestCluster(seed, 5, 2);
     var old = cluster.queueOnEachShard(1).get(SHARD);
-    cluster.send(2, old, "before");
+    cluster.send(2, old, "done");
+    cluster.send(2, old, "open");
     cluster.simulation.runFor(500);
     cluster.kill(4, 5);
     cluster.simulation.runFor(3_000);
     acceptLoss(SHARD, 4, 5);
     var recovered = awaitRecovery(old);
-    cluster.send(2, recovered, "after");
+    var receive = new Call.Receive(1, 600, 0, 1, false);
+    var job = cluster.finish(cluster.call(2, recovered, receive)).messages().getFirst();
+    var receipt = new Receipt(job.sequence(), job.claim());
+    cluster.finish(cluster.call(2, recovered, new Call.Delete(List.of(receipt))));
 
     cluster.kill(1);
     cluster.start(4, 5);
@@ -336,7 +340,7 @@ class LossTest {
     assertThat(cluster.leaders(Groups.state(SHARD))).isEmpty();
     cluster.start(1);
     cluster.awaitReady();
-    assertThat(cluster.drain(4, recovered)).containsExactly("before", "after");
+    assertThat(cluster.drain(4, recovered)).containsExactly("open");
   }
 
   @ParameterizedTest

@@ -3,6 +3,9 @@ package com.tidewell.tideq.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +61,57 @@ class SoleVoterTest {
     awaitVoters(cluster, List.of(4, 5, 6));
     cluster.simulation.runFor(20_000);
     assertThat(cluster.drain(5, cluster.lookUp(5, "orders"))).containsExactly("before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void survivorServesItsWorkersButTakesNoSendUntilASecondReplicaVotes(long seed) {
+    var cluster = new TestCluster(seed, 3, 1);
+    var original = cluster.sendOf("before");
+    cluster.finish(cluster.call(1, cluster.create(1, "orders"), original));
+    cluster.simulation.runFor(1_000);
+    cluster.kill(2, 3);
+    cluster.simulation.runFor(12_000);
+    cluster.on(1, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(2, 3)));
+    cluster.simulation.runFor(2_000);
+    cluster.on(1, node -> node.admin().acceptLoss(SHARD, Set.of(2, 3)));
+    cluster.simulation.runFor(30_000);
+    var queue = cluster.lookUp(1, "orders");
+
+    var fresh = cluster.call(1, queue, cluster.sendOf("on one disk"));
+    var repeated = cluster.call(1, queue, original);
+    var job = cluster.finish(cluster.poll(1, queue, 0)).messages().getFirst();
+    cluster.finish(
+        cluster.call(1, queue, new Call.Delete(List.of(new Receipt(job.sequence(), job.claim())))));
+
+    assertThat(fresh).as("workers do not wait behind it").isNotDone();
+    assertThat(cluster.refusal(fresh)).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(repeated)).isEqualTo(Refusal.UNAVAILABLE);
+
+    cluster.wipe(2);
+    cluster.start(2);
+    awaitVoters(cluster, List.of(1, 2));
+    cluster.simulation.runFor(3_000);
+    cluster.send(1, queue, "on two disks");
+    assertThat(cluster.drain(1, queue)).containsExactly("on two disks");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void clusterThatGrowsFromOneNodeFailsNoSend(long seed) {
+    var cluster = new TestCluster(seed, 1, 1);
+    var queue = cluster.create(1, "orders");
+    cluster.join(1, 2, "");
+    cluster.join(1, 3, "");
+
+    int sent = 0;
+    for (; voters(cluster, Groups.stream(SHARD)).size() < 3; sent++) {
+      assertThat(sent).isLessThan(1_000);
+      cluster.send(1, queue, "order");
+      cluster.simulation.runFor(50);
+    }
+
+    assertThat(cluster.drain(1, queue)).hasSize(sent).isNotEmpty();
   }
 
   private static boolean isTrusted(TestCluster cluster, int node) {

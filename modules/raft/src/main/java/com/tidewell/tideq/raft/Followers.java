@@ -36,6 +36,11 @@ final class Followers {
     return joint != null;
   }
 
+  /** Whether the leader is a majority by itself. */
+  boolean areNotNeeded() {
+    return majority == 1;
+  }
+
   long prefetch() {
     long sum = 0;
     for (var follower : all)

@@ -42,6 +42,14 @@ record Membership(SortedMap<Integer, Seat> seats) implements Encodable {
     return seats.containsValue(Seat.INCOMING);
   }
 
+  boolean hasOneVoter() {
+    int voters = 0;
+    for (int node : seats.keySet()) {
+      if (isVoter(node)) voters++;
+    }
+    return voters == 1;
+  }
+
   List<Integer> voters() {
     return seats.keySet().stream().filter(this::isVoter).toList();
   }

@@ -138,6 +138,14 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public boolean hasOneVoter() {
+    var leadership = core.leadership();
+    return leadership != null
+        ? leadership.followers.areNotNeeded()
+        : core.log.membership().hasOneVoter();
+  }
+
+  @Override
   public Succession succession() {
     return core.succession;
   }

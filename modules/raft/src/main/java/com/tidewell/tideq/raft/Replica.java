@@ -81,6 +81,9 @@ public interface Replica<W extends Waiter> {
   /** Adds a listener that runs when {@link #isLeader} or {@link #leader} changes. */
   void onLeaderChange(Runnable listener);
 
+  /** Whether a commit needs only one disk, as far as this replica knows. */
+  boolean hasOneVoter();
+
   /** Who is fit to take over. */
   Succession succession();
 

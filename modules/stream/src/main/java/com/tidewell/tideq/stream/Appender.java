@@ -12,11 +12,15 @@ import com.tidewell.tideq.stream.StreamOutcome.Refused;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Proposes keyed appends, with nothing allocated unless one fails. */
 final class Appender {
+  /** Its caller then tries again, as through a failover. */
+  private static final Proposal.Failure NO_SECOND_VOTER = Proposal.Failure.NOT_LEADER;
+
   private static final int MAX_SPARES = 256;
   private static final int LONGS_PER_KEY = 3;
 
@@ -26,6 +30,7 @@ final class Appender {
   private final Pool<Pending> spares = new Pool<>(MAX_SPARES, Pending::new);
   private final Batch batch = new Batch();
   private Admission admission = Admission.WHILE_THERE_IS_ROOM;
+  private BooleanSupplier isReplicated = () -> false;
 
   Appender(StreamContext context, Replica<PendingWrite> replica, Crowding crowding) {
     this.context = context;
@@ -37,7 +42,22 @@ final class Appender {
     admission = rule;
   }
 
-  boolean hasDiskRoomFor(long subject) {
+  void requireTwoVotersWhile(BooleanSupplier condition) {
+    isReplicated = condition;
+  }
+
+  /** Why no moved message can be stored now, or null. */
+  @Nullable StreamOutcome obstacleToArrivals(long subject) {
+    if (lacksSecondVoter()) return new StreamOutcome.Failed(NO_SECOND_VOTER);
+    return hasDiskRoomFor(subject) ? null : Refused.DISK_FULL;
+  }
+
+  /** No body is taken then, and no retry is told that its original is safe. */
+  private boolean lacksSecondVoter() {
+    return replica.hasOneVoter() && isReplicated.getAsBoolean();
+  }
+
+  private boolean hasDiskRoomFor(long subject) {
     return admission.admits(subject, replica.roomBytes());
   }
 
@@ -70,7 +90,8 @@ final class Appender {
     batch.append.subject = subject;
     batch.append.version = version;
     batch.append.isProbe = pending.crowded || !hasDiskRoomFor(subject);
-    replica.submit(batch, deadlineMillis, pending);
+    if (lacksSecondVoter()) context.loop().execute(() -> pending.failed(NO_SECOND_VOTER));
+    else replica.submit(batch, deadlineMillis, pending);
     batch.messages.forget();
     batch.append.forgetBody();
   }

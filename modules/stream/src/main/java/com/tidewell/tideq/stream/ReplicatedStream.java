@@ -9,11 +9,11 @@ import com.tidewell.tideq.raft.GroupHost;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.StreamOutcome.Failed;
-import com.tidewell.tideq.stream.StreamOutcome.Refused;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +78,11 @@ public final class ReplicatedStream implements Stream {
     appender.admitBy(rule);
   }
 
+  /** While that holds, a group with one voter stores no message. Its other writes go on. */
+  public void requireTwoVotersWhile(BooleanSupplier condition) {
+    appender.requireTwoVotersWhile(condition);
+  }
+
   @Override
   public void append(
       long subject,
@@ -96,10 +101,9 @@ public final class ReplicatedStream implements Stream {
       List<Numbered> messages,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done) {
-    if (!appender.hasDiskRoomFor(subject)) {
-      context
-          .loop()
-          .execute(() -> done.accept(Collections.nCopies(messages.size(), Refused.DISK_FULL)));
+    var obstacle = appender.obstacleToArrivals(subject);
+    if (obstacle != null) {
+      context.loop().execute(() -> done.accept(Collections.nCopies(messages.size(), obstacle)));
       return;
     }
     var commands = new ArrayList<Command>(messages.size());

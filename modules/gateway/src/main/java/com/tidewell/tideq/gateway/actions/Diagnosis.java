@@ -33,9 +33,12 @@ final class Diagnosis {
 
   private static final long NOTABLE_STALL_MILLIS = 5_000;
   private static final long NOTABLE_ERRORS = 10;
+  private static final int REPLICAS = 3;
   private static final int NAMES_SHOWN = 8;
   private static final String CHECK_LINKS =
       "Check the peer addresses in the nodes' settings, and the peer ports in both directions.";
+  private static final String ADD_VOTERS =
+      "A replica votes once it has caught up. Start each lost node with an empty data/, or drain it if other nodes can take over, or replace it: tideq join HOST --dir DIR --replaces ID";
   private static final String MAKE_ROOM =
       "Drain or purge the deepest queues, or add room. Never delete files under data/.";
 
@@ -43,6 +46,7 @@ final class Diagnosis {
   enum Condition {
     LEADERLESS,
     STALLED,
+    FEW_VOTERS,
     SHORT,
     SUSPECT,
     LAGGING,
@@ -77,6 +81,20 @@ final class Diagnosis {
     Stream<ReplicaStatus> settled() {
       return replicas().filter(replica -> replica.node() != joining);
     }
+
+    /** The nodes that its placement names. */
+    Stream<Integer> placed() {
+      return settled()
+          .map(ReplicaStatus::node)
+          .distinct()
+          .filter(node -> joining != 0 || node != leaving);
+    }
+
+    /** The first of two groups is the stream. */
+    boolean refusesSendsForWantOfVoters() {
+      var first = groups.getFirst();
+      return groups.size() > 1 && first.leader() != 0 && voters(first) == 1 && placed().count() > 1;
+    }
   }
 
   private final List<NodeStatus> nodes;
@@ -84,11 +102,15 @@ final class Diagnosis {
   private final Set<Integer> down;
   private final Set<Integer> full;
   private final Set<Integer> stalled;
+  private final long wantedVoters;
   private final Shard catalog;
   private final List<Shard> shards = new ArrayList<>();
 
   Diagnosis(ClusterStatus status, List<Member> members) {
     this.members = members;
+    wantedVoters =
+        Math.min(
+            REPLICAS, members.stream().filter(each -> each.role() == Member.Role.ACTIVE).count());
     nodes = status.nodes();
     down =
         nodes.stream().filter(node -> !node.up()).map(NodeStatus::id).collect(Collectors.toSet());
@@ -122,6 +144,18 @@ final class Diagnosis {
                 "shard",
                 shardsThatAre(Condition.STALLED),
                 "The others are down, out of reach, stalled or without room. Mend one of them."),
+            problem(
+                "Only one replica votes, so sends fail",
+                "shard",
+                shardsThat(Shard::refusesSendsForWantOfVoters),
+                "One disk must not acknowledge them. Receives and deletes work. " + ADD_VOTERS),
+            problem(
+                "Short of voters",
+                "shard",
+                shardsThat(shard ->
+                    condition(shard) == Condition.FEW_VOTERS
+                        && !shard.refusesSendsForWantOfVoters()),
+                "One more failure would stop it. " + ADD_VOTERS),
             problem(
                 "Queues refuse calls while they are copied after a loss",
                 "shard",
@@ -300,15 +334,7 @@ final class Diagnosis {
 
   /** A move within a domain has two replicas there for a while, of which only one counts. */
   private static boolean sharesDomain(Shard shard, Map<Integer, String> domains) {
-    var used =
-        shard
-            .settled()
-            .map(ReplicaStatus::node)
-            .distinct()
-            .filter(
-                node -> domains.containsKey(node) && (shard.joining != 0 || node != shard.leaving))
-            .map(domains::get)
-            .toList();
+    var used = shard.placed().filter(domains::containsKey).map(domains::get).toList();
     return Set.copyOf(used).size() < used.size();
   }
 
@@ -330,6 +356,9 @@ final class Diagnosis {
   private Condition condition(Shard shard) {
     if (shard.groups.stream().anyMatch(group -> group.leader() == 0)) return Condition.LEADERLESS;
     if (!hasMajority(shard, this::takesWrites)) return Condition.STALLED;
+    if (shard.refusesSendsForWantOfVoters()
+        || shard.groups.stream().anyMatch(group -> voters(group) < wantedVoters))
+      return Condition.FEW_VOTERS;
     if (shard.settled().anyMatch(replica -> replica.cutOff() || down.contains(replica.node())))
       return Condition.SHORT;
     if (shard.settled().anyMatch(ReplicaStatus::suspect)) return Condition.SUSPECT;
@@ -345,8 +374,13 @@ final class Diagnosis {
   /** Whether its queues take all calls, sends too. */
   private boolean serves(Shard shard) {
     return condition(shard) != Condition.LEADERLESS
+        && !shard.refusesSendsForWantOfVoters()
         && shard.closedQueues == 0
         && hasMajority(shard, replica -> takesWrites(replica) && !full.contains(replica.node()));
+  }
+
+  private static long voters(GroupStatus group) {
+    return group.replicas().stream().filter(replica -> !replica.learner()).count();
   }
 
   private boolean takesWrites(ReplicaStatus replica) {

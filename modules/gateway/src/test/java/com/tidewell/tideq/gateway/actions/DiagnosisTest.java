@@ -145,6 +145,36 @@ class DiagnosisTest {
   }
 
   @Test
+  void groupsThatAreShortOfVotersAreNamedThoughEveryNodeIsUp() {
+    status.withObject("/catalog/replicas/2").put("learner", true);
+    status.withArray("/shards/0/state/replicas").remove(2);
+    status.withObject("/shards/1/stream/replicas/1").put("learner", true);
+    status.withObject("/shards/1/stream/replicas/2").put("learner", true);
+    var diagnosis = inZones("", "", "");
+
+    assertThat(diagnosis.problems())
+        .map(DiagnosisTest::headline)
+        .containsExactly(
+            "Only one replica votes, so sends fail: shard 1", "Short of voters: shards catalog, 0");
+    assertThat(parsed().shards()).map(diagnosis::of).containsOnly(Condition.FEW_VOTERS);
+  }
+
+  @Test
+  void aClusterOfOneNodeIsShortOfVotersOnlyOnceAnotherHasJoined() {
+    for (var group : List.of("/catalog", "/shards/0/stream", "/shards/0/state"))
+      status.withArray(group + "/replicas").removeAll().addObject().put("node", 1);
+    status.withArray("/shards").remove(1);
+    assertThat(inZones("").problems()).isEmpty();
+
+    status.withObject("/shards/0").put("joining", 2);
+    status.withArray("/shards/0/stream/replicas").addObject().put("node", 2).put("learner", true);
+
+    assertThat(inZones("", "").problems())
+        .map(DiagnosisTest::headline)
+        .containsExactly("Short of voters: shards catalog, 0");
+  }
+
+  @Test
   void lagIsAProblemUnlessTheReplicaIsStillJoining() {
     status.withObject("/shards/0/stream/replicas/2").put("lag", 50_000);
     assertThat(problems()).singleElement().asString().startsWith("A replica lags: shard 0.");

@@ -179,6 +179,11 @@ final class NodeMetrics {
         groups,
         group -> voters(group).mapToLong(ReplicaStatus.Member::lagEntries).max().orElse(0));
     out.gauges(
+        "tideq_group_voters",
+        "Replicas that have a vote, be they up or down. From the leader.",
+        groups,
+        group -> voters(group).count());
+    out.gauges(
         "tideq_group_missing_replicas",
         "Replicas that are silent, suspect, or not yet rebuilt after a loss. From the leader.",
         groups,
