@@ -61,6 +61,14 @@ Only their age differs, and a node knows that only to within 2 s: sockets also w
 A lone node refuses the calls that it had begun before the new queue was made, by the catalog's revision, so an old long poll takes none of its messages.
 What it gives up: a request that lies unread for under 3 s, while the same node serves its retry, the deletion and the creation, reaches the new queue. A network that is as slow has always had that effect.
 
+On `tideq dev --ephemeral`, with three cores of a busy machine, boto3 deleted, created, used and purged one name 500 times with its retries off. No call failed in three runs.
+
+| Run | `CreateQueue`: median, p99, worst | With its `DeleteQueue` |
+|---|---|---|
+| 1, beside two other clusters | 6.4, 24, 68 ms | 15, 51, 89 ms |
+| 2 | 5.0, 12, 117 ms | 11, 29, 252 ms |
+| 3 | 6.9, 17, 49 ms | 16, 36, 58 ms |
+
 ## Repeats that are not numbered
 
 The simple fix was 503 for every send with an ID for 315 s after a deletion. But the SDK's retries then get 503 too, so no application would see `QueueDoesNotExist`. So the send's own trace is looked for, now in every part, and after a withdrawn grant.

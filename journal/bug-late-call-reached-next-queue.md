@@ -15,5 +15,5 @@ The signed time now serves only against a proxy's repeat, and must also precede 
 **Tests.** `RetriesTest.aCallThatHasWaitedInAPausedNodeDoesNotReachAQueueThatWasMadeAgain` and `aClientWithASlowClockCanPurgeAQueueThatItHasMadeAgain`,
 and `RetriedChangeTest.aNameStaysFreeUntilEveryOlderCallCanBeToldByItsAge`. Each failed before.
 
-**Cost.** `CreateQueue` takes 3 s if the name was deleted in the last 30 minutes. In that time a call that is held up for 3 s before it finds its route must be retried.
+**Cost.** Except [on a lone node](a-retry-undoes-nothing.md#the-wait-at-a-re-creation), `CreateQueue` takes 3 s if the name was deleted in the last 30 minutes. In that time a call that is held up for 3 s before it finds its route must be retried.
 A new purge is still refused for a moment if its client's clock is behind both the node's and that of the client that deleted the queue.

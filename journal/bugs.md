@@ -56,8 +56,11 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 Each has two histories that no node can tell apart, and [the manual](../docs/guarantees.md#where-the-promises-end) has its remedy.
 
 - [Replicas that were named as gone served their old state](bug-gone-replicas-served.md)
+- [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
 - [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
 - [A machine that is restored with its memory can lose sends](bug-restored-with-memory.md)
+- [Three retries that no node can recognise](bug-retries-that-no-header-tells.md)
+- [The SDKs for PHP and Kotlin stored a send twice when a node died](bug-silent-resends.md)
 
 ## Fixed
 
@@ -142,7 +145,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [The smallest node refused a legal message for ever](bug-legal-message-never-fitted.md)
 - [One listing had an ID twice](bug-listed-twice-in-a-cycle.md)
 - [A message that went round a cycle during its own move was listed twice](bug-listed-twice-while-moving.md)
-- [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
 - [A command's log lines broke its JSON](bug-log-lines-in-output.md)
 - [A restarted leader set log time back](bug-log-time-lost-at-a-restart.md)
 - [A node exited with "log time would fall"](bug-loop-clock-fell.md)
@@ -215,7 +217,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A loss that was accepted twice brought back a message that had moved](bug-second-acceptance-revived-messages.md)
 - [`tideq send` exited with 0, having mangled an attribute or sent nothing](bug-send-command-mangled.md)
 - [A short poll seemed up to 20 s younger than it was](bug-short-poll-seemed-young.md)
-- [The SDKs for PHP and Kotlin stored a send twice when a node died](bug-silent-resends.md)
 - [A suspended node woke to a restarted peer, and ran its old calls](bug-sleeper-met-a-restarted-node.md)
 - [With commits of over 3 s, receives claimed messages and got 503](bug-slow-commits-failed-receives.md)
 - [A deleter's slow clock let a repeated purge empty the next queue](bug-slow-deleter-unguarded-purge.md)
@@ -252,6 +253,5 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`join --replaces` cannot reuse the dead node's address in a cluster of three](bug-join-at-a-dead-nodes-address.md)
 - [Long walks in the queue engine, and two leads apart](bug-long-walks.md)
 - [Two statements that the engine did not keep to the letter](bug-past-max-receive-count.md)
-- [Three retries that no node can recognise](bug-retries-that-no-header-tells.md)
 - [Three pages of the manual left a case out](bug-three-pages-said-too-little.md)
 - [Two failures of the fault harness that nobody had judged](bug-unjudged-harness-failures.md)
