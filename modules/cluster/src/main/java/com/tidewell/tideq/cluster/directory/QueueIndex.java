@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import java.util.List;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -48,6 +49,12 @@ public final class QueueIndex {
   public long accountOf(long subject) {
     var queue = bySubject.get(subject);
     return queue == null ? QueueMemory.NO_ACCOUNT : queue.account();
+  }
+
+  /** The queues whose dead-letter queue has the subject. */
+  public List<QueueName> sourcesOf(long subject) {
+    var queue = bySubject.get(subject);
+    return queue == null ? List.of() : deadLetterLinks.sourcesOf(QueueName.of(queue));
   }
 
   /** The queues whose shards have their latest change. */

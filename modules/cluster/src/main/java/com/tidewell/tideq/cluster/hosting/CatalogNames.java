@@ -29,6 +29,7 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index) implemen
   public Part successorOf(Part part, String name, long neighbour) {
     var heir = heirOf(part);
     if (index.withSubject(heir.subject()) != null) return heir;
+    if (name.isEmpty() && topology.isClosed(part)) return onlySourceOn(part, neighbour);
     var entry = tables.queues.get(new QueueName(index.accountOf(neighbour), name));
     // A copy that lags may have the part's predecessor.
     return entry != null && entry.isNewerThan(part) ? entry.queue().parts().getFirst() : part;
@@ -52,6 +53,21 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index) implemen
     long era = Math.max(topology.era(Groups.stream(shard)), topology.era(Groups.state(shard)));
     return Math.max(
         Terms.lossesAccepted(era), Objects.requireNonNullElse(tables.lossNumbers.get(shard), 0L));
+  }
+
+  /**
+   * The first releases recorded neither a dead letter's source by name, nor where they had copied a
+   * subject to. The dead-letter queue's sources tell, if just one of them is on that shard.
+   */
+  private Part onlySourceOn(Part closed, long deadLetterSubject) {
+    var sources =
+        index.sourcesOf(deadLetterSubject).stream()
+            .map(tables.queues::get)
+            .filter(Objects::nonNull)
+            .flatMap(entry ->
+                entry.queue().parts().stream().filter(part -> part.shard() == closed.shard()).limit(1))
+            .toList();
+    return sources.size() == 1 ? sources.getFirst() : closed;
   }
 
   /** The newest subject that an earlier release copied the part to, or else itself. */
