@@ -50,7 +50,7 @@ public record ClusterStatus(
    * One shard.
    *
    * @param joining like {@code leaving}, a node in the move that is under way, or 0
-   * @param closedQueues those that an accepted loss has closed, and that are still to be copied
+   * @param closedQueues those that take no calls until the shard has recovered from a loss
    * @param fitsNowhere a replica is missing, down or drained, and no node has room for another
    */
   public record ShardStatus(

@@ -225,6 +225,19 @@ class RecoveryTest extends LostShardScenario {
   }
 
   @Test
+  void statusCountsTheQueuesThatAreStillClosed() {
+    acceptLoss();
+    // Without the catalog the recovery waits.
+    cluster.kill(2, 3);
+    cluster.eventually(10_000, () -> cluster.status(1).shards().get(SHARD).closedQueues() == 1);
+
+    cluster.start(2, 3);
+    awaitRecovery();
+
+    assertThat(cluster.status(1).shards().get(SHARD).closedQueues()).isZero();
+  }
+
+  @Test
   void lossIsRefusedUntilTheUpgradeIsFinalized() {
     cluster = TestCluster.unfinalized(71, 5, 2);
     lost = cluster.queueOnEachShard(1).get(SHARD).name();

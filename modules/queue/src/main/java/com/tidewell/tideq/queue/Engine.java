@@ -104,6 +104,9 @@ public interface Engine {
    */
   void discard(long subject, List<Long> sequences, Consumer<@Nullable Integer> done);
 
+  /** Whether this replica has yet to see the end of a recovery. Safe for any thread. */
+  boolean isRecovering();
+
   /** Null unless this replica leads a shard that has yet to recover from a loss. */
   @Nullable Reconciler reconciler();
 

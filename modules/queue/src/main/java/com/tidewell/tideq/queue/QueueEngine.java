@@ -124,6 +124,11 @@ public final class QueueEngine implements Engine {
   }
 
   @Override
+  public boolean isRecovering() {
+    return shard.views().areSuspended();
+  }
+
+  @Override
   public @Nullable Reconciler reconciler() {
     return shard.leads() && shard.views().areSuspended() ? new Reconciler(shard) : null;
   }

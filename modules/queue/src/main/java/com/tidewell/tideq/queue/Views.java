@@ -57,7 +57,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
   private boolean owesArchiving;
 
   private boolean loading;
-  private boolean suspended;
+  private volatile boolean suspended;
   private boolean closed;
 
   Views(Stores stores, Observer observer, EngineLimits limits, LongPredicate awaitsCopy) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import java.util.function.IntPredicate;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
@@ -132,13 +133,14 @@ public final class Topology implements Exchange.AddressBook {
     return Objects.requireNonNullElse(tables.eras.get(group), 0L);
   }
 
-  /** The shard of each closed part that a queue still has. */
-  public Multiset<Integer> closedParts() {
-    if (tables.losses.sorted().isEmpty()) return ImmutableMultiset.of();
+  /** The shard of each part that a loss keeps from taking calls. */
+  public Multiset<Integer> closedParts(IntPredicate isRecovering) {
+    if (tables.losses.sorted().isEmpty() && IntStream.range(0, shards()).noneMatch(isRecovering))
+      return ImmutableMultiset.of();
     return tables.queues.sorted().values().stream()
         .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
         .flatMap(entry -> entry.queue().parts().stream())
-        .filter(this::isClosed)
+        .filter(part -> isClosed(part) || isRecovering.test(part.shard()))
         .map(Part::shard)
         .collect(ImmutableMultiset.toImmutableMultiset());
   }

@@ -166,6 +166,9 @@ public final class Control {
     if (orphans > 0) all.put(Orphans.VITAL, (long) orphans);
     all.put(NodeStatus.VERSION, (long) storage.version().active());
     all.put(NodeStatus.BUILD_VERSION, (long) ClusterVersion.CURRENT);
+    for (var local : hosting.shards()) {
+      if (local.engine().isRecovering()) all.put(Report.recovering(local.shard()), 1L);
+    }
     return all;
   }
 

@@ -31,6 +31,11 @@ record Report(
     List<Usage> shards,
     SortedMap<String, Long> vitals)
     implements Encodable {
+  /** The vital that is there while the node's replica of that shard recovers from a loss. */
+  static String recovering(int shard) {
+    return "recoveringShard" + shard;
+  }
+
   /** One replica's view of its group. */
   record Seen(int node, int group, ReplicaStatus status) implements Encodable {
     boolean leads() {

@@ -164,6 +164,12 @@ final class Survey {
         && !leader.status().hasMajority(voter -> left.contains(voter) && !isFull(voter));
   }
 
+  private boolean isRecovering(int shard) {
+    var leader = leader(Groups.state(shard));
+    var report = leader == null ? null : byNode.get(leader.node());
+    return report != null && report.vitals().containsKey(Report.recovering(shard));
+  }
+
   private boolean isFull(int node) {
     var report = byNode.get(node);
     return report != null && report.vitals().getOrDefault("diskFull", 0L) > 0;
@@ -267,7 +273,7 @@ final class Survey {
   }
 
   ClusterStatus status(Topology topology, List<ClusterStatus.BusyQueue> busyQueues) {
-    var closed = topology.closedParts();
+    var closed = topology.closedParts(this::isRecovering);
     var placements = topology.placements();
     var loads = new Loads(Map.of(), heldBytes(), roomBytes(placements), false);
     var withoutRoom = Planner.withoutRoom(topology.members(), placements, up(), loads);

@@ -296,6 +296,11 @@ final class LoadModel {
     }
 
     @Override
+    public boolean isRecovering() {
+      return false;
+    }
+
+    @Override
     public Reconciler reconciler() {
       throw new UnsupportedOperationException();
     }

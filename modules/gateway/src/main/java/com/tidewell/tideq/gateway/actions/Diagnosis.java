@@ -157,10 +157,10 @@ final class Diagnosis {
                         && !shard.refusesSendsForWantOfVoters()),
                 "One more failure would stop it. " + ADD_VOTERS),
             problem(
-                "Queues refuse calls while they are copied after a loss",
+                "Queues refuse calls while their shard recovers from a loss",
                 "shard",
                 shardsThat(shard -> shard.closedQueues > 0),
-                "Wait. The copy needs a little room, and the shards that its queues were moving messages to."),
+                "Wait. That takes seconds, once the catalog has a leader."),
             orphans(),
             problem(
                 "Down",

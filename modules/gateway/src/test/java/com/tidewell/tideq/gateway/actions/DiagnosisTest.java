@@ -200,12 +200,12 @@ class DiagnosisTest {
   }
 
   @Test
-  void aSalvageIsAProblemUntilItIsOver() {
+  void aRecoveryIsAProblemUntilItIsOver() {
     status.withObject("/shards/1").put("closedQueues", 2);
 
     assertThat(problems())
         .map(DiagnosisTest::headline)
-        .containsExactly("Queues refuse calls while they are copied after a loss: shard 1");
+        .containsExactly("Queues refuse calls while their shard recovers from a loss: shard 1");
   }
 
   @Test
