@@ -71,6 +71,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Data that does not say whose it is](unmarked-data.md)
 - [An epoch after every full stop](epochs-after-a-restore.md)
 - [Going on after a majority has lost its data](accepting-a-loss.md)
+- [Recovering a shard in place](recovering-in-place.md)
 
 ## Storage
 

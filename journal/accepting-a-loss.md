@@ -2,6 +2,8 @@
 
 **Decision.** After an accepted loss, a shard's live messages are copied to fresh subjects, and the catalog is restored from the newest copy on any node. So no number is given out twice.
 
+For shards this was later replaced by [recovery in place](recovering-in-place.md).
+
 ## The problem
 
 Raft can make one survivor the truth. But the survivor may lack the newest entries, and then it gives out the same numbers again. A new message

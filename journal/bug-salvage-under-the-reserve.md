@@ -1,6 +1,8 @@
 # After `accept-loss` on disks under their reserve, no queue ever opened
 
-**Fixed**, for disks that have at least half of their reserve. **Open** for the rest.
+**Fixed** by [recovering in place](recovering-in-place.md), which needs no room. `RecoveryTest.queueOnDisksThatAreUnderTheirReserveRecovers` has both cases. What follows is the record from before.
+
+Then: fixed, for disks that have at least half of their reserve. Then: Open. for the rest.
 
 **Found by** an independent tester of the operator's tools, on three nodes with 42 MB free and a reserve of 55. After 100 s nothing was copied, and the closed queues could be neither drained nor purged.
 

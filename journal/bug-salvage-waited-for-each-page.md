@@ -1,6 +1,8 @@
 # After `accept-loss`, each page with a lost body closed the queue for another 20 s
 
-**Fixed**, if every replica answers.
+**Fixed** by [recovering in place](recovering-in-place.md), which reads no body. `DamagedSurvivorTest` has the silent replica too. What follows is the record from before.
+
+Then: fixed, if every replica answers.
 
 **Found by** an independent tester of recovery. With 8 MB of the survivor's log zeroed, the salvage dropped 49 bodies every 21 s, though all replicas had long said that they lacked them all.
 

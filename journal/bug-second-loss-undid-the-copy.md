@@ -1,6 +1,8 @@
 # A second loss took messages that its survivor held
 
-**Fixed in part.** Nothing that the survivor holds is lost, but deleted messages can still return in the cases at the end.
+**Fixed** by [recovering in place](recovering-in-place.md), which makes no copy. `RepeatedLossTest` demands exactly the live messages after three to six losses. What follows is the record from before.
+
+Then: Fixed in part. Nothing that the survivor holds is lost, but deleted messages can still return in the cases at the end.
 
 **Found by** an independent review of the salvage, by reading. We then showed it on simulated nodes, and not on real processes.
 

@@ -1,6 +1,8 @@
 # After `accept-loss`, one undone dead letter brought back a whole purge
 
-**Open.** [A fix for a loss](bug-moved-and-lost.md) caused it. That fix stays, since losing messages was worse. This was found too late for another to be tested.
+**Fixed** by [recovering in place](recovering-in-place.md), which never looks under a floor. `RepeatedLossTest` purges with either store behind. What follows is the record from before.
+
+Then: Open. [A fix for a loss](bug-moved-and-lost.md) caused it. That fix stays, since losing messages was worse. This was found too late for another to be tested.
 
 **Found by** an independent tester of that fix, on real processes. 500 of 500 purged messages were delivered 52 s after their purge. The build before delivered none.
 

@@ -31,8 +31,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [After one step of all clocks, every restart of a node failed calls on the others](bug-restarts-after-a-clock-step.md)
 - [A restore revived revoked keys, and missed a page that was cut out](bug-restore-revived-keys.md)
 - [A late receive claimed for nobody after a failover](bug-retries-forgotten-at-a-failover.md)
-- [After `accept-loss` on disks under their reserve, no queue ever opened](bug-salvage-under-the-reserve.md)
-- [A second loss took messages that its survivor held](bug-second-loss-undid-the-copy.md)
 - [With no ID, a slow client's change gets 503 after a faster client made the same one](bug-slow-clock-change-refused.md)
 - [Five failures of earlier builds that were never explained](bug-stalls-of-earlier-builds.md)
 - [Stalls on starved machines, and when a zone returns](bug-starved-machines.md)
@@ -41,13 +39,9 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
 - [`accept-loss catalog` preferred a survivor's uncommitted writes to newer copies](bug-uncommitted-tail-outranked-the-copies.md)
 - [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
-- [After `accept-loss`, a deleted queue's bodies came back and took room](bug-deleted-bodies-returned.md)
-- [After `accept-loss`, each page with a lost body closed the queue for another 20 s](bug-salvage-waited-for-each-page.md)
-- [After `accept-loss`, one undone dead letter brought back a whole purge](bug-undone-move-revived-a-purge.md)
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [After `accept-loss`, old messages that had been moved were in neither queue](bug-moved-and-lost.md)
 - [A full replica dropped the bodies of moved messages, which `accept-loss` then needed](bug-full-replica-dropped-moved-bodies.md)
-- [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 - [After `accept-loss catalog`, one tenant's queue could show another's messages](bug-tail-took-subjects.md)
 
@@ -64,6 +58,12 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
+- [After `accept-loss`, one undone dead letter brought back a whole purge](bug-undone-move-revived-a-purge.md)
+- [After `accept-loss`, a deleted queue's bodies came back and took room](bug-deleted-bodies-returned.md)
+- [After `accept-loss`, each page with a lost body closed the queue for another 20 s](bug-salvage-waited-for-each-page.md)
+- [After `accept-loss` on disks under their reserve, no queue ever opened](bug-salvage-under-the-reserve.md)
+- [A second loss took messages that its survivor held](bug-second-loss-undid-the-copy.md)
 - [A queue that existed was said not to](bug-absent-after-recreation.md)
 - [A padded URL hid the queue from the audit log](bug-audit-line-hid-queue.md)
 - [A small call wrote a large audit line](bug-audit-log-has-no-budget.md)

@@ -334,3 +334,15 @@ They changed with [the task's one record](one-record-for-a-move-task.md). Nobody
 | `MoveTargetsTest.taskDoesNotEndWhileItsLastMovesWaitForASilentShard` | It counted ten messages that had not arrived. | 10 moved, not 20. |
 | `WideTaskAfterLossTest` | It demanded that a task be forgotten, or stop on its sound part, after another part's loss. | The task stays listed, ends rightly, and moves nothing newer. |
 | `MoveTasksTest`: starts on a queue that was created again | It watched for a call that is no longer made. | The same story, and two more orders of attempts. |
+
+
+## Tests of the copying salvage
+
+[Recovery in place](recovering-in-place.md) makes no copy, so these could not take their steps. Nobody but their author has judged the changes yet.
+
+| Change | Why | Now |
+|---|---|---|
+| `DeletedCopiesTest`, `LossAmidCopyTest`, two tests of `RepeatedLossTest` and three of `SalvageTest` | They timed a loss by the pages of a copy. | `RepeatedLossTest` has three to six losses, some before the last one's recovery, and demands exactly the live messages in order. |
+| `DamagedSurvivorTest` | It demanded that damaged bodies be dropped after 20 s. | Sound messages must not wait, also beside a silent replica. Damaged ones must be kept and reported. |
+| `LossTest`, `GoneNodesTest`, `DoubleAcceptanceTest` | They waited for a new subject, or compared subjects. | They wait until the queue serves, and compare eras. The test that a dead-letter rule follows to the new subject has gone. |
+| The simulator's starved survivor, as first written | 5 seeds of 60 failed because a replica had moved to a node that was not starved, and survived with more than the ledger expected. | Every node but the two victims is starved. The demands are the same. |
