@@ -225,6 +225,19 @@ class RecoveryTest extends LostShardScenario {
   }
 
   @Test
+  void purgeThatOnlyTheStreamKnowsOfHoldsThoughNothingWasReleasedYet() {
+    send(lost, 500);
+    starveNodeOne(Groups.state(SHARD));
+    purge(lost);
+    var newer = send(lost, 1, 0, " newer");
+    cluster.simulation.runFor(50);
+
+    loseTheOthersAndRecover();
+
+    assertThat(cluster.drain(2, queue(lost))).isEqualTo(newer);
+  }
+
+  @Test
   void statusCountsTheQueuesThatAreStillClosed() {
     acceptLoss();
     // Without the catalog the recovery waits.

@@ -155,7 +155,7 @@ final class Management {
   }
 
   private void finishPurge(Exchange exchange, long last, Reply reply) {
-    stores.raiseFloor(
+    stores.purgeThrough(
         exchange.subject(),
         last,
         exchange.ifSure(() -> awaitMoves(exchange, last, reply, MOVES_POLLS)));

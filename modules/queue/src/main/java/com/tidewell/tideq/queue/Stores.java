@@ -186,6 +186,19 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
     }
   }
 
+  /**
+   * The same, and tells the stream too. That may be all that a loss leaves, and releasing a deep
+   * queue takes minutes.
+   */
+  void purgeThrough(long subject, long sequence, Consumer<Boolean> done) {
+    var both = new Gather<Boolean>(2, sure -> done.accept(!sure.contains(false)));
+    var closed = both.slot(0);
+    if (version().isCurrent() && sequence > stream.releasedThrough(subject))
+      stream.close(subject, sequence, outcome -> closed.accept(outcome instanceof StreamOutcome.Done));
+    else closed.accept(true);
+    raiseFloor(subject, sequence, both.slot(1));
+  }
+
   void release(List<Stream.Range> ranges, Consumer<StreamOutcome> done) {
     stream.release(ranges, position(state.replica()), done);
   }

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
  * body the stream lacks is gone, whether it was released or never arrived.
  *
  * <ol>
+ *   <li>The floor is raised over what the stream knows to be purged.
  *   <li>Each record without a body is finished.
  *   <li>Each run of released numbers gets a finished record at its start, for the {@link
  *       ViewLoader}.
@@ -51,7 +52,8 @@ final class SubjectRepair implements Stream.Visitor {
   }
 
   void start() {
-    finishRecords();
+    long purgedThrough = stores.stream().closedThrough(subject);
+    stores.raiseFloor(subject, purgedThrough, pass.then(this::finishRecords, done));
   }
 
   private void finishRecords() {

@@ -19,6 +19,7 @@ sealed interface Command extends Encodable
         Command.Fence,
         Command.Seal,
         Command.Release,
+        Command.Close,
         Command.Tick {
   /** The first byte of a command. The former kinds are those of formats 1 and 2. */
   enum Kind {
@@ -37,7 +38,9 @@ sealed interface Command extends Encodable
     DOUBTFUL_RETRY_APPEND,
     DOUBTFUL_RETRY_MARK,
     /** From format 7, for a mark that leaves one of the {@link MarkRecords}. */
-    RECORDED_MARK;
+    RECORDED_MARK,
+    /** From format 7. */
+    CLOSE;
 
     private static final Kind[] ALL = values();
   }
@@ -145,6 +148,14 @@ sealed interface Command extends Encodable
     }
   }
 
+  /** See {@link Stream#close}. */
+  record Close(long subject, long through) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.CLOSE).number(subject).number(through);
+    }
+  }
+
   /** Brings log time to a quiet stream, so that its dedup keys expire on time. */
   record Tick() implements Command {
     @Override
@@ -169,6 +180,7 @@ sealed interface Command extends Encodable
       case FENCE -> new Fence(in.number(), in.number());
       case SEAL -> new Seal(in.number());
       case RELEASE -> new Release(in.number(), in.list(Command::decodeRange));
+      case CLOSE -> new Close(in.number(), in.number());
       case TICK -> new Tick();
     };
   }

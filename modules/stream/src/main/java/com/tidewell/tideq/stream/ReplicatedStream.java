@@ -155,6 +155,16 @@ public final class ReplicatedStream implements Stream {
   }
 
   @Override
+  public void close(long subject, long through, Consumer<StreamOutcome> done) {
+    submit(new Command.Close(subject, through), Replica.NO_DEADLINE, done);
+  }
+
+  @Override
+  public long closedThrough(long subject) {
+    return context.state().closedThrough(subject);
+  }
+
+  @Override
   public void release(List<Range> ranges, long reliesOn, Consumer<StreamOutcome> done) {
     submit(new Command.Release(reliesOn, ranges), Replica.NO_DEADLINE, done);
   }

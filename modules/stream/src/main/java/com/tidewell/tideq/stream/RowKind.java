@@ -15,6 +15,7 @@ enum RowKind {
   LOSSES('L'),
   SOURCE('O'),
   RELIED_ON('R'),
+  CLOSED_THROUGH('U'),
 
   // In the node-local table.
   NONE_AHEAD('a'),

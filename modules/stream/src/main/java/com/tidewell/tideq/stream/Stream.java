@@ -194,6 +194,14 @@ public interface Stream {
   void seal(long subject, Consumer<StreamOutcome> done);
 
   /**
+   * Notes in constant time that the messages up to that one are to be released. Only {@link
+   * #closedThrough} changes. It needs the current version.
+   */
+  void close(long subject, long through, Consumer<StreamOutcome> done);
+
+  long closedThrough(long subject);
+
+  /**
    * Lets these bodies be reclaimed. Idempotent. The work grows with the messages newly released, so
    * callers keep that to some tens of thousands.
    *

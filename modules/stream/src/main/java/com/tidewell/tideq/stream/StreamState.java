@@ -122,6 +122,11 @@ final class StreamState {
         reliedOn = Math.max(reliedOn, release.reliesOn());
         yield new Done(0, false);
       }
+      case Command.Close(long id, long through) -> {
+        if (through > closedThrough(id))
+          table.put(RowKind.CLOSED_THROUGH.key(id, 0), numberRow(through));
+        yield new Done(through, false);
+      }
       case Command.Tick _ -> new Done(0, false);
     };
   }
@@ -219,6 +224,11 @@ final class StreamState {
   private static @Nullable Refused obstacle(Subject subject, long version) {
     if (subject.sealed) return Refused.SEALED;
     return version < subject.fencedVersion ? Refused.STALE_VERSION : null;
+  }
+
+  long closedThrough(long subject) {
+    var row = table.get(RowKind.CLOSED_THROUGH.key(subject, 0));
+    return row == null ? 0 : new Decoder(row).number();
   }
 
   OptionalLong lastNumber(long subject, long source) {
