@@ -194,7 +194,8 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
     var both = new Gather<Boolean>(2, sure -> done.accept(!sure.contains(false)));
     var closed = both.slot(0);
     if (version().isCurrent() && sequence > stream.releasedThrough(subject))
-      stream.close(subject, sequence, outcome -> closed.accept(outcome instanceof StreamOutcome.Done));
+      stream.close(
+          subject, sequence, outcome -> closed.accept(outcome instanceof StreamOutcome.Done));
     else closed.accept(true);
     raiseFloor(subject, sequence, both.slot(1));
   }

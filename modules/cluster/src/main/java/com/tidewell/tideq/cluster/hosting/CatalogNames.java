@@ -65,7 +65,9 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index) implemen
             .map(tables.queues::get)
             .filter(Objects::nonNull)
             .flatMap(entry ->
-                entry.queue().parts().stream().filter(part -> part.shard() == closed.shard()).limit(1))
+                entry.queue().parts().stream()
+                    .filter(part -> part.shard() == closed.shard())
+                    .limit(1))
             .toList();
     return sources.size() == 1 ? sources.getFirst() : closed;
   }
