@@ -332,7 +332,7 @@ They changed with [the task's one record](one-record-for-a-move-task.md). Nobody
 | `WideQueueTest`'s tasks, and `OtherPartsTest` | They drove the copies on each part, by calls that are gone. | `WideTaskTest` and `TaskStepsTest` have each story that can still happen. `LegacyTaskTest` and `MoveTasksTest` have the copies that are half started, overtaken, or started again after many others. |
 | `RedriveScopeTest`: a flood of tasks | It demanded that the oldest of 260 starts be forgotten. | None is forgotten, and the 2,049th is refused. |
 | `MoveTargetsTest.taskDoesNotEndWhileItsLastMovesWaitForASilentShard` | It counted ten messages that had not arrived. | 10 moved, not 20. |
-| `WideTaskAfterLossTest` | It demanded that a task be forgotten, or stop on its sound part, after another part's loss. | The task stays listed, ends rightly, and moves nothing newer. |
+| `WideTaskAfterLossTest` | It demanded that a task be forgotten, or stop on its sound part, after another part's loss. | Written anew for recovery in place: the task stays listed, ends rightly and moves nothing newer, and no loss undoes its cancellation. |
 | `MoveTasksTest`: starts on a queue that was created again | It watched for a call that is no longer made. | The same story, and two more orders of attempts. |
 
 
