@@ -10,6 +10,6 @@
 
 **Fix.** A task has [one record](one-record-for-a-move-task.md), and one that is being cancelled always ends as cancelled. A retry's 404 is final only for a task that has completed, and else becomes 503.
 
-**Tests.** `TaskStepsTest.aPartThatFailsDuringACancellationLeavesTheTaskCancelled` and `MoveTasksTest.theRetryOfACancellationIsRefusedForGoodOnlyIfItsTaskHasCompleted`.
+**Tests.** `TaskStepsTest.aPartThatFailsDuringACancellationLeavesTheTaskCancelled`, `aPartThatHadFailedDoesNotHideTheCancellationOfTheOthers` and `MoveTasksTest.theRetryOfACancellationIsRefusedForGoodOnlyIfItsTaskHasCompleted`.
 
 **Cost.** The retry of a cancellation that met a failed task gets 503, where its first attempt would get 404.

@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a wide queue's move task when the loss of one part's shard is accepted. */
 class WideTaskAfterLossTest extends LostShardScenario {
-  private static final List<String> OLD = IntStream.range(0, 100).mapToObj(i -> "old " + i).toList();
+  private static final List<String> OLD =
+      IntStream.range(0, 100).mapToObj(i -> "old " + i).toList();
 
   private final Queue target =
       Stream.iterate(0, i -> i + 1)
@@ -46,7 +47,9 @@ class WideTaskAfterLossTest extends LostShardScenario {
     }
     cluster.simulation.runFor(200_000);
 
-    assertThat(tasks.latest()).returns(Status.COMPLETED, Redrive::status).returns(100L, Redrive::moved);
+    assertThat(tasks.latest())
+        .returns(Status.COMPLETED, Redrive::status)
+        .returns(100L, Redrive::moved);
     assertThat(cluster.drain(2, target)).containsExactlyInAnyOrderElementsOf(OLD);
   }
 
@@ -83,7 +86,8 @@ class WideTaskAfterLossTest extends LostShardScenario {
   }
 
   private TestTasks fillTheSecondPartOf(String name) {
-    Queue wide = cluster.on(1, node -> node.directory().update(ACCOUNT, name, old -> old.withWidth(2)));
+    Queue wide =
+        cluster.on(1, node -> node.directory().update(ACCOUNT, name, old -> old.withWidth(2)));
     assertThat(wide.parts().getLast().shard()).isNotEqualTo(TestCluster.shardOf(wide));
     OLD.forEach(body -> sendToTheSecondPart(wide, body));
     return new TestTasks(cluster, 2, wide);

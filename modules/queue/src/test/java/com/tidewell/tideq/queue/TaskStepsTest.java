@@ -124,6 +124,19 @@ class TaskStepsTest {
   }
 
   @Test
+  void aPartThatHadFailedDoesNotHideTheCancellationOfTheOthers() {
+    first.send("sent straight here");
+    var others = List.of(second.call(new Call.Measure()));
+    shards.silentShards.add(1);
+    first.call(new Call.StartTask(new TaskRequest(7), null, "", 0, others, true));
+    shards.simulation.runFor(5_000);
+
+    first.call(new Call.CancelRedrive(7));
+
+    assertThat(first.newestRedrive().status()).isEqualTo(Status.CANCELLED);
+  }
+
+  @Test
   void aDeletedPartTakesNoStep() {
     second.call(new Call.Drop());
 
