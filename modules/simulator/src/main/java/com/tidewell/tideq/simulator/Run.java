@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator;
 
+import com.tidewell.tideq.simulator.clients.ForgottenQueues;
 import com.google.common.base.Throwables;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -112,6 +113,7 @@ final class Run {
     audit.demandEqualReplicas();
     audit.demandEmptyLogs();
     acceptLossesWithAStoreBehind();
+    acceptALossThatNoCopyCovers();
   }
 
   private void acceptLossesWithAStoreBehind() {
@@ -136,6 +138,20 @@ final class Run {
     ledger.drain();
     audit.demandEqualReplicas();
     audit.demandEmptyLogs();
+  }
+
+  private void acceptALossThatNoCopyCovers() {
+    phase("the catalog loses writes that no copy has");
+    recover();
+    var queues = new ForgottenQueues(world);
+    var loss = new MajorityLoss(world);
+    loss.strikeTheCatalogUnseen(queues::beginCreations, queues::createAndFill);
+    raftWatch.forgetThePast();
+    loss.accept();
+    for (int strikes = dice.between(0, 2); strikes > 0; strikes--) nemesis.strike();
+    recover();
+    queues.demandThemBack();
+    audit.demandEqualReplicas();
   }
 
   private void boundAStall() {

@@ -71,7 +71,7 @@ class SimulationTest {
   @Test
   void anAcceptedLossKeepsWhatItsSurvivorsHave() {
     assertThat(passing(MajorityLoss.FIRST_SEED, 100).tally())
-        .containsKeys("lost catalogs", "lost shards", "redriven deliveries");
+        .containsKeys("lost catalogs", "lost shards", "orphans", "redriven deliveries");
   }
 
   @Test

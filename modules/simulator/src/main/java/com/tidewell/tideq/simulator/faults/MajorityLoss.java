@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.faults;
 
+import java.util.function.Consumer;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -80,6 +81,47 @@ public final class MajorityLoss {
     world.network.heal();
     starveAllBut(victims, groups);
     work.run();
+    wipeAndStart(victims);
+  }
+
+  /**
+   * Wipes two replicas of the catalog, after a time in which no other node has heard from it. Its
+   * third replica has led before that, and has writes that were never committed.
+   *
+   * @param doomed begins those writes, through the node that it is given
+   * @param unseen makes writes that commit, through the node that it is given
+   */
+  public void strikeTheCatalogUnseen(Consumer<Machine> doomed, Consumer<Machine> unseen) {
+    world.demand(
+        "the catalog's replicas are at rest",
+        PATIENCE_MILLIS,
+        () ->
+            world.isSound()
+                && hostsOf(Groups.CATALOG).size() == Placement.REPLICAS
+                && world.isLevel(Groups.CATALOG));
+    var survivor = world.leader(Groups.CATALOG).orElseThrow();
+    var victims = hostsOf(Groups.CATALOG);
+    victims.remove(survivor);
+    world.trace.say("fault", "only %s hear of the catalog, after %s", victims, survivor);
+    victims.forEach(victim -> world.network.starve(victim.id(), Ports.raft(Groups.CATALOG)));
+    doomed.accept(survivor);
+    world.simulation.runFor(dice.between(20, 400));
+    survivor.kill();
+    world.simulation.runFor(100);
+
+    world.network.heal();
+    starveAllBut(victims, List.of(Groups.CATALOG));
+    for (var machine : world.machines()) {
+      if (!victims.contains(machine)) world.network.starve(machine.id(), Ports.CATALOG);
+    }
+    world.simulation.runFor(STEP_DOWN_MILLIS);
+    survivor.start();
+    world.simulation.runFor(STEP_DOWN_MILLIS);
+    unseen.accept(dice.anyOf(victims));
+    world.demand(
+        "every shard's replicas are level",
+        PATIENCE_MILLIS,
+        () -> world.groups().stream().allMatch(group -> group == Groups.CATALOG || world.isLevel(group)));
     wipeAndStart(victims);
   }
 
