@@ -86,6 +86,9 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 ## Catalog, placement and routing
 
 - [Every read of the catalog comes from a local copy](catalog-copies.md)
+- [A shard knows whose queue a subject is](whose-queue-a-subject-is.md)
+- [Choosing the catalog's copy by term and index](choosing-the-catalogs-copy.md)
+- [Only the shards record orphans](orphans.md)
 - [A restore that only adds](restoring-the-catalog.md)
 - [Moving replicas](moving-replicas.md)
 - [Balancing by measured load](balancing-by-weight.md)

@@ -1,6 +1,6 @@
 # A restore revived revoked keys, and missed a page that was cut out
 
-**Fixed** for a cluster's own backups. For another cluster's it is **impossible**: no node can know of a later revocation.
+**Fixed.**
 
 **Found by** a review of [our own notes](restoring-the-catalog.md), and then shown on real processes by the tests below.
 
@@ -10,7 +10,8 @@ Pages were sealed one by one, and nothing said which came next.
 **Fix.** Every tenant that a cluster restores from its own backup is suspended until the operator resumes it. Each page is sealed with where it starts and ends, and the command checks that chain before it changes anything.
 The pages of older builds have none, so there it checks only the count of entries.
 
-**What stays.** A new cluster that is given `--founding` sees the same file whether or not a key was revoked after it. Its keys work at once, as the released manual promises for a move. `BackupTest.aNewClusterRefusesAKeyThatWasRevokedAfterTheBackup`, in `cluster`, is expected to fail.
+**Another cluster's backups.** A new cluster that is given `--founding` sees the same file whether or not a key was revoked after it. That was first called impossible, since the manual promised that keys work at once after a move.
+But the operator can know, so those tenants are now suspended too, and the changelog has the step. `BackupTest.aNewClusterRefusesAKeyThatWasRevokedAfterTheBackup`, in `cluster`, failed before.
 
 **Test.** `BackupTest.aTenantThatItsClusterHasLostComesBackSuspended` and `aBackupThatLacksAPageIsRefused`, in `acceptance`. Both failed before.
 

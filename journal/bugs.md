@@ -5,7 +5,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 ## Open, or fixed only in part
 
 - [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
-- [`accept-loss catalog` took a copy that was older than the joins](bug-catalog-older-than-joins.md)
 - [A copy of a cluster talked to the original](bug-copy-reaches-original.md)
 - [A deletion that got 503 took sends of 45 s later](bug-cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bug-dead-source-holds-up-a-task.md)
@@ -29,7 +28,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A new leader of the catalog let a full tenant send again](bug-new-leader-cleared-a-full-mark.md)
 - [Pages could take every open file](bug-pages-took-the-open-files.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bug-restarts-after-a-clock-step.md)
-- [A restore revived revoked keys, and missed a page that was cut out](bug-restore-revived-keys.md)
 - [A late receive claimed for nobody after a failover](bug-retries-forgotten-at-a-failover.md)
 - [With no ID, a slow client's change gets 503 after a faster client made the same one](bug-slow-clock-change-refused.md)
 - [Five failures of earlier builds that were never explained](bug-stalls-of-earlier-builds.md)
@@ -37,13 +35,11 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [The cluster's tidying after a widening stopped a queue with one shard down](bug-tidying-stopped-a-wide-queue.md)
 - [Calls that reach no shard were not slowed](bug-unrouted-calls-took-no-turns.md)
 - [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
-- [`accept-loss catalog` preferred a survivor's uncommitted writes to newer copies](bug-uncommitted-tail-outranked-the-copies.md)
 - [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [After `accept-loss`, old messages that had been moved were in neither queue](bug-moved-and-lost.md)
 - [A full replica dropped the bodies of moved messages, which `accept-loss` then needed](bug-full-replica-dropped-moved-bodies.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
-- [After `accept-loss catalog`, one tenant's queue could show another's messages](bug-tail-took-subjects.md)
 
 ## Limits
 
@@ -77,6 +73,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`can-stop` allowed a stop after which every send was refused](bug-can-stop-beside-a-full-disk.md)
 - [`can-stop` said yes though the replicas that would remain could not reach each other](bug-can-stop-beside-cut-followers.md)
 - [A cancelled wide move task went on](bug-cancel-overtook-start.md)
+- [`accept-loss catalog` took a copy that was older than the joins](bug-catalog-older-than-joins.md)
 - [Sends stayed refused after a limit was lowered, or a device enlarged](bug-changed-room-went-unused.md)
 - [Thousands of pending changes on dead shards kept the catalog's leader from all others](bug-chores-starved.md)
 - [Two commands failed for want of a count, and the example worker could call AWS](bug-cli-needed-counts.md)
@@ -201,6 +198,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [The resend of a stored message was refused](bug-resend-refused.md)
 - [After a restart, new purges of an often reused name are refused](bug-restart-refuses-purges.md)
 - [A restart of a quiet shard added up to a minute to its leases](bug-restart-lengthened-leases.md)
+- [A restore revived revoked keys, and missed a page that was cut out](bug-restore-revived-keys.md)
 - [Records were retired late](bug-retired-late.md)
 - [The retry of a cancellation that took effect got 404](bug-retried-cancellation-refused.md)
 - [A retried start of a move task began a second task](bug-retried-start-began-a-second-task.md)
@@ -231,8 +229,10 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`status` gave wrong advice on lost bodies, and after an accepted loss](bug-status-gave-wrong-advice.md)
 - [`can-stop` and `status` called a replica up to date that was not](bug-status-missed-stalls-and-cuts.md)
 - [A stuck dead letter blocked its queue for a tenant past its memory share](bug-stuck-moves-blocked-receives.md)
+- [After `accept-loss catalog`, one tenant's queue could show another's messages](bug-tail-took-subjects.md)
 - [A move task counted messages that a purge had taken](bug-task-counted-purged-messages.md)
 - [A move task waited for a dead letter, or slept on an empty queue](bug-task-waited-for-a-dead-letter.md)
+- [`accept-loss catalog` preferred a survivor's uncommitted writes to newer copies](bug-uncommitted-tail-outranked-the-copies.md)
 - [An unnumbered repeat of a purge emptied the name's next queue](bug-unnumbered-purge-hit-next-queue.md)
 - [A directory that could not be read was taken for missing](bug-unreadable-directory-taken-for-missing.md)
 - [Shards stayed closed after their volumes came back](bug-volumes-brought-back.md)

@@ -346,3 +346,13 @@ They changed with [the task's one record](one-record-for-a-move-task.md). Nobody
 | `DamagedSurvivorTest` | It demanded that damaged bodies be dropped after 20 s. | Sound messages must not wait, also beside a silent replica. Damaged ones must be kept and reported. |
 | `LossTest`, `GoneNodesTest`, `DoubleAcceptanceTest` | They waited for a new subject, or compared subjects. | They wait until the queue serves, and compare eras. The test that a dead-letter rule follows to the new subject has gone. |
 | The simulator's starved survivor, as first written | 5 seeds of 60 failed because a replica had moved to a node that was not starved, and survived with more than the ledger expected. | Every node but the two victims is starved. The demands are the same. |
+
+## Tests of the catalog's recovery
+
+Nobody but their author has judged these yet.
+
+| Change | Why | Now |
+|---|---|---|
+| `CopyOlderThanJoinsTest`: the marked case is gone | It demanded a refusal that [no node can know to give](bug-catalog-older-than-joins.md). | `ForgottenNodeTest` demands that the forgotten nodes stop and keep their replicas, and that their messages can be served again. |
+| `BackupTest`, in `acceptance`: the move to a new cluster resumes its tenant | It demanded that the keys work at once, which was the bug. | The tenant must be suspended first. |
+| The simulator's loss that no copy covers waits only for voters to be level | Its first draft waited for learners too, and failed in 3 of 300 seeds. A replica was moving to a node that the fault kept from hearing of it. | Those seeds go on to the loss, with the move under way. |

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.simulator;
 
-import com.tidewell.tideq.simulator.clients.ForgottenQueues;
 import com.google.common.base.Throwables;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -9,6 +8,7 @@ import com.tidewell.tideq.simulator.checks.Audit;
 import com.tidewell.tideq.simulator.checks.CopyAudit;
 import com.tidewell.tideq.simulator.checks.RaftWatch;
 import com.tidewell.tideq.simulator.checks.StallBound;
+import com.tidewell.tideq.simulator.clients.ForgottenQueues;
 import com.tidewell.tideq.simulator.clients.Handouts;
 import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.clients.Ledger;

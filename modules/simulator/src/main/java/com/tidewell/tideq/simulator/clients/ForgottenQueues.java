@@ -1,24 +1,24 @@
 package com.tidewell.tideq.simulator.clients;
 
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
-import com.tidewell.tideq.simulator.world.Machine;
-import com.tidewell.tideq.simulator.world.Dice;
-import com.tidewell.tideq.simulator.world.World;
-import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.api.TenantKey;
-import com.tidewell.tideq.api.Scope;
-import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Receipt;
-import com.tidewell.tideq.api.QueueSettings;
-import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.Orphans;
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Orphans;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.simulator.world.Machine;
+import com.tidewell.tideq.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * One tenant's queues that a lost catalog takes with it, and another tenant's creations that were
@@ -77,7 +77,8 @@ public final class ForgottenQueues {
   /** Call it once the cluster is sound again. It leaves no message and no orphan. */
   public void demandThemBack() {
     for (String name : unanswered) {
-      Queue queue = ask(anyMachine(), backend -> backend.directory().create(STRANGER, name, SETTINGS));
+      Queue queue =
+          ask(anyMachine(), backend -> backend.directory().create(STRANGER, name, SETTINGS));
       require(takeAll(queue).isEmpty(), "a queue has no message of another tenant's");
     }
     for (var found : listOrphans()) {
@@ -107,7 +108,8 @@ public final class ForgottenQueues {
     var keys = new ArrayList<Long>();
     for (var part : queue.parts()) {
       var receive = new Call.Receive(10, 600, 0, dice.random().nextLong() | 1, true);
-      Reply.Messages reply = ask(anyMachine(), backend -> backend.queues().call(queue, part, receive));
+      Reply.Messages reply =
+          ask(anyMachine(), backend -> backend.queues().call(queue, part, receive));
       for (var message : reply.messages()) {
         keys.add(Letter.keyIn(message.payload()));
         var delete = new Call.Delete(List.of(new Receipt(message.sequence(), message.claim())));

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.simulator.faults;
 
-import java.util.function.Consumer;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -11,6 +10,7 @@ import com.tidewell.tideq.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Two nodes of a sound cluster lose their disks, and an operator accepts the loss. */
 public final class MajorityLoss {
@@ -119,10 +119,24 @@ public final class MajorityLoss {
     world.simulation.runFor(STEP_DOWN_MILLIS);
     unseen.accept(dice.anyOf(victims));
     world.demand(
-        "every shard's replicas are level",
+        "every shard's voters are level",
         PATIENCE_MILLIS,
-        () -> world.groups().stream().allMatch(group -> group == Groups.CATALOG || world.isLevel(group)));
+        () ->
+            world.groups().stream()
+                .filter(group -> group != Groups.CATALOG)
+                .allMatch(this::hasLevelVoters));
     wipeAndStart(victims);
+  }
+
+  /** A learner on a node that hears nothing of the catalog never starts. */
+  private boolean hasLevelVoters(int group) {
+    return world
+        .leader(group)
+        .map(leader -> leader.boot().replicas().get(group))
+        .filter(replica ->
+            replica.status().members().stream()
+                .allMatch(member -> !member.voter() || member.lagEntries() == 0))
+        .isPresent();
   }
 
   /** That also keeps a replica from moving to a node that would then survive. */
