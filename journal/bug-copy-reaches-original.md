@@ -1,6 +1,6 @@
 # A copy of a cluster talked to the original
 
-**Fixed**, unless a copy's node takes the address of a stopped original and no founder has both of its addresses changed.
+**Fixed.** What no node can tell from a restore is [a limit](../docs/guarantees.md#where-the-promises-end).
 
 **Found by** an independent tester of the operator's tools. A cold copy of a cluster with two joined nodes ran beside the original, with every address in its files edited. Purges on the copy destroyed the original's messages. After a plain move, the joined nodes could not reach each other.
 
@@ -40,6 +40,23 @@ A node that has moved is unlinked until its peers have its address. If its name 
 
 The three cases of `CopiedClusterTest` failed before. We did not admit a node on trust when its name fails, since some name servers drop the name of a stopped original.
 
-**What cannot be told.** A copy in which only a founder's `peer` differs greets just like a node that reaches that founder through a proxy, and an unedited one like the original. `SiteTest.copyThatHasChangedOnlyOnePeerIsToldFromTheOriginal` is expected to fail.
-
 **Cost.** Nodes whose files differ on a founder open no new links with each other, so a move's edits belong together. A node that has never resolved a name, as at its first start on this release, still needs the name server.
+
+## A copy that changed only one `peer`
+
+Such a node greets just like one that reaches that founder through a proxy, and we had called that undecidable. It is, for the listener. But the node itself has more to go by: its data began under the original's addresses.
+
+**Fix.** `data/founders` keeps the address that the node has always had for each founder. A difference passes for a proxy only while that is unchanged. So an edit gives the copy another identity, and it refuses the original's nodes itself.
+No greeting changes, so this holds beside the last release too.
+
+| Not taken | Why |
+|---|---|
+| No exemption for proxies | The first plan, and the simplest. But the last release allows them, and the fault harness runs on them. Finalizing an upgrade would have cut such a cluster's links, with no way back. |
+| Comparing what each founder calls itself, as learnt from its greeting | Until a node has met that founder it must trust or refuse. Trusting lets in a copy's node that starts first. Refusing costs a cluster with proxies its majority when one node is down. |
+| Peers remember what a node used to say | It covers a wiped node, but not a pair that has never met, and needs a row for each peer and founder. |
+
+This is the option "addresses in the data directory" that was turned down above, when it was to be the only check. It still misses a node with no data, or with that of an earlier release. Those cannot be told from a node behind a proxy that was wiped or upgraded.
+
+**Tests.** The third case of `CopiedClusterTest.aNodeThatHasTheFirstFounderElsewhereGetsNoLinkWithAThird`, `SiteTest` and `FounderAddressesTest`.
+
+**Cost.** A proxy that is added later needs that file deleted. A removed node that missed a founder's move is now refused, and [so not told](bug-founders-compared-too-strictly.md), even if only `peer` changed.

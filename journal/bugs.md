@@ -5,7 +5,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 ## Open, or fixed only in part
 
 - [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
-- [A copy of a cluster talked to the original](bug-copy-reaches-original.md)
 - [A deletion that got 503 took sends of 45 s later](bug-cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bug-dead-source-holds-up-a-task.md)
 - [A device with no room stalls its node](bug-device-with-no-room.md)
@@ -54,6 +53,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A copy of a cluster talked to the original](bug-copy-reaches-original.md)
 - [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
 - [After `accept-loss`, one undone dead letter brought back a whole purge](bug-undone-move-revived-a-purge.md)
 - [After `accept-loss`, a deleted queue's bodies came back and took room](bug-deleted-bodies-returned.md)

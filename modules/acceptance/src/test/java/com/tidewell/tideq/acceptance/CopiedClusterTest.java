@@ -67,7 +67,7 @@ class CopiedClusterTest {
 
   /** Each of the two answers where the other has it, like a copy's node that took a free port. */
   @ParameterizedTest
-  @CsvSource({"1, false", "3, true"})
+  @CsvSource({"1, false", "3, true", "3, false"})
   void aNodeThatHasTheFirstFounderElsewhereGetsNoLinkWithAThird(int founders, boolean endpointToo)
       throws Exception {
     try (var cluster = DevCluster.start(founders, "--shards", "1")) {
@@ -90,6 +90,24 @@ class CopiedClusterTest {
                   || read(other).contains("node 3 has a founder"));
 
       assertThat(isUp(cluster, 3, 2)).isFalse();
+    }
+  }
+
+  /** The other name for node 1 stands for a proxy. */
+  @Test
+  void aProxyIsTakenUpOnceTheNodeHasForgottenItsFirstAddresses() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "1")) {
+      cluster.stop(2);
+      var direct = peerOf(cluster, 1);
+      edit(cluster, 2, text -> text.replace(direct, direct.replace("127.0.0.1", "localhost")));
+      Files.delete(cluster.nodeDir(2).resolve("data/founders"));
+
+      for (int start = 0; start < 2; start++) {
+        cluster.restart(2);
+        cluster.awaitReady(2);
+        DevCluster.await("it reaches both", () -> isUp(cluster, 2, 1) && isUp(cluster, 2, 3));
+        cluster.stop(2);
+      }
     }
   }
 

@@ -89,7 +89,7 @@ public final class Node {
     var home = loops.getFirst();
     var raft = new RaftNode(spec.id(), storage, home, raftSettings);
     var founders = asMembers(spec.founders());
-    var admission = new Admission(spec.id(), founders, raft.greeter());
+    var admission = new Admission(spec.id(), founders, spec.isReaddressed(), raft.greeter());
     var gate = new VersionGate(storage, admission);
     var peers = IntStream.range(0, loops.size()).mapToObj(network.join(gate)).toList();
     long requestBytes = spec.memory().bytes(Share.REQUESTS);

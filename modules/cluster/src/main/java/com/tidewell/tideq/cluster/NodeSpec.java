@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster;
 
+import java.util.function.IntPredicate;
 import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weighing;
@@ -11,6 +12,7 @@ import java.util.function.LongSupplier;
  *
  * @param shards fixed when the cluster is created, as is {@code cellSize}
  * @param moved nodes that are no longer where they joined; only their addresses count
+ * @param isReaddressed whether this node's data has known that founder at another address
  * @param cpuMillis the CPU time that this process has used
  * @param memoryBytes what {@link NodeMemory} divides
  * @param replaceAfterMillis how long a node may be down before its replicas are rebuilt elsewhere
@@ -21,6 +23,7 @@ public record NodeSpec(
     int cellSize,
     List<Founder> founders,
     List<Founder> moved,
+    IntPredicate isReaddressed,
     LongSupplier cpuMillis,
     long memoryBytes,
     long replaceAfterMillis,

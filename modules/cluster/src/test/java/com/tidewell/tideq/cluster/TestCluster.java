@@ -209,6 +209,7 @@ final class TestCluster {
             cellSize,
             founders,
             List.of(),
+            _ -> false,
             () -> id,
             64 << 20,
             REPLACE_AFTER_MILLIS,

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.server;
 
+import java.io.UncheckedIOException;
 import com.tidewell.tideq.cluster.Founder;
-import com.tidewell.tideq.cluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,13 +21,13 @@ final class MoveWatch {
   private static final long PERIOD_SECONDS = 2;
 
   private final Path file;
-  private final Node node;
+  private final NodeServer server;
   private NodeConfig inUse;
   private @Nullable String lastProblem;
 
-  MoveWatch(Path file, NodeConfig config, Node node) {
+  MoveWatch(Path file, NodeConfig config, NodeServer server) {
     this.file = file;
-    this.node = node;
+    this.server = server;
     inUse = config;
   }
 
@@ -42,7 +42,7 @@ final class MoveWatch {
     try {
       follow(NodeConfig.readFile(file));
       lastProblem = null;
-    } catch (IOException | UserException e) {
+    } catch (IOException | UncheckedIOException | UserException e) {
       if (!Objects.equals(e.getMessage(), lastProblem))
         LOG.warn("The node keeps the addresses that it has: {}", e.getMessage());
       lastProblem = e.getMessage();
@@ -56,8 +56,8 @@ final class MoveWatch {
             && foundersIds(read).equals(foundersIds(inUse)),
         file + " now has another id, secret or set of founders");
     if (read.founding().equals(inUse.founding()) && read.moved().equals(inUse.moved())) return;
+    server.relocate(read);
     inUse = read;
-    node.relocate(read.founding(), read.moved());
     LOG.info("The node has taken up the addresses in {}", file);
   }
 

@@ -48,7 +48,7 @@ public final class NodeProcess {
     node = server.node();
     addresses.learnFrom(node);
     var _ = server.servePeers();
-    new MoveWatch(configFile, config, node).start();
+    new MoveWatch(configFile, config, server).start();
   }
 
   /** Makes the directory if need be, and refuses it if {@link #create} could not use it. */

@@ -1,5 +1,8 @@
 package com.tidewell.tideq.server;
 
+import com.tidewell.tideq.storage.FounderAddresses;
+import java.util.Map;
+import java.util.TreeMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.NodeMemory.Share;
@@ -47,6 +50,7 @@ public final class NodeServer implements AutoCloseable {
   private final List<Loop> loops;
   private final Node node;
   private final NodeStorage storage;
+  private final FounderAddresses founderAddresses;
   private final Mesh mesh;
   private final Gateway gateway;
 
@@ -70,6 +74,7 @@ public final class NodeServer implements AutoCloseable {
     ownership.check();
     storage = NodeStorage.open(disk, storageSettings(config));
     ownership.mark();
+    founderAddresses = new FounderAddresses(disk, peersOfFounders(config));
     tls = resultOf(tlsLoad);
     loopGroup = new LoopGroup(config.loopCount(), onFailure);
     loops = loopGroup.loops();
@@ -86,6 +91,7 @@ public final class NodeServer implements AutoCloseable {
             config.cellSize(),
             config.founding(),
             config.moved(),
+            founderAddresses::hasChanged,
             NodeServer::cpuMillis,
             config.memoryBytes(),
             config.replaceAfterMillis(),
@@ -142,6 +148,18 @@ public final class NodeServer implements AutoCloseable {
 
   public Node node() {
     return node;
+  }
+
+  /** Takes up the addresses in those settings. */
+  void relocate(NodeConfig edited) {
+    founderAddresses.follow(peersOfFounders(edited));
+    node.relocate(edited.founding(), edited.moved());
+  }
+
+  private static Map<Integer, String> peersOfFounders(NodeConfig config) {
+    var peers = new TreeMap<Integer, String>();
+    config.founders().forEach(founder -> peers.put(founder.id(), founder.peer()));
+    return peers;
   }
 
   NodeStorage storage() {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import java.util.function.IntPredicate;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -29,6 +30,7 @@ public final class Admission implements Greeter {
 
   private final int self;
   private final Site firstSite;
+  private final IntPredicate isReaddressed;
   private final Greeter inner;
 
   /** Set late, since the catalog needs the network, and the network its greeter. */
@@ -36,9 +38,10 @@ public final class Admission implements Greeter {
 
   private volatile @Nullable Topology topology;
 
-  public Admission(int self, List<Member> founders, Greeter inner) {
+  public Admission(int self, List<Member> founders, IntPredicate isReaddressed, Greeter inner) {
     this.self = self;
     firstSite = Site.of(founders);
+    this.isReaddressed = isReaddressed;
     this.inner = inner;
   }
 
@@ -61,7 +64,7 @@ public final class Admission implements Greeter {
   public @Nullable String objection(int peer, Bytes greeting) {
     return sharesSite(peer, Greeting.decode(greeting).site)
         ? null
-        : "node %d has a founder at another address than this node has, so one of the two may belong to a copy of the cluster. If nodes have moved, make 'founders' the same in every node.yaml"
+        : "node %d has a founder at another address than this node has, so one of the two may belong to a copy of the cluster. If nodes have moved, make 'founders' the same in every node.yaml. For a new proxy, see 'New addresses' in docs/operations.md"
             .formatted(peer);
   }
 
@@ -71,8 +74,16 @@ public final class Admission implements Greeter {
     var known = topology;
     if (known == null || known.peerAddress(peer) == null)
       return own.agreesWith(told, this::isRemoved);
-    return own.agreesButForProxies(told, this::isRemoved)
+    return own.agreesButForProxies(told, this::isRemoved, this::mayBeProxied)
         && ((own.hasFounder(self) && own.hasFounder(peer)) || own.overlaps(told, this::isRemoved));
+  }
+
+  /**
+   * A copy's node begins with the original's addresses, so only an edit makes its own differ. One
+   * of a node's own address is left to the call back, so that it can move behind its proxies.
+   */
+  private boolean mayBeProxied(int founder) {
+    return founder == self || !isReaddressed.test(founder);
   }
 
   @Override

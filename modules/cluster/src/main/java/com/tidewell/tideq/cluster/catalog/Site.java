@@ -24,7 +24,7 @@ record Site(SortedMap<Integer, Place> founders) implements Encodable {
   /** A hash of each address. */
   record Place(int peer, int endpoint) {}
 
-  private record Views(Place own, Place told) {
+  private record Views(int founder, Place own, Place told) {
     boolean agreeOnPeer() {
       return own.peer == told.peer;
     }
@@ -61,9 +61,9 @@ record Site(SortedMap<Integer, Place> founders) implements Encodable {
   }
 
   /** Whether no founder has two places. A proxy between nodes changes only where it is dialled. */
-  boolean agreesButForProxies(Site told, IntPredicate isRemoved) {
+  boolean agreesButForProxies(Site told, IntPredicate isRemoved, IntPredicate mayBeProxied) {
     return views(told, isRemoved)
-        .allMatch(views -> views.agreeOnPeer() || views.own.endpoint == views.told.endpoint);
+        .allMatch(views -> views.agreeOnPeer() || (views.own.endpoint == views.told.endpoint && mayBeProxied.test(views.founder)));
   }
 
   /** Nobody edits the addresses of a removed founder, so those count only if no other is left. */
@@ -74,7 +74,7 @@ record Site(SortedMap<Integer, Place> founders) implements Encodable {
 
   private Stream<Views> views(Site told, IntPredicate isRemoved) {
     return told.without(isRemoved).founders.entrySet().stream()
-        .map(each -> new Views(founders.getOrDefault(each.getKey(), NOWHERE), each.getValue()));
+        .map(each -> new Views(each.getKey(), founders.getOrDefault(each.getKey(), NOWHERE), each.getValue()));
   }
 
   @Override

@@ -3,7 +3,6 @@ package com.tidewell.tideq.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Member;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,21 +28,23 @@ class SiteTest {
 
   @Test
   void proxiesBetweenFoundersMakeNoCopy() {
-    assertThat(original.agreesButForProxies(at("old1", "proxy2", "proxy3"), _ -> false)).isTrue();
+    assertThat(original.agreesButForProxies(at("old1", "proxy2", "proxy3"), _ -> false, _ -> true)).isTrue();
   }
 
-  /** A founder that reaches the first through a proxy says just the same. */
+  /** A node that has always reached the first through a proxy greets just as the copy does. */
   @Test
-  @KnownBug("A copy's node that takes the address of a stopped original can act on the original")
-  void copyThatHasChangedOnlyOnePeerIsToldFromTheOriginal() {
-    assertThat(original.agreesButForProxies(at("new1", "old2", "old3"), _ -> false)).isFalse();
+  void copyThatHasChangedOnlyOnePeerRefusesTheOriginal() {
+    var copy = at("new1", "old2", "old3");
+
+    assertThat(copy.agreesButForProxies(original, _ -> false, founder -> founder != 1)).isFalse();
+    assertThat(copy.agreesButForProxies(copy, _ -> false, founder -> founder != 1)).isTrue();
   }
 
   @Test
   void norDoesItForANewNodeThatHasNotHeardOfTheRemoval() {
     var told = at("moved", "old2", "old3").without(node -> node == 1);
 
-    assertThat(original.agreesButForProxies(told, _ -> false)).isTrue();
+    assertThat(original.agreesButForProxies(told, _ -> false, _ -> true)).isTrue();
     assertThat(original.agreesWith(told, _ -> false)).isTrue();
     assertThat(original.agreesWith(at("new1", "new2", "new3").without(_ -> true), _ -> false))
         .isFalse();

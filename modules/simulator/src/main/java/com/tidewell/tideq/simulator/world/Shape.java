@@ -60,6 +60,7 @@ public record Shape(
         cellSize,
         founders,
         List.of(),
+        _ -> false,
         () -> 0,
         memoryBytes,
         replaceAfterMillis,
