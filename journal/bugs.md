@@ -79,6 +79,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Two commands failed for want of a count, and the example worker could call AWS](bug-cli-needed-counts.md)
 - [A Kotlin clone's change of a queue got 200 and did nothing](bug-clones-change-did-nothing.md)
 - [A second press of Purge in the console took newer messages](bug-console-purged-twice.md)
+- [The console repeated an old purge as a new one](bug-console-repeated-old-changes.md)
 - [A node away from the catalog kept old routes, and beside a busy one old keys](bug-copy-not-borrowed.md)
 - [A node cut from a shard's three replicas refused its calls](bug-cut-from-all-replicas.md)
 - [A cut-off node with no replica stayed ready](bug-cut-off-node-stayed-ready.md)

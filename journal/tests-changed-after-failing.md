@@ -290,6 +290,7 @@ Nobody but their author has judged these yet.
 | `DataOwnershipTest`: a run ends with a checkpoint | It failed once on busy cores. The run was ended as by a crash before it had written anything, and such a directory rightly starts. | The same assertions, on a directory that has surely run. |
 | `CopiedClusterTest`: a join with an unedited `founding.yaml` | It demanded [the refusal that was the bug](bug-join-after-a-move.md). | The new node has the founder's new address, nowhere the old one, and links. |
 | `SiteTest`: a copy that changed one `peer` | It demanded that the original refuse the very greeting that its neighbouring test has it accept from a node behind proxies. | The copy refuses the original, and `CopiedClusterTest` shows on real processes that the two get no link. |
+| `ConsoleTest`: three stories no longer look for the word "failed" | They demanded it for a recognised retry and for an unknown outcome, which [was the bug](bug-console-repeated-old-changes.md). | They demand the new words. `purgeResent` pressed once more in the open dialog, and now demands that it has closed. The checks of the queue are the same. |
 
 ## Tests that rested on one draw of chance
 

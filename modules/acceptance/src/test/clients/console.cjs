@@ -38,7 +38,98 @@ async function intercept(page, actions, handler) {
   return () => page.unroute(`${ENDPOINT}/`, choose);
 }
 
+const loseAnswer = (route) => route.fetch().then(() => route.abort());
+const notice = (page, tone, text) => page.locator(`#notices .${tone}`).getByText(text).waitFor();
+
+/** How each change is asked for on the page of the queue "jobs", up to the press that can be repeated. */
+const changes = {
+  Purge: { action: /PurgeQueue/, press: (page) => confirm(page, "Purge", "jobs") },
+  Redrive: { action: /StartMessageMoveTask/, press: (page) => confirm(page, "Redrive", "jobs") },
+  Send: {
+    action: /SendMessage/,
+    prepare: (page) => page.getByLabel("Body").fill("load 7"),
+    press: (page) => button(page, "Send").click(),
+  },
+};
+
+/** Makes each change with its answer spoilt, and then goes on with `after`. */
+async function spoilEachChange(page, spoil, after) {
+  await signIn(page, SECRET_KEY);
+  await page.getByRole("link", { name: "jobs" }).click();
+  for (const [name, change] of Object.entries(changes)) {
+    const mend = await intercept(page, change.action, spoil);
+    await button(page, `${name}…`).click();
+    await change.prepare?.(page);
+    await change.press(page);
+    await notice(page, "warn", /outcome unknown. It may have taken effect/);
+    await mend();
+    await after(change);
+  }
+}
+
 const stories = {
+  async repeatTooLate(page) {
+    let millis = Date.now();
+    await spoilEachChange(page, loseAnswer, async ({ action, press }) => {
+      let sent = 0;
+      const mend = await intercept(page, action, (route) => route.fallback(void sent++));
+      await page.clock.setSystemTime((millis = Math.max(millis, Date.now()) + 280_000));
+      for (let i = 0; i < 2; i++) {
+        await press(page);
+        await notice(page, "warn", "too late to repeat");
+      }
+      assert.equal(sent, 0);
+      await mend();
+      await button(page, "Close").click();
+    });
+  },
+
+  async proxyGivesUp(page) {
+    const timeOut = (route) => route.fetch().then(() => route.fulfill({ status: 504, body: "<h1>Timeout</h1>" }));
+    await spoilEachChange(page, timeOut, async ({ press }) => {
+      await press(page);
+      await page.locator("#notices .good").waitFor();
+      await page.locator("dialog").waitFor({ state: "detached" });
+    });
+  },
+
+  async laterDeadLetters(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "failed" }).click();
+    await page.getByRole("cell", { name: "older" }).nth(19).waitFor();
+    await button(page, "Next").click();
+    await page.locator("tbody tr").nth(5).waitFor({ state: "detached" });
+
+    const receive = (QueueUrl, more) => call(page, "ReceiveMessage", { QueueUrl, WaitTimeSeconds: 1, ...more });
+    await call(page, "PurgeQueue", { QueueUrl: "failed" });
+    await call(page, "SendMessage", { QueueUrl: "jobs", MessageBody: "newer" });
+    for (let i = 0; i < 2; i++) await receive("jobs", { VisibilityTimeout: 0 });
+    await sees(page, /^Visible1$/);
+    await page.locator("table").waitFor({ state: "detached" });
+
+    assert.equal(await page.getByText(/No (more )?messages/).count(), 0);
+    await picture(page, "listing-ends");
+    await button(page, "List from the start").click();
+    await page.getByRole("cell", { name: "newer" }).waitFor();
+  },
+
+  async signOutWhileHung(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByLabel("Name starts with").fill("jo");
+    await page.getByRole("link", { name: "jobs" }).click();
+    await sees(page, "load 7");
+    const mend = await intercept(page, /./, () => {});
+    await page.route(`${ENDPOINT}/console`, () => {});
+
+    await button(page, "Sign out").click({ noWaitAfter: true });
+
+    await button(page, "Sign in").waitFor();
+    assert.doesNotMatch((await page.locator("body").innerText()) + page.url(), new RegExp(`load 7|jobs|Purge|${ACCESS_KEY}`));
+    await mend();
+    await signIn(page, SECRET_KEY);
+    assert.equal(await page.getByLabel("Name starts with").inputValue(), "");
+  },
+
   async login(page) {
     await signIn(page, "wrong");
     await sees(page, "Check the secret key");
@@ -91,7 +182,6 @@ const stories = {
   async purgeAgain(page) {
     await signIn(page, SECRET_KEY);
     await page.getByRole("link", { name: "jobs" }).click();
-    const loseAnswer = (route) => route.fetch().then(() => route.abort());
     const mend = await intercept(page, /PurgeQueue/, loseAnswer);
     await button(page, "Purge…").click();
     await confirm(page, "Purge", "jobs");
@@ -99,7 +189,7 @@ const stories = {
     await mend();
     await call(page, "SendMessage", { QueueUrl: "jobs", MessageBody: "newer" });
     await confirm(page, "Purge", "jobs");
-    await sees(page, /Purging “jobs” failed.*its effect/);
+    await notice(page, "good", "Nothing more was taken");
   },
 
   /** A browser repeats a request by itself if a connection that it had used before breaks. */
@@ -114,11 +204,10 @@ const stories = {
     const mend = await intercept(page, /PurgeQueue/, resend);
     await button(page, "Purge…").click();
     await confirm(page, "Purge", "jobs");
-    await sees(page, /Purging “jobs” failed/);
+    await notice(page, "good", "Nothing more was taken");
+    // No further press can reuse the confirmation.
+    await page.locator("dialog").waitFor({ state: "detached" });
     await mend();
-    const answered = page.waitForResponse((answer) => /PurgeQueue/.test(answer.request().headers()["x-amz-target"]));
-    await confirm(page, "Purge", "jobs");
-    await answered;
   },
 
   async redrive(page) {
@@ -205,7 +294,7 @@ const stories = {
     await sees(page, "Sending to “jobs”");
     // The page may have given up on it by now.
     await send.abort().catch(() => {});
-    await sees(page, /Sending to “jobs” failed.*may have taken effect/);
+    await sees(page, /Sending to “jobs”: outcome unknown.*may have taken effect/);
 
     await intercept(page, /GetQueue|ListMessages/, refuse);
     await page.locator(".old .tiles").waitFor();

@@ -3,6 +3,8 @@
 const SCOPE = "console/sqs/aws4_request";
 const SIGNED_HEADERS = "host;x-amz-date;x-amz-target";
 const TIMEOUT_MILLIS = 20_000;
+/** A node knows a retry for 5 minutes. This leaves a minute for its way there. */
+const RETRY_MILLIS = 240_000;
 const LOOKING = /^(Get|List|Status|NodeInfo)/;
 
 const utf8 = (text) => new TextEncoder().encode(text);
@@ -29,50 +31,79 @@ async function signedHeaders(accessKey, secret, target, body) {
   };
 }
 
+/** A change that may or may not have taken effect. */
+export class InDoubt extends Error {
+  constructor(reason) {
+    super(`It may have taken effect. ${reason}`);
+  }
+}
+
+/** The cluster has taken a purge for another attempt at an earlier one, and has done nothing more. */
+export class Repeated extends Error {}
+
+/** One call, over all its attempts. With no ID, a second purge within a minute would be taken for a retry. */
+function newInvocation() {
+  const [wall, steady] = [Date.now(), performance.now()];
+  // The first clock can be set back, and the second stands still while a laptop sleeps.
+  const ageMillis = () => Math.max(Date.now() - wall, performance.now() - steady);
+  return { id: crypto.randomUUID(), attempt: 0, ageMillis };
+}
+
 /** Gives a session once the cluster has accepted the key. */
 export async function signIn(accessKey, secretKey) {
   if (!isSecureContext) throw new Error("Browsers sign only on https or localhost. Open the console there.");
   if (!/^\w+$/.test(accessKey)) throw new Error("An access key has only letters and digits.");
   const secret = await hmacKey(utf8(`AWS4${secretKey}`));
   const isOperator = accessKey.startsWith("TQAD");
+  const ended = new AbortController();
 
-  /** A caller who passes the same map again repeats those of its calls whose outcome is unknown. */
+  async function post(action, body, { id, attempt }) {
+    const target = `${isOperator ? "TideqAdmin" : "AmazonSQS"}.${action}`;
+    const headers = await signedHeaders(accessKey, secret, target, body);
+    try {
+      const response = await fetch("/", {
+        method: "POST",
+        headers: { ...headers, "amz-sdk-invocation-id": id, "amz-sdk-request": `attempt=${attempt}` },
+        body,
+        signal: AbortSignal.any([ended.signal, AbortSignal.timeout(TIMEOUT_MILLIS)]),
+      });
+      return { status: response.status, answer: await response.json().catch(() => null) };
+    } catch {
+      return {};
+    }
+  }
+
+  /**
+   * A caller who passes the same map again repeats those of its calls whose outcome is unknown. Such a repeat is
+   * never made once the cluster could take it for a new call.
+   */
   async function call(action, request = {}, unsettled = new Map()) {
     const body = JSON.stringify(request);
-    // With no ID, a second purge within a minute would be taken for a retry.
-    const invocation = unsettled.get(action + body) ?? { id: crypto.randomUUID(), attempt: 0 };
+    const invocation = unsettled.get(action + body) ?? newInvocation();
+    if (invocation.ageMillis() > RETRY_MILLIS)
+      throw new InDoubt("It is too late to repeat it safely, so nothing was sent. Close this, and look at the queue.");
     invocation.attempt++;
     unsettled.set(action + body, invocation);
-    const headers = await signedHeaders(
-      accessKey,
-      secret,
-      `${isOperator ? "TideqAdmin" : "AmazonSQS"}.${action}`,
-      body,
-    );
-    const response = await fetch("/", {
-      method: "POST",
-      headers: {
-        ...headers,
-        "amz-sdk-invocation-id": invocation.id,
-        "amz-sdk-request": `attempt=${invocation.attempt}`,
-      },
-      body,
-      signal: AbortSignal.timeout(TIMEOUT_MILLIS),
-    }).catch(() => {
-      const doubt = LOOKING.test(action) ? "" : ", and the call may have taken effect";
-      throw new Error(`The node did not answer${doubt}. If this lasts, open the console on another node.`);
-    });
-    const answer = await response.json().catch(() => null);
+    const { status, answer } = await post(action, body, invocation);
+    if (status === 200 && answer) {
+      unsettled.delete(action + body);
+      return answer;
+    }
     // The ID is ours alone, so the purge in the way is an earlier attempt. The browser may have repeated this one.
-    if (answer?.__type?.endsWith("PurgeQueueInProgress"))
-      throw new Error("An earlier attempt has had its effect, or the queue was created again. Nothing more was taken.");
-    if (answer && response.status < 500) unsettled.delete(action + body);
-    if (!response.ok || !answer)
-      throw new Error(answer?.message ?? `${action} failed with status ${response.status}.`);
-    return answer;
+    if (answer?.__type?.endsWith("PurgeQueueInProgress")) throw new Repeated(answer.message);
+    const reason =
+      answer?.message ??
+      (status
+        ? `The answer had status ${status}, and was not a node's.`
+        : "The node did not answer. If this lasts, open the console on another node.");
+    // Only a node's own refusal of a first attempt shows that nothing was done.
+    const isRefused = answer?.__type && status < 500 && invocation.attempt === 1;
+    if (!isRefused && !LOOKING.test(action)) throw new InDoubt(reason);
+    unsettled.delete(action + body);
+    throw new Error(reason);
   }
 
   // NodeInfo needs no majority of replicas, so an operator can sign in during an outage.
   await (isOperator ? call("NodeInfo") : call("ListQueues", { MaxResults: 1 }));
-  return { accessKey, isOperator, call };
+  return { accessKey, isOperator, call, end: () => ended.abort() };
 }

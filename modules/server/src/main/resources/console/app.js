@@ -46,6 +46,17 @@ function show() {
   document.querySelector("main").replaceChildren(view(shown.signal));
 }
 
+/** It asks nothing of the node, which may hang. */
+function signOut() {
+  session.end();
+  session = undefined;
+  history.replaceState(null, "", "/console");
+  document.querySelector("#who").textContent = "";
+  document.querySelector("#sign-out").hidden = true;
+  document.querySelector("#notices").replaceChildren();
+  show();
+}
+
 addEventListener("hashchange", show);
-document.querySelector("#sign-out").addEventListener("click", () => location.replace("/console"));
+document.querySelector("#sign-out").addEventListener("click", signOut);
 show();

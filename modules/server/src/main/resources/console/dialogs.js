@@ -2,13 +2,14 @@ import { announce, field, form, h, row, showDialog, table } from "./dom.js";
 
 /**
  * Typing the queue's name shows that it is the one meant. `run` gets the dialog's unsettled calls, so that
- * a second press after a lost answer is a retry.
+ * a second press after a lost answer is a retry. Each press needs the name anew, since other fields may differ.
  */
 export function confirmDialog(action, name, consequence, run, ...fields) {
   const typed = h("input", { autofocus: "", autocomplete: "off", spellcheck: "false" });
   const unsettled = new Map();
   async function submit() {
     if (typed.value !== name) throw new Error("That is not the queue's name. Nothing was changed.");
+    typed.value = "";
     await run(unsettled);
     dialog.close();
   }
@@ -21,6 +22,7 @@ export function confirmDialog(action, name, consequence, run, ...fields) {
 export function sendDialog(queue, sent) {
   // Trying again after a lost answer keeps the ID, and so makes no duplicate. An edit is a new message.
   let dedupId;
+  const unsettled = new Map();
   const oninput = () => (dedupId = crypto.randomUUID());
   const body = h("textarea", { rows: 8, required: "", autofocus: "", spellcheck: "false", oninput });
   const group = h("input", { required: "", oninput });
@@ -32,7 +34,7 @@ export function sendDialog(queue, sent) {
       MessageGroupId: isFifo ? group.value : undefined,
     };
     await announce(`Sending to “${queue.name}”`, async () => {
-      const { MessageId } = await queue.call("SendMessage", message);
+      const { MessageId } = await queue.call("SendMessage", message, unsettled);
       return `Sent ${MessageId} to “${queue.name}”.`;
     });
     sent();

@@ -1,5 +1,7 @@
 // Builds elements. A string only ever becomes a text node, and the page's policy forbids parsing HTML.
 
+import { InDoubt } from "./api.js";
+
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (name.startsWith("on")) element[name] = value;
@@ -112,14 +114,15 @@ export function showDialog(title, ...children) {
 /** Shows a change while it is under way, and how it ended, even if its dialog or page has been left. */
 export async function announce(doing, work) {
   const notices = document.querySelector("#notices");
-  notices.querySelectorAll(".good, .bad").forEach((ended) => ended.remove());
+  notices.querySelectorAll(".good, .warn, .bad").forEach((ended) => ended.remove());
   const notice = notices.appendChild(h("p", {}, `${doing}…`));
   try {
     notice.textContent = await work();
     notice.className = "good";
   } catch (error) {
-    notice.textContent = `${doing} failed. ${error.message}`;
-    notice.className = "bad";
+    const isInDoubt = error instanceof InDoubt;
+    notice.textContent = `${doing}${isInDoubt ? ": outcome unknown" : " failed"}. ${error.message}`;
+    notice.className = isInDoubt ? "warn" : "bad";
     throw error;
   }
 }

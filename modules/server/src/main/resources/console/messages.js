@@ -62,10 +62,17 @@ export function messageList(queue, signal) {
 
   function draw() {
     const headings = ["ID", "State", "Receives", "Sent", "Stored", ...(isFifo ? ["Group"] : []), "Body"];
-    const end = pages.isFirst() ? "No messages." : "No more messages.";
-    const none = page.NextToken ? "None so far. Press Next to look further." : end;
     const rows = page.Messages.map(messageRow);
-    update(listing, rows.length ? table(headings, rows) : h("p", { class: "quiet" }, none));
+    update(listing, rows.length > 0 && table(headings, rows), ...footer(rows.length === 0));
+  }
+
+  /** A later page leaves out the dead letters that came after the first was read, so its end is not the queue's. */
+  function footer(isEmpty) {
+    const note = (...words) => [h("p", { class: "quiet" }, ...words)];
+    if (page.NextToken) return isEmpty ? note("None so far. Press Next to look further.") : [];
+    if (pages.isFirst()) return isEmpty ? note("No messages.") : [];
+    const again = h("button", { class: "link", onclick: pages.restart }, "List from the start");
+    return note("This listing ends here. It can lack messages that came after it began. ", again);
   }
 
   async function refresh() {

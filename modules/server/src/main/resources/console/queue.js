@@ -1,5 +1,6 @@
 // One queue: its counts, its messages without receiving them, and what its owner can do to it.
 
+import { Repeated } from "./api.js";
 import { confirmDialog, sendDialog } from "./dialogs.js";
 import { announce, field, h, queueLink, tile, update } from "./dom.js";
 import { DEPTH_LABELS, age, count, depth } from "./format.js";
@@ -59,15 +60,22 @@ function sections(queue, signal) {
 
   const purge = () =>
     confirmDialog("Purge", queue.name, PURGE, async (unsettled) => {
-      const run = () => queue.call("PurgeQueue", {}, unsettled).then(() => `Purged ${quoted}.`);
+      const again = `Nothing more was taken: an earlier attempt has purged ${quoted}, or it was created again.`;
+      const run = () =>
+        queue.call("PurgeQueue", {}, unsettled).then(
+          () => `Purged ${quoted}.`,
+          (error) => (error instanceof Repeated ? again : Promise.reject(error)),
+        );
       await announce(`Purging ${quoted}`, run);
       changed();
     });
 
   function redrive() {
     const destination = h("input", { autocomplete: "off", spellcheck: "false" });
+    let QueueArn;
     async function start(unsettled) {
-      const { QueueArn } = await attributes("QueueArn");
+      // Asked once, or a failure here would pass for that of an attempt which is in doubt.
+      QueueArn ??= (await attributes("QueueArn")).QueueArn;
       const to = destination.value.trim();
       const DestinationArn = to ? QueueArn.slice(0, -queue.name.length) + to : undefined;
       await queue.call("StartMessageMoveTask", { SourceArn: QueueArn, DestinationArn }, unsettled);

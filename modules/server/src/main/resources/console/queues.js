@@ -7,9 +7,6 @@ import { live } from "./live.js";
 const PAGE_SIZE = 25;
 const POLL_MILLIS = 5_000;
 
-/** Kept while a queue is open, so that going back finds the same search. */
-let prefix = "";
-
 export function queuesView(session, signal) {
   const listing = h("section", { class: "card" });
 
@@ -32,7 +29,7 @@ export function queuesView(session, signal) {
   }
 
   function draw() {
-    const none = prefix
+    const none = session.search
       ? "No queue's name starts with that."
       : "No queues yet. Make one with: tideq queue create NAME";
     const rows = [...shown].map(queueRow);
@@ -48,14 +45,15 @@ export function queuesView(session, signal) {
   }
 
   const load = (NextToken) =>
-    session.call("ListQueues", { QueueNamePrefix: prefix, MaxResults: PAGE_SIZE, NextToken });
+    session.call("ListQueues", { QueueNamePrefix: session.search, MaxResults: PAGE_SIZE, NextToken });
   const reading = live(signal, POLL_MILLIS, listing, refresh);
   const pages = pager(load, reading.refresh);
   let typing;
   function oninput() {
     clearTimeout(typing);
     typing = setTimeout(() => {
-      prefix = search.value.trim();
+      // Kept while a queue is open, so that going back finds the same search.
+      session.search = search.value.trim();
       pages.restart();
     }, 150);
   }
@@ -65,7 +63,7 @@ export function queuesView(session, signal) {
     placeholder: hint,
     "aria-label": hint,
     maxlength: 80,
-    value: prefix,
+    value: session.search ?? "",
     oninput,
   });
 

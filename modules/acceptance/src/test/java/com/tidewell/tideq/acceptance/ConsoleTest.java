@@ -60,6 +60,41 @@ class ConsoleTest {
     assertThat(tenant.take(url).body()).isEqualTo("newer");
   }
 
+  /** A lost answer and a proxy's 504 both leave a doubt, which a timely repeat settles. */
+  @ParameterizedTest
+  @ValueSource(strings = {"repeatTooLate", "proxyGivesUp"})
+  void aChangeWhoseOutcomeIsUnknownIsCalledSoAndNeverMadeTwice(String story, Tenant tenant)
+      throws Exception {
+    String url = tenant.createQueue("jobs");
+    tenant.createQueue("source", "RedrivePolicy", tenant.redrivePolicy("jobs", 1));
+    tenant.send(url, "older");
+
+    play(story, tenant);
+
+    assertThat(tenant.counts(url)).containsExactly(1, 0, 0);
+    assertThat(tenant.take(url).body()).isEqualTo("load 7");
+    assertThat(
+            tenant
+                .sqs()
+                .listMessageMoveTasks(r -> r.sourceArn(tenant.arn("jobs")).maxResults(10))
+                .results())
+        .hasSize(1);
+  }
+
+  @Test
+  void aLaterPageDoesNotCallAQueueEmptyThatHasNewerDeadLetters(Tenant tenant) throws Exception {
+    String failed = tenant.createQueue("failed");
+    tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("failed", 1));
+    for (int i = 0; i < 25; i++) tenant.send(failed, "older");
+    play("laterDeadLetters", tenant);
+  }
+
+  @Test
+  void signingOutNeedsNoAnswerFromTheNode(Tenant tenant) throws Exception {
+    tenant.send(tenant.createQueue("jobs"), "load 7");
+    play("signOutWhileHung", tenant);
+  }
+
   @Test
   void aRedriveThatLeavesMessagesSaysSo(Tenant tenant) throws Exception {
     String failed = tenant.createQueue("failed");

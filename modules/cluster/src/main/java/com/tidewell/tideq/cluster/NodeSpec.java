@@ -1,10 +1,10 @@
 package com.tidewell.tideq.cluster;
 
-import java.util.function.IntPredicate;
 import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**

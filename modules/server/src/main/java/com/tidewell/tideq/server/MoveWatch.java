@@ -1,8 +1,8 @@
 package com.tidewell.tideq.server;
 
-import java.io.UncheckedIOException;
 import com.tidewell.tideq.cluster.Founder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

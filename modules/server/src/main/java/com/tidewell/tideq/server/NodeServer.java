@@ -1,8 +1,5 @@
 package com.tidewell.tideq.server;
 
-import com.tidewell.tideq.storage.FounderAddresses;
-import java.util.Map;
-import java.util.TreeMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.NodeMemory.Share;
@@ -16,6 +13,7 @@ import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.gateway.GatewaySettings;
 import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.server.monitor.Monitor;
+import com.tidewell.tideq.storage.FounderAddresses;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import com.tidewell.tideq.storage.local.LocalDisk;
@@ -29,6 +27,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;

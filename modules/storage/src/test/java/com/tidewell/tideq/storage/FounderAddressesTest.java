@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.simkit.SimDisk;
+import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ class FounderAddressesTest {
 
   private final Simulation simulation = new Simulation(1);
   private final SimDisk device = new SimDisk(simulation);
-  private final Disk disk = device.mount(simulation.newProcess("node"));
+  private final Disk disk = device.mount(new SimProcess(simulation));
 
   @Test
   void anEditBetweenTwoStartsShowsForThatFounderAlone() {

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import java.util.function.IntPredicate;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -8,6 +7,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Greeter;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -63,7 +63,9 @@ record Site(SortedMap<Integer, Place> founders) implements Encodable {
   /** Whether no founder has two places. A proxy between nodes changes only where it is dialled. */
   boolean agreesButForProxies(Site told, IntPredicate isRemoved, IntPredicate mayBeProxied) {
     return views(told, isRemoved)
-        .allMatch(views -> views.agreeOnPeer() || (views.own.endpoint == views.told.endpoint && mayBeProxied.test(views.founder)));
+        .allMatch(views ->
+            views.agreeOnPeer()
+                || (views.own.endpoint == views.told.endpoint && mayBeProxied.test(views.founder)));
   }
 
   /** Nobody edits the addresses of a removed founder, so those count only if no other is left. */
@@ -74,7 +76,9 @@ record Site(SortedMap<Integer, Place> founders) implements Encodable {
 
   private Stream<Views> views(Site told, IntPredicate isRemoved) {
     return told.without(isRemoved).founders.entrySet().stream()
-        .map(each -> new Views(each.getKey(), founders.getOrDefault(each.getKey(), NOWHERE), each.getValue()));
+        .map(each ->
+            new Views(
+                each.getKey(), founders.getOrDefault(each.getKey(), NOWHERE), each.getValue()));
   }
 
   @Override

@@ -28,7 +28,8 @@ class SiteTest {
 
   @Test
   void proxiesBetweenFoundersMakeNoCopy() {
-    assertThat(original.agreesButForProxies(at("old1", "proxy2", "proxy3"), _ -> false, _ -> true)).isTrue();
+    assertThat(original.agreesButForProxies(at("old1", "proxy2", "proxy3"), _ -> false, _ -> true))
+        .isTrue();
   }
 
   /** A node that has always reached the first through a proxy greets just as the copy does. */
