@@ -55,6 +55,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 - [A copy of a cluster talked to the original](bug-copy-reaches-original.md)
 - [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
+- [The second `join --replaces` after a loss got 503](bug-second-replacement-refused.md)
 - [After `accept-loss`, one undone dead letter brought back a whole purge](bug-undone-move-revived-a-purge.md)
 - [After `accept-loss`, a deleted queue's bodies came back and took room](bug-deleted-bodies-returned.md)
 - [After `accept-loss`, each page with a lost body closed the queue for another 20 s](bug-salvage-waited-for-each-page.md)

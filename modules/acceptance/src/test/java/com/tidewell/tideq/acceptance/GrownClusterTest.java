@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +57,28 @@ class GrownClusterTest {
           .contains("Nodes [4] are in the cluster file");
 
       cluster.run("shard", "accept-loss", "catalog", "--gone=1,2,4", "--yes").succeeds();
+    }
+  }
+
+  /** As when a second lost node is replaced just as the first replacement starts. */
+  @Test
+  void commandsOutlastTheMomentInWhichALoneNodeHearsAPeerAgain() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "1");
+        var client = new BlockingClient(List.of(cluster.endpoint(1)))) {
+      List.of(2, 3).forEach(cluster::kill);
+      Thread.sleep(CallLimits.PATIENCE_MILLIS + 2_000);
+
+      cluster.restart(2);
+      cluster.restart(3);
+
+      DevCluster.await(
+          "node 1 serves again",
+          () ->
+              client
+                      .call(cluster.file().admin(), Actions.admin("Status"), Map.of())
+                      .at("/shards/0/state/leader")
+                      .asInt()
+                  != 0);
     }
   }
 

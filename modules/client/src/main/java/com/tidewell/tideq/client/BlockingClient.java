@@ -5,16 +5,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Calls for command-line tools: plain objects in, a JSON tree out. It passes over nodes that are
- * down, hung or not ready, and never repeats a request that was sent. One thread at a time may use
- * it.
+ * down, hung or not ready. It repeats a request only if its node could not tell its age, as for two
+ * seconds after a lone node hears a peer again. One thread at a time may use it.
  */
 public final class BlockingClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final String OF_UNKNOWN_AGE = "The call may have waited too long in this node.";
+  private static final Duration REPEAT_PAUSE = Duration.ofMillis(500);
+  private static final int MAX_REPEATS = 8;
 
   private final Client client;
   private final List<Connection> connections;
@@ -60,6 +65,11 @@ public final class BlockingClient implements AutoCloseable {
       chosen = choose(credentials);
       outcome = chosen.call(call).join();
     }
+    for (int repeats = 0; repeats < MAX_REPEATS && isOfUnknownAge(outcome); repeats++) {
+      LockSupport.parkNanos(REPEAT_PAUSE.toNanos());
+      call = call.nextAttempt();
+      outcome = Objects.requireNonNull(chosen).call(call).join();
+    }
     if (outcome instanceof Outcome.Answered answer && answer.isSuccess()) {
       return answer.json();
     }
@@ -69,6 +79,11 @@ public final class BlockingClient implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  private static boolean isOfUnknownAge(Outcome outcome) {
+    return outcome instanceof Outcome.Answered answer
+        && answer.errorMessage().startsWith(OF_UNKNOWN_AGE);
   }
 
   /**
