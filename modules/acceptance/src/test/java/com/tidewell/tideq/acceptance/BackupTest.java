@@ -57,6 +57,19 @@ class BackupTest {
     }
   }
 
+  @Test
+  void aClusterThatHasLostNothingHasNoOrphanToRestoreOrDelete() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      assertThat(cluster.run("orphan", "list").succeeds()).contains("No orphans");
+      assertThat(cluster.run("orphan", "restore", "0-999").fails()).contains("no orphan 0-999");
+      assertThat(cluster.run("orphan", "restore", "0-999", "--name", "a b").fails())
+          .contains("name");
+      assertThat(cluster.run("orphan", "delete", "0-999").fails()).contains("--yes");
+      assertThat(cluster.run("orphan", "delete", "nonsense", "--yes").fails())
+          .contains("no orphan nonsense");
+    }
+  }
+
   private static void copy(Path from, Path to) throws IOException {
     try (var files = Files.walk(from)) {
       for (var file : files.toList()) Files.copy(file, to.resolve(from.relativize(file)));

@@ -48,6 +48,21 @@ class QueueIdTest {
     assertThat(cluster.drain(2, route)).containsExactly("secret");
   }
 
+  /** As after a loss of the catalog that took the deletion. */
+  @Test
+  void queueWhoseSubjectWasDroppedComesBackEmpty() {
+    var cluster = new TestCluster(1, 3, 1);
+    var deleted = cluster.create(1, "jobs");
+    cluster.send(1, deleted, "deleted");
+    cluster.finish(cluster.call(1, deleted, new Call.Drop(deleted.owner())));
+
+    assertThat(cluster.refusal(cluster.poll(2, deleted, 0))).isEqualTo(Refusal.STALE_ROUTE);
+
+    var again = cluster.lookUp(2, "jobs");
+    cluster.send(2, again, "new");
+    assertThat(cluster.drain(2, again)).containsExactly("new");
+  }
+
   @Test
   void olderQueueGetsItsIdAfterTheUpgradeAndKeepsItsRoute() {
     var cluster = TestCluster.unfinalized(1, 3, 1);

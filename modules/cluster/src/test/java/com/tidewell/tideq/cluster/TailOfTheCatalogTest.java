@@ -1,5 +1,11 @@
 package com.tidewell.tideq.cluster;
 
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.api.Orphans;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.Tenant;
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.LostCatalog.STRANGER;
 import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +38,25 @@ class TailOfTheCatalogTest {
 
     assertThat(loss.cluster.lookUp(5, "first").name()).isEqualTo("first");
     assertThatTheStrangerGetsOnlyItsOwn(loss);
+  }
+
+  @Test
+  void queueFromBeforeIdsIsAnOrphanThatTheOperatorMustName() {
+    var cluster = TestCluster.unfinalized(1, 6, 2);
+    var key = new TenantKey("key", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(1, node -> node.tenants().create(new Tenant("acme", ACCOUNT), key));
+    var loss = new LostCatalog(cluster);
+    cluster.finalizeUpgrade();
+    loss.acceptTheLosses();
+    var lost = loss.forgotten.getFirst();
+    String id = Orphans.Orphan.idOf(lost.parts().getFirst());
+
+    assertThatThrownBy(
+            () -> cluster.on(4, node -> node.admin().orphans().restore(id, null, "found", _ -> SETTINGS)))
+        .hasMessageContaining("tenant is not known");
+    cluster.on(4, node -> node.admin().orphans().restore(id, "acme", "found", _ -> SETTINGS));
+
+    assertThat(cluster.drain(5, cluster.lookUp(5, "found"))).containsExactly(lost.name());
   }
 
   private static List<Queue> strangersQueues(LostCatalog loss) {
