@@ -54,6 +54,7 @@ class QueueIdTest {
     var cluster = new TestCluster(1, 3, 1);
     var deleted = cluster.create(1, "jobs");
     cluster.send(1, deleted, "deleted");
+    assertThat(cluster.lookUp(2, "jobs")).isEqualTo(deleted);
     cluster.finish(cluster.call(1, deleted, new Call.Drop(deleted.owner())));
 
     assertThat(cluster.refusal(cluster.poll(2, deleted, 0))).isEqualTo(Refusal.STALE_ROUTE);

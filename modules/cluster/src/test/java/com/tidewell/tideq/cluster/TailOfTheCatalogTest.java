@@ -1,17 +1,17 @@
 package com.tidewell.tideq.cluster;
 
-import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.api.Orphans;
-import com.tidewell.tideq.api.Scope;
-import com.tidewell.tideq.api.TenantKey;
-import com.tidewell.tideq.api.Tenant;
-import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.LostCatalog.STRANGER;
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,8 +51,8 @@ class TailOfTheCatalogTest {
     var lost = loss.forgotten.getFirst();
     String id = Orphans.Orphan.idOf(lost.parts().getFirst());
 
-    assertThatThrownBy(
-            () -> cluster.on(4, node -> node.admin().orphans().restore(id, null, "found", _ -> SETTINGS)))
+    assertThatThrownBy(() ->
+            cluster.on(4, node -> node.admin().orphans().restore(id, null, "found", _ -> SETTINGS)))
         .hasMessageContaining("tenant is not known");
     cluster.on(4, node -> node.admin().orphans().restore(id, "acme", "found", _ -> SETTINGS));
 
