@@ -125,6 +125,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Security and operations
 
+- [Hosts that differ from ours](real-hosts.md)
+- [Containers, and a node for tests](containers.md)
 - [Securing the two ports](securing-links.md)
 - [Reading settings files](reading-settings.md)
 - [Rotating the cluster's own credentials](rotating-credentials.md)

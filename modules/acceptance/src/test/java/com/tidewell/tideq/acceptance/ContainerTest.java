@@ -53,6 +53,9 @@ class ContainerTest {
       var tenant = cluster.newTenant();
       cluster.run(tenant, "send", "orders", "order 1").succeeds();
       assertThat(commandLine(cluster, 1)).contains("-Dtideq.memoryMb=510");
+      assertThat(Path.of("/proc/" + cluster.process(1).pid() + "/maps"))
+          .content()
+          .contains("native_epoll", "tcnative", "rocksdbjni", "lz4-java");
       assertThat(Files.getAttribute(volume(1).resolve("data/lock"), "unix:uid")).isEqualTo(USER);
 
       cluster.process(1).destroy();

@@ -106,6 +106,24 @@ class EphemeralTest {
     }
   }
 
+  @Test
+  void theManualsExamplePasses() throws Exception {
+    var python = Program.install("boto3").resolve("bin/python");
+    var environment =
+        Map.of(
+            "PATH",
+            DevCluster.LAUNCHER.getParent() + ":" + System.getenv("PATH"),
+            "PYTHONPATH",
+            QUEUES.getParent().toString(),
+            "PYTHONDONTWRITEBYTECODE",
+            "1");
+
+    var program = Program.run(environment, "", List.of(python, "-m", "unittest", "test_orders"));
+
+    program.succeeds();
+    assertThat(program.errors()).contains("Ran 1 test");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

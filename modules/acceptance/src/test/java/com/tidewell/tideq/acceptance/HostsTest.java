@@ -39,6 +39,7 @@ class HostsTest {
       cluster.kill(1);
 
       assertThat(cluster.run(tenant, "receive", "orders").succeeds()).contains(body);
+      assertThat(cluster.log(2)).contains("the JDK's sockets");
     }
   }
 

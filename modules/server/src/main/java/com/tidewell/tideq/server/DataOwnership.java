@@ -77,7 +77,7 @@ public final class DataOwnership {
 
   private UserException writtenBy(String writer) {
     return new UserException(
-        "%s was written by %s, and %s is that of node %d. Put this node's own data there, or correct that file. If its data is lost, start it on an empty directory."
-            .formatted(NodeConfig.dataDir(nodeDir), writer, NodeConfig.file(nodeDir), config.id()));
+        "%s was written by %s, and the settings are those of node %d. Put this node's own data there, or correct the settings. If its data is lost, start it on an empty directory."
+            .formatted(NodeConfig.dataDir(nodeDir), writer, config.id()));
   }
 }

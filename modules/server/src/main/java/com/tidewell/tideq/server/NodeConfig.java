@@ -98,7 +98,7 @@ public record NodeConfig(
         secret == null || secretFile == null, "give secret or secretFile, not both");
     UserException.require(
         secretFile != null || (secret != null && secret.matches(SECRET_FORM)),
-        "secret must be the one that 'tideq init' wrote");
+        "secret must be the one that 'tideq init' wrote, or secretFile name a file that holds it");
     UserException.require(
         memoryMb == null || memoryMb >= MIN_MEMORY_MB,
         "memoryMb must be " + MIN_MEMORY_MB + " or more");

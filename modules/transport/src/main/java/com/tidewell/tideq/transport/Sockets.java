@@ -12,6 +12,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import org.slf4j.LoggerFactory;
 
 /** The kernel interface in use: epoll on Linux, and the JDK's selector elsewhere. */
 final class Sockets {
@@ -19,6 +20,15 @@ final class Sockets {
 
   /** After a partition, a new connection is quicker than TCP's ever slower retransmissions. */
   private static final int UNACKNOWLEDGED_MILLIS = 4_000;
+
+  static {
+    if (!EPOLL) {
+      LoggerFactory.getLogger(Sockets.class)
+          .warn(
+              "Without Netty's epoll library the node uses the JDK's sockets, and copes less well with overload: {}",
+              Epoll.unavailabilityCause().toString());
+    }
+  }
 
   private Sockets() {}
 
