@@ -238,6 +238,19 @@ class RecoveryTest extends LostShardScenario {
   }
 
   @Test
+  void sendToAQueueThatWasEmptyOnTheSurvivorIsNotTakenForOneThatWasDeleted() {
+    starveNodeOne(Groups.stream(SHARD));
+    send(lost, 5);
+    receive(lost, 5, 600).forEach(held -> delete(lost, held));
+    cluster.simulation.runFor(500);
+    loseTheOthersAndRecover();
+
+    var jobs = send(lost, 5, 0, " again");
+
+    assertThat(cluster.drain(2, queue(lost))).isEqualTo(jobs);
+  }
+
+  @Test
   void statusCountsTheQueuesThatAreStillClosed() {
     acceptLoss();
     // Without the catalog the recovery waits.

@@ -135,6 +135,8 @@ final class Run {
       recover();
       ledger.demandExactly();
     }
+    ledger.work(/* streamFollows= */ true, /* stateFollows= */ true);
+    ledger.demandExactly();
     ledger.drain();
     audit.demandEqualReplicas();
     audit.demandEmptyLogs();
