@@ -59,7 +59,9 @@ public final class FormerCopy {
 
   /** The first releases did not note in a fresh subject's profile what they had copied to it. */
   public void amendProfile(long subject, Consumer<Boolean> done) {
-    if (!mayRun() || stores.profile(subject).equals(Profile.NONE)) done.accept(false);
+    if (!mayRun()) done.accept(false);
+    else if (stores.profile(subject).equals(Profile.NONE) || isSurelyEmpty(subject))
+      done.accept(true);
     else stores.updateProfile(subject, Profile::asCopied, done);
   }
 
@@ -75,6 +77,10 @@ public final class FormerCopy {
         };
     if (mayRun()) stores.barriers(ifSure(next, done));
     else done.accept(Outcome.WAITING);
+  }
+
+  private boolean isSurelyEmpty(long subject) {
+    return stores.stream().replica().isLeader() && stores.stream().heldBytes(subject) == 0;
   }
 
   private boolean isReady(long to) {
