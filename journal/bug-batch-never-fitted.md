@@ -8,4 +8,6 @@
 
 **Fix.** A batch that is refused as `OVERLOADED` is halved. Each batch that is taken raises the limit by an eighth, since doubling would have every second batch refused, with a second's pause each time.
 
+Batches of twelve queues that were refused together also came back together, so that one got through each second. Their pause is now drawn at random.
+
 **Test.** `MoveTargetsTest.batchThatItsTargetCanNeverTakeIsHalved`, and the seed.

@@ -11,4 +11,4 @@ We had thought that such messages could return only after five minutes.
 
 **What a fix needs.** Note whether any move's record was retired above what the stream has released.
 
-**Test.** `UndoneMovesTest.purgedMessagesBeforeThemStayPurged` is expected to fail.
+**Test.** `UndoneMovesTest.purgedMessagesBeforeThemStayPurged`, which failed then.

@@ -36,8 +36,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
 - [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
-- [After `accept-loss`, old messages that had been moved were in neither queue](bug-moved-and-lost.md)
-- [A full replica dropped the bodies of moved messages, which `accept-loss` then needed](bug-full-replica-dropped-moved-bodies.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 
 ## Limits
@@ -67,6 +65,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A backup that went on at another node could lack queues](bug-backup-switched-nodes.md)
 - [A batch took its own stamp for an earlier attempt's](bug-batch-meets-own-stamp.md)
 - [A batch of dead letters never fitted its target's log](bug-batch-never-fitted.md)
+- [After `accept-loss`, old messages that had been moved were in neither queue](bug-moved-and-lost.md)
+- [A full replica dropped the bodies of moved messages, which `accept-loss` then needed](bug-full-replica-dropped-moved-bodies.md)
+- [A source showed a dead letter that its target had deleted](bug-deleted-letter-shown-by-source.md)
 - [`bench --dead-letter` ended on a 503](bug-bench-ended-on-a-release.md)
 - [A one-way cut of only the bulk link failed all calls between two ready nodes](bug-bulk-link-cut.md)
 - [Bursts of small changes ran nodes out of heap](bug-bursts-of-queue-changes.md)

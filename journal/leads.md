@@ -5,7 +5,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 ## Loss and wrong answers
 
 - Nobody has tried two dead shards during a move task's detour.
-- A replica with no room prunes originals before it has their copies, which a second loss could expose.
 
 ## Stalls and refusals
 

@@ -358,3 +358,15 @@ Nobody but their author has judged these yet.
 | `CopyOlderThanJoinsTest`: the marked case is gone | It demanded a refusal that [no node can know to give](bug-catalog-older-than-joins.md). | `ForgottenNodeTest` demands that the forgotten nodes stop and keep their replicas, and that their messages can be served again. |
 | `BackupTest`, in `acceptance`: the move to a new cluster resumes its tenant | It demanded that the keys work at once, which was the bug. | The tenant must be suspended first. |
 | The simulator's loss that no copy covers waits only for voters to be level | Its first draft waited for learners too, and failed in 3 of 300 seeds. A replica was moving to a node that the fault kept from hearing of it. | Those seeds go on to the loss, with the move under way. |
+
+## Tests that counted a message whose move was in doubt
+
+They failed once a source [no longer showed what its target may have deleted](bug-deleted-letter-shown-by-source.md). Nobody but their author has judged the changes yet.
+
+| Change | Why | Now |
+|---|---|---|
+| `MovesTest.moveRepeatedLongAfterTheDedupWindowAddsNothing` | It demanded the bug: a count of one, after the target had deleted the message. | The same figure, from the leader's own view. |
+| `MoveTargetsTest.messagesThatATaskHasPassedOver…` | It counted a queue while a silent shard may have had ten of its messages. | The same. |
+| `CycleListingTest` | It listed a queue whose target's answers were all lost, which now gets 503. | `LeavingMessagesTest` loses only the answers to moves, and demands the exact listing. The 503 has a case of its own. |
+| The cut courier of `SimulatedShards` | It sent nothing, but answered as if it might have. | It answers as the router does when no attempt has left. |
+| `UndoneMovesTest` | It demanded that a message whose arrival was lost be back in its source. | It must be in its target, once. |

@@ -118,7 +118,7 @@ public sealed interface Call<R extends Reply> extends Encodable {
    * Lists live messages in the order of their sequence numbers, without their bodies.
    *
    * @param followsDeadLetters whether the listing has shown dead letters of another part, which may
-   *     be messages that are still leaving this one
+   *     be messages that are still leaving this one. Only shards of version 6 need to be told.
    */
   record ListMessages(long afterSequence, int max, boolean followsDeadLetters)
       implements Call<Reply.Listing> {
@@ -283,16 +283,46 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** Gives a part's tasks. */
   record ListRedrives() implements Call<Reply.Redrives> {}
 
-  /**
-   * Takes messages from another engine, each once, in the order of their numbers.
-   *
-   * @param source the owner of their subject, if it has one. No move leaves its account.
-   */
-  record Admit(@Nullable Owner source, long sourceSubject, List<Moved> messages)
+  /** As {@link Move}, for moves that began before version 7. Their numbers must rise. */
+  record Admit(@Nullable Owner owner, long sourceSubject, List<Moved> messages)
       implements Call<Reply.Admitted> {}
 
-  /** Asks how far the moves from that source have come, and stores nothing. */
+  /** Asks how far the {@link Admit}s from that source have come, and stores nothing. */
   record FindArrivals(long sourceSubject) implements Call<Reply.Arrivals> {}
+
+  /**
+   * Takes messages from another engine, in order, and each once. One that is {@code ABSENT} never
+   * will be taken: the queue is gone.
+   *
+   * @param owner the source's, if it has one. No move leaves its account.
+   * @param losses how many the source's shard has accepted
+   * @param lossesAllowed it is refused if the target's shard has accepted more, which may have
+   *     undone moves that these must not overtake
+   */
+  record Move(
+      @Nullable Owner owner, Part source, long losses, long lossesAllowed, List<Moved> messages)
+      implements Call<Reply.Moves> {}
+
+  /** Asks what has become of those moves, and stores nothing. */
+  record FindMoves(Part source, long losses, List<Sought> moves) implements Call<Reply.Moves> {}
+
+  /** One move, with the numbers that the target said it gave the message. 0 is "not known". */
+  record Sought(long number, long sequence, long serial) {}
+
+  /** Asks a shard, under any subject, for the next moves that it has taken from another. */
+  record ListMoves(int sourceShard, long afterSource, long afterTarget, long afterNumber)
+      implements Call<Reply.TakenMoves> {}
+
+  /**
+   * Has a shard, under any subject, make the moves again that another's loss has undone. It is
+   * refused as OVERLOADED if that takes more than a moment, and goes on meanwhile.
+   *
+   * @param losses how many that other shard's stream has been through
+   */
+  record RepeatMoves(int targetShard, long losses) implements Call<Reply.Done> {}
+
+  /** Asks a source up to which number no replica of it can still make a move. */
+  record FindMoveFloor() implements Call<Reply.MoveFloor> {}
 
   /** A message in the engine's own format. */
   record Moved(long number, long tag, Bytes body) {}

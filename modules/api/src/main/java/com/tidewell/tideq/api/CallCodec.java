@@ -90,9 +90,34 @@ final class CallCodec {
         out.number(step.through()).number(step.toMove()).number(step.max());
       }
       case Call.Admit admit ->
-          CallHead.write(out, CallKind.ADMIT, admit.source())
+          CallHead.write(out, CallKind.ADMIT, admit.owner())
               .number(admit.sourceSubject())
               .list(admit.messages(), CallCodec::moved);
+      case Call.Move move ->
+          CallHead.write(out, CallKind.MOVE, move.owner())
+              .value(move.source())
+              .number(move.losses())
+              .number(move.lossesAllowed())
+              .list(move.messages(), CallCodec::moved);
+      case Call.FindMoves find ->
+          CallHead.write(out, CallKind.FIND_MOVES)
+              .value(find.source())
+              .number(find.losses())
+              .list(
+                  find.moves(),
+                  (to, move) ->
+                      to.number(move.number()).number(move.sequence()).number(move.serial()));
+      case Call.ListMoves list ->
+          CallHead.write(out, CallKind.LIST_MOVES)
+              .number(list.sourceShard())
+              .number(list.afterSource())
+              .number(list.afterTarget())
+              .number(list.afterNumber());
+      case Call.RepeatMoves repeat ->
+          CallHead.write(out, CallKind.REPEAT_MOVES)
+              .number(repeat.targetShard())
+              .number(repeat.losses());
+      case Call.FindMoveFloor _ -> CallHead.write(out, CallKind.FIND_MOVE_FLOOR);
     }
   }
 
@@ -162,6 +187,18 @@ final class CallCodec {
               in.number(),
               in.smallNumber());
       case ADMIT -> new Call.Admit(head.owner(in), in.number(), in.list(CallCodec::moved));
+      case MOVE ->
+          new Call.Move(
+              head.owner(in), Part.decode(in), in.number(), in.number(), in.list(CallCodec::moved));
+      case FIND_MOVES ->
+          new Call.FindMoves(
+              Part.decode(in),
+              in.number(),
+              in.list(from -> new Call.Sought(from.number(), from.number(), from.number())));
+      case LIST_MOVES ->
+          new Call.ListMoves(in.smallNumber(), in.number(), in.number(), in.number());
+      case REPEAT_MOVES -> new Call.RepeatMoves(in.smallNumber(), in.number());
+      case FIND_MOVE_FLOOR -> new Call.FindMoveFloor();
     };
   }
 

@@ -30,7 +30,12 @@ public enum CallKind {
   START_TASK,
   MOVE_STEP,
   /** From version 7. */
-  LIST_SUBJECTS;
+  LIST_SUBJECTS,
+  MOVE,
+  FIND_MOVES,
+  LIST_MOVES,
+  FIND_MOVE_FLOOR,
+  REPEAT_MOVES;
 
   static final CallKind[] ALL = values();
 
@@ -45,6 +50,11 @@ public enum CallKind {
 
   /** Whether it carries messages to be stored. */
   public boolean hasPayload() {
-    return this == SEND || this == ADMIT;
+    return this == SEND || isMove();
+  }
+
+  /** Whether it carries messages from another queue. */
+  public boolean isMove() {
+    return this == ADMIT || this == MOVE;
   }
 }

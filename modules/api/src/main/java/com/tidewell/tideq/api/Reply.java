@@ -228,6 +228,55 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /**
+   * For each move, in order, how it stands at its target.
+   *
+   * @param losses how many the target's shard has accepted
+   * @param streamMillis the time in the target's stream as of which this is so
+   */
+  record Moves(List<Arrival> arrivals, long losses, long streamMillis) implements Reply {}
+
+  /**
+   * How one move stands.
+   *
+   * @param sequence with the serial number, the message's in the target. They are 0 unless it is
+   *     {@code TAKEN}.
+   */
+  record Arrival(Stage stage, long sequence, long serial) {
+    public static final Arrival ABSENT = new Arrival(Stage.ABSENT, 0, 0);
+    public static final Arrival SETTLED = new Arrival(Stage.SETTLED, 0, 0);
+
+    public enum Stage {
+      /** The target has never taken it, or has lost it. */
+      ABSENT,
+      /** A majority of the target's replicas has it. */
+      TAKEN,
+      /** All of them have it, or it has ended there. The source's body is needed no more. */
+      SETTLED
+    }
+
+    public static Arrival taken(long sequence, long serial) {
+      return new Arrival(Stage.TAKEN, sequence, serial);
+    }
+
+    public boolean isSettled() {
+      return stage == Stage.SETTLED;
+    }
+
+    public boolean isAbsent() {
+      return stage == Stage.ABSENT;
+    }
+  }
+
+  /** Empty after the last. */
+  record TakenMoves(List<TakenMove> moves, long losses) implements Reply {}
+
+  /** The source and the target are subjects. */
+  record TakenMove(long source, long target, long number, Arrival arrival, boolean isRedrive) {}
+
+  /** With the number of losses that the source's shard has accepted. */
+  record MoveFloor(long number, long losses) implements Reply {}
+
   /** Any call may get this. */
   record Refused(Refusal refusal) implements Reply {}
 

@@ -55,6 +55,17 @@ final class ReplyCodec {
       }
       case Reply.Subjects page ->
           out.choice(ReplyKind.SUBJECTS).list(page.subjects()).number(page.resumeAfter());
+      case Reply.Moves moves ->
+          out.choice(ReplyKind.MOVES)
+              .list(moves.arrivals(), ReplyCodec::arrival)
+              .number(moves.losses())
+              .number(moves.streamMillis());
+      case Reply.TakenMoves taken ->
+          out.choice(ReplyKind.TAKEN_MOVES)
+              .list(taken.moves(), ReplyCodec::takenMove)
+              .number(taken.losses());
+      case Reply.MoveFloor floor ->
+          out.choice(ReplyKind.MOVE_FLOOR).number(floor.number()).number(floor.losses());
       case Reply.Refused refused -> out.choice(ReplyKind.REFUSED).choice(refused.refusal());
       case Reply.Retry retry -> out.choice(ReplyKind.RETRY).number(retry.leader());
     }
@@ -84,6 +95,9 @@ final class ReplyCodec {
           new Reply.Stepped(
               in.bool(), in.number(), in.number(), in.choice(Reply.Stepped.Outcome.values()));
       case SUBJECTS -> new Reply.Subjects(in.list(Reply.Subject::decode), in.number());
+      case MOVES -> new Reply.Moves(in.list(ReplyCodec::arrival), in.number(), in.number());
+      case TAKEN_MOVES -> new Reply.TakenMoves(in.list(ReplyCodec::takenMove), in.number());
+      case MOVE_FLOOR -> new Reply.MoveFloor(in.number(), in.number());
       case REFUSED -> new Reply.Refused(in.choice(REFUSALS));
       case RETRY -> new Reply.Retry(in.smallNumber());
     };
@@ -96,6 +110,24 @@ final class ReplyCodec {
 
   static Reply.Extent extent(Decoder in) {
     return new Reply.Extent(Part.decode(in), in.number(), in.number(), in.bool());
+  }
+
+  private static void arrival(Encoder out, Reply.Arrival arrival) {
+    out.choice(arrival.stage()).number(arrival.sequence()).number(arrival.serial());
+  }
+
+  private static Reply.Arrival arrival(Decoder in) {
+    return new Reply.Arrival(in.choice(Reply.Arrival.Stage.values()), in.number(), in.number());
+  }
+
+  private static void takenMove(Encoder out, Reply.TakenMove move) {
+    out.number(move.source()).number(move.target()).number(move.number());
+    arrival(out, move.arrival());
+    out.bool(move.isRedrive());
+  }
+
+  private static Reply.TakenMove takenMove(Decoder in) {
+    return new Reply.TakenMove(in.number(), in.number(), in.number(), arrival(in), in.bool());
   }
 
   private static <T> List<T> repeat(int count, Supplier<T> next) {

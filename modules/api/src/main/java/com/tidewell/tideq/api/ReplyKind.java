@@ -21,7 +21,10 @@ public enum ReplyKind {
   EXTENT,
   STARTED,
   STEPPED,
-  SUBJECTS;
+  SUBJECTS,
+  MOVES,
+  TAKEN_MOVES,
+  MOVE_FLOOR;
 
   static final ReplyKind[] ALL = values();
 

@@ -24,6 +24,7 @@ abstract class LostShardScenario {
   TestCluster cluster;
   String healthy;
   String lost;
+  private long lastTask;
 
   LostShardScenario() {
     startCluster(71);
@@ -85,7 +86,7 @@ abstract class LostShardScenario {
 
   final void startRedrive(String name, @Nullable String destination, int perSecond) {
     var part = destination == null ? null : queue(destination).parts().getFirst();
-    call(name, new Call.StartTask(1, part, perSecond));
+    call(name, new Call.StartTask(++lastTask, part, perSecond));
   }
 
   final void awaitVisible(String name, int count) {

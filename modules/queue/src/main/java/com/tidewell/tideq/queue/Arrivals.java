@@ -1,24 +1,84 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Reply.Arrival;
+import com.tidewell.tideq.stream.Inbox;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
-import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes in the messages that another engine's {@link Mover} sends. The state store is written only
  * before a queue's first.
  */
 final class Arrivals {
+  private final Shard shard;
   private final Stores stores;
-  private final Views views;
+  private final Stream stream;
 
-  Arrivals(Stores stores, Views views) {
-    this.stores = stores;
-    this.views = views;
+  Arrivals(Shard shard) {
+    this.shard = shard;
+    stores = shard.stores();
+    stream = stores.stream();
+  }
+
+  void take(Exchange exchange, Call.Move call) {
+    if (stream.replica().lossesAccepted() > call.lossesAllowed()) {
+      exchange.refuse(Refusal.STALE_ROUTE);
+      return;
+    }
+    shard.inboxSweeper().notice();
+    Runnable append =
+        () ->
+            stream
+                .inbox()
+                .append(
+                    channel(call.source(), exchange),
+                    call.losses(),
+                    numbered(call.messages()),
+                    exchange.streamDeadlineMillis(),
+                    ifDecided(
+                        exchange,
+                        outcomes ->
+                            answer(
+                                exchange,
+                                outcomes.stream().map(each -> arrival(exchange, each)).toList())));
+    var none = Collections.nCopies(call.messages().size(), Arrival.ABSENT);
+    onceReady(exchange, call.owner(), append, () -> answer(exchange, none));
+  }
+
+  void admit(Exchange exchange, Call.Admit call) {
+    Runnable append =
+        () ->
+            stream.appendOnce(
+                exchange.subject(),
+                call.sourceSubject(),
+                numbered(call.messages()),
+                exchange.streamDeadlineMillis(),
+                ifDecided(
+                    exchange,
+                    outcomes -> {
+                      var taken = outcomes.stream().takeWhile(StreamOutcome.Done.class::isInstance);
+                      exchange.answer(new Reply.Admitted((int) taken.count()));
+                    }));
+    onceReady(exchange, call.owner(), append, () -> exchange.answer(new Reply.Admitted(0)));
+  }
+
+  /** The survivor of a loss may have missed a queue's whole life, and so its seal. */
+  private boolean isNoQueue(long subject) {
+    return subject == Part.NOWHERE.subject()
+        || (stream.losses() + stores.state().losses() > 0 && shard.names().isGone(subject));
+  }
+
+  private static boolean areOfDifferentAccounts(@Nullable Owner one, @Nullable Owner other) {
+    return one != null && other != null && one.account() != other.account();
   }
 
   /**
@@ -26,58 +86,62 @@ final class Arrivals {
    * that is neither configured nor sealed is no queue's yet, and its sender waits. So does the
    * sender to a held queue. To another account's queue the sender's target is gone.
    */
-  void admit(Exchange exchange, Call.Admit call) {
+  private void onceReady(
+      Exchange exchange, @Nullable Owner source, Runnable append, Runnable isGone) {
     if (!exchange.isLoaded()) return;
 
-    var view = views.get(exchange.subject());
+    var view = shard.views().get(exchange.subject());
     if (view == null) {
-      if (exchange.subject() == Part.NOWHERE.subject()) exchange.answer(new Reply.Admitted(0));
-      else if (stores.stream().isSealed(exchange.subject())) appendOnce(exchange, call);
+      if (stream.isSealed(exchange.subject())) append.run();
+      else if (isNoQueue(exchange.subject())) isGone.run();
       else exchange.retry();
-      return;
-    }
-    var owner = view.profile().owner();
-    if (owner != null && call.source() != null && owner.account() != call.source().account()) {
-      exchange.answer(new Reply.Admitted(0));
-      return;
-    }
-    if (view.profile().held()) {
+    } else if (areOfDifferentAccounts(source, view.profile().owner())) {
+      isGone.run();
+    } else if (view.profile().held()) {
       exchange.refuse(Refusal.STALE_ROUTE);
-      return;
+    } else if (view.takesMoves()) {
+      append.run();
+    } else {
+      long next = view.lastSequence() + 1;
+      stores.updateProfile(
+          view.subject(), profile -> profile.withArrivalsFrom(next), exchange.ifSure(append));
     }
-    if (view.profile().arrivalsFrom() != 0) {
-      appendOnce(exchange, call);
-      return;
-    }
-
-    long next = view.lastSequence() + 1;
-    stores.updateProfile(
-        view.subject(),
-        profile -> profile.withArrivalsFrom(next),
-        exchange.ifSure(() -> appendOnce(exchange, call)));
   }
 
-  private void appendOnce(Exchange exchange, Call.Admit call) {
-    var messages = new ArrayList<Stream.Numbered>(call.messages().size());
-    for (var message : call.messages()) {
-      messages.add(
-          new Stream.Numbered(message.number(), new Stream.Draft(message.tag(), message.body())));
-    }
-    stores.stream()
-        .appendOnce(
-            exchange.subject(),
-            call.sourceSubject(),
-            messages,
-            exchange.streamDeadlineMillis(),
-            outcomes -> {
-              int count = 0;
-              while (count < outcomes.size() && outcomes.get(count) instanceof StreamOutcome.Done)
-                count++;
-              if (count == outcomes.size() || outcomes.get(count) == StreamOutcome.Refused.SEALED) {
-                exchange.answer(new Reply.Admitted(count));
-              } else {
-                exchange.fail(outcomes.get(count));
-              }
-            });
+  private void answer(Exchange exchange, List<Arrival> arrivals) {
+    exchange.answer(reply(stream, arrivals));
+  }
+
+  static Reply.Moves reply(Stream stream, List<Arrival> arrivals) {
+    var replica = stream.replica();
+    return new Reply.Moves(arrivals, replica.lossesAccepted(), replica.appliedTimeMillis());
+  }
+
+  private Arrival arrival(Exchange exchange, StreamOutcome outcome) {
+    if (!(outcome instanceof StreamOutcome.Done taken)) return Arrival.ABSENT;
+    return taken.sequence() == 0
+        ? Arrival.SETTLED
+        : Arrival.taken(taken.sequence(), stream.serial(exchange.subject(), taken.sequence()));
+  }
+
+  /** Goes on if each message was taken, or never will be. */
+  private static Consumer<List<StreamOutcome>> ifDecided(
+      Exchange exchange, Consumer<List<StreamOutcome>> next) {
+    return outcomes ->
+        outcomes.stream()
+            .filter(each -> !(each instanceof StreamOutcome.Done))
+            .filter(each -> each != StreamOutcome.Refused.SEALED)
+            .findFirst()
+            .ifPresentOrElse(exchange::fail, () -> next.accept(outcomes));
+  }
+
+  static Inbox.Channel channel(Part source, Exchange exchange) {
+    return new Inbox.Channel(source.shard(), source.subject(), exchange.subject());
+  }
+
+  private static List<Stream.Numbered> numbered(List<Call.Moved> messages) {
+    return messages.stream()
+        .map(each -> new Stream.Numbered(each.number(), new Stream.Draft(each.tag(), each.body())))
+        .toList();
   }
 }

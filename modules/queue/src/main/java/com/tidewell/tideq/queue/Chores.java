@@ -19,6 +19,12 @@ final class Chores {
   /** Where a search for records to retire goes on, or 0 if none is under way. */
   long retireAfter;
 
+  /**
+   * While moves keep bodies: every other body up to here has been released. A kept one is released
+   * as a finished message, whose reminder is then never dropped.
+   */
+  long sweptThrough;
+
   /** Null unless the queue has too many records to look at all in every search. */
   @Nullable RecentTails recentTails;
 }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The part of a {@link QueueView} that follows what the two stores have committed, and the time.
  *
  * <p>Invariant, while the stores are consistent: each message above the floor is visible, in
- * flight, delayed or finished, and just one of these. Every update adds to a set or removes from
- * one, so the view comes right in whichever order the two stores report.
+ * flight, delayed, moved or finished, and just one of these. Every update adds to a set or removes
+ * from one, so the view comes right in whichever order the two stores report.
  */
 abstract class CommittedView extends MessageWindow {
   final ViewContext context;
@@ -120,6 +120,18 @@ abstract class CommittedView extends MessageWindow {
   long nextDeparture(long from) {
     var departures = departures();
     return departures == null ? NONE : departures.next(from);
+  }
+
+  /** Null if every move that has been made is settled. */
+  @Nullable Outbox outbox() {
+    var overflow = overflow();
+    return overflow == null ? null : overflow.outbox;
+  }
+
+  /** The lowest message not below {@code from} whose body a move needs, even under the floor. */
+  long nextKeptBody(long from) {
+    var outbox = outbox();
+    return Math.min(nextDeparture(from), outbox == null ? NONE : outbox.next(from));
   }
 
   /** Whether a message up to that one is on the move, and has not been purged. */
@@ -252,8 +264,9 @@ abstract class CommittedView extends MessageWindow {
     removeVisible(sequence);
     if (after.isFinished()) finish(sequence, before, after.finishedMillis());
     else if (after.isMoving()) depart(sequence, after);
+    else if (after.isMoved()) keep(sequence, after);
     else if (sequence > floor) takeOff(sequence, after);
-    else retireBy(after.claimedMillis() + Chores.KEEP_FINISHED_MILLIS);
+    else close(sequence, before, after);
     recharge();
   }
 
@@ -288,6 +301,9 @@ abstract class CommittedView extends MessageWindow {
     if (overflow == null) return;
     if (record.isLeased()) {
       if (!isInWindow(sequence)) overflow.attempts.remove(record.attempt(), sequence);
+    } else if (record.isMoved()) {
+      if (overflow.outbox != null) overflow.outbox.remove(sequence, record);
+      if (overflow.outbox != null && overflow.outbox.isEmpty()) overflow.outbox = null;
     } else if (overflow.departures != null) {
       overflow.departures.remove(record.target(), record.revision(), sequence);
       if (overflow.departures.isEmpty()) {
@@ -301,11 +317,28 @@ abstract class CommittedView extends MessageWindow {
     removeInFlight(sequence);
     addFinished(sequence);
     retireBy(finishedMillis + Chores.KEEP_FINISHED_MILLIS);
-    if (before.isAbsent()) return;
+    if (!before.isAbsent()) noteGone(sequence, before.tag());
+  }
+
+  private void keep(long sequence, MessageRecord moved) {
+    var overflow = ensureOverflow();
+    if (overflow.outbox == null) overflow.outbox = new Outbox();
+    overflow.outbox.add(sequence, moved);
+    removeInFlight(sequence);
+    noteGone(sequence, moved.tag());
+  }
+
+  private void noteGone(long sequence, long tag) {
     // A stream that is behind reports a delay after the lease that followed it has lapsed.
     removeDelayed(sequence);
     var groups = groups();
-    if (groups != null) groups.finished(sequence, before.tag());
+    if (groups != null) groups.finished(sequence, tag);
+  }
+
+  /** A lease under the floor. The sweeper may have passed over it while it was moving. */
+  private void close(long sequence, MessageRecord before, MessageRecord lease) {
+    if (before.isMoving()) addFinished(sequence);
+    retireBy(lease.claimedMillis() + Chores.KEEP_FINISHED_MILLIS);
   }
 
   private void depart(long sequence, MessageRecord move) {

@@ -1,8 +1,10 @@
 package com.tidewell.tideq.queue;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.base.Invariant;
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.util.Collection;
@@ -15,7 +17,7 @@ import java.util.Set;
 final class Departures {
   private static final int MOVE_BYTES = 40;
 
-  /** For each target, sequence numbers by the number of their move. No lane is empty. */
+  /** For each target, sequence numbers by the revision of their record. No lane is empty. */
   private final Map<Part, Long2LongSortedMap> lanes = new LinkedHashMap<>();
 
   private final SequenceSet sequences = new SequenceSet();
@@ -65,6 +67,18 @@ final class Departures {
   Collection<Long> to(Part target) {
     var lane = lanes.get(target);
     return lane == null ? List.of() : lane.values();
+  }
+
+  /** The same, of those whose records' revisions are up to that one. */
+  Collection<Long> through(Part target, long revision) {
+    var lane = lanes.get(target);
+    return lane == null ? List.of() : lane.headMap(revision + 1).values();
+  }
+
+  /** That of the last of the first so many moves to one of the {@link #targets}. */
+  long revisionAt(Part target, int count) {
+    var lane = Invariant.present(lanes.get(target), "a target's moves");
+    return Iterables.getLast(Iterables.limit(lane.keySet(), count));
   }
 
   void add(Part target, long number, long sequence, boolean isRedrive) {

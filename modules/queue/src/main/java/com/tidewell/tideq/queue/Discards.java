@@ -36,10 +36,26 @@ final class Discards {
         return;
       }
       Gather.<Long, Boolean>all(
-          sequences.stream().filter(each -> view.stateOf(each) == Message.State.VISIBLE).toList(),
-          (sequence, finished) -> claim(view, sequence, finished),
+          sequences.stream().filter(each -> isVisible(view, each) || isMoved(view, each)).toList(),
+          (sequence, finished) -> {
+            if (isVisible(view, sequence)) claim(view, sequence, finished);
+            else finishMoved(view, sequence, finished);
+          },
           all -> done.accept(all.contains(false) ? null : all.size()));
     });
+  }
+
+  private static boolean isVisible(QueueView view, long sequence) {
+    return view.stateOf(sequence) == Message.State.VISIBLE;
+  }
+
+  private static boolean isMoved(QueueView view, long sequence) {
+    var outbox = view.outbox();
+    return outbox != null && outbox.next(sequence) == sequence;
+  }
+
+  private void finishMoved(QueueView view, long sequence, Consumer<Boolean> finished) {
+    finish(view, sequence, view.context.read(view.subject(), sequence).revision(), finished);
   }
 
   private void claim(QueueView view, long sequence, Consumer<Boolean> finished) {

@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Decoder;
@@ -20,12 +21,20 @@ public interface Engine {
     /** How long a call is tried. By its target's log time, no move arrives later than that. */
     long LIFE_MILLIS = 3_000;
 
-    /** Calls under no route's version. The reply is never a {@code Retry}. */
+    /** The reply to a {@linkplain CallKind#isMove move} of which no attempt has left this node. */
+    Reply UNSENT = new Reply.Retry(0);
+
+    /** Calls under no route's version. No other reply is a {@code Retry}. */
     void call(Part part, Call<?> call, Consumer<Reply> done);
   }
 
   /** What this node's copy of the catalog knows. */
   interface Names {
+    int shards();
+
+    /** Whether the subject was given out, and no queue has it any more. */
+    boolean isGone(long subject);
+
     /** Empty if no queue has the subject. */
     String nameOf(long subject);
 
@@ -98,7 +107,8 @@ public interface Engine {
   void census(Consumer<Census> done);
 
   /**
-   * Deletes those of the messages that are visible, with no receipt and whatever their order.
+   * Deletes those of the messages that are visible, or kept for a move, with no receipt and
+   * whatever their order.
    *
    * @param done takes how many, or null if that is not known
    */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +26,12 @@ final class Inspection {
   /** How much a page may read of dead letters' bodies, which hold their IDs. */
   private static final int MAX_LISTING_BYTES = 4 << 20;
 
-  private final Shard shard;
-  private final Engine.Courier courier;
+  private final Departed departed;
   private final Stores stores;
   private final BodyBudget budget;
 
-  Inspection(Shard shard, Engine.Courier courier) {
-    this.shard = shard;
-    this.courier = courier;
+  Inspection(Shard shard) {
+    departed = shard.departed();
     stores = shard.stores();
     budget = shard.bodyBytes();
   }
@@ -44,13 +43,18 @@ final class Inspection {
           var oldest = stores.entry(view.subject(), view.oldest());
           long ageMillis =
               oldest == null ? 0 : Math.max(0, stores.streamMillis() - oldest.timeMillis());
-          exchange.answer(
-              new Reply.Counts(
-                  view.visibleCount(),
-                  view.inFlightCount(),
-                  view.delayedCount(),
-                  ageMillis,
-                  stores.stream().heldBytes(view.subject())));
+          long visible = view.visibleCount();
+          long inFlight = view.inFlightCount();
+          long delayed = view.delayedCount();
+          long heldBytes = stores.stream().heldBytes(view.subject());
+          departed.find(
+              exchange,
+              view,
+              _ -> true,
+              arrived ->
+                  exchange.answer(
+                      new Reply.Counts(
+                          visible, inFlight - arrived.size(), delayed, ageMillis, heldBytes)));
         });
   }
 
@@ -62,67 +66,19 @@ final class Inspection {
           long after =
               Math.min(Math.max(call.afterSequence(), view.oldest() - 1), view.lastSequence());
           stores.stream().scan(view.subject(), after, page);
-          readBodies(
+          departed.find(
               exchange,
-              page.deadLetters,
-              bodies -> {
-                if (!page.canNameAll(bodies)) {
-                  exchange.retry();
-                  return;
-                }
-                var departed = page.open(bodies);
-                Runnable answer = () -> exchange.answer(page.without(departed));
-                if (departed.isEmpty()) answer.run();
-                else if (call.followsDeadLetters()) departed.askTargets(courier, exchange, answer);
-                else if (!view.takesMoves()) answer.run();
-                else
-                  findReturned(
+              view,
+              sequence -> sequence > after && page.reaches(sequence),
+              arrived ->
+                  readBodies(
                       exchange,
-                      departed,
-                      Math.max(departed.firstSequence(), view.profile().arrivalsFrom() - 1),
-                      page.lastSequence,
-                      answer);
-              });
+                      page.deadLetters,
+                      bodies -> {
+                        if (page.canNameAll(bodies)) exchange.answer(page.open(bodies, arrived));
+                        else exchange.retry();
+                      }));
         });
-  }
-
-  /** Goes through the later tags a stretch at a time, and reads the bodies that may be copies. */
-  private void findReturned(
-      Exchange exchange, Departed departed, long after, long last, Runnable done) {
-    if (after >= last) {
-      done.run();
-      return;
-    }
-    if (!exchange.isOpen()) return;
-    exchange.confirmBoth(view -> {
-      var suspects = new ArrayList<Stores.Entry>();
-      long[] reached = {last};
-      long[] bytes = {0};
-      stores.stream()
-          .scan(
-              view.subject(),
-              after,
-              (sequence, timeMillis, tag, bodyBytes) -> {
-                if (departed.mayHaveReturnedAs(tag) && view.stateOf(sequence) != null) {
-                  suspects.add(new Stores.Entry(sequence, timeMillis, tag, bodyBytes));
-                  bytes[0] += bodyBytes;
-                }
-                boolean full = sequence - after >= MAX_STEPS || bytes[0] >= MAX_LISTING_BYTES;
-                if (full) reached[0] = sequence;
-                return !full && sequence < last;
-              });
-      readBodies(
-          exchange,
-          suspects,
-          bodies -> {
-            envelopes(suspects, bodies)
-                .forEach((sequence, envelope) -> {
-                  if (envelope.origin() != null)
-                    departed.noteDeadLetter(sequence, envelope.origin());
-                });
-            findReturned(exchange, departed, reached[0], last, done);
-          });
-    });
   }
 
   /** By sequence number, of those that could be read. */
@@ -215,6 +171,23 @@ final class Inspection {
     }
     if (!fits(exchange, allowance, Allowance.bytesFor(entry.bodyBytes()))) return;
     var record = record(view, entry.sequence(), entry.tag());
+    departed.find(
+        exchange,
+        view,
+        sequence -> sequence == entry.sequence(),
+        arrived -> {
+          if (arrived.isEmpty()) readBody(exchange, allowance, entry, state, record, done);
+          else done.accept(List.of());
+        });
+  }
+
+  private void readBody(
+      Exchange exchange,
+      Allowance allowance,
+      Stores.Entry entry,
+      Message.State state,
+      MessageRecord record,
+      Consumer<List<Message>> done) {
     readBodies(
         exchange,
         List.of(entry),
@@ -271,7 +244,6 @@ final class Inspection {
     private final int max;
     private final List<Reply.Listed> listed = new ArrayList<>();
     private final List<Stores.Entry> deadLetters = new ArrayList<>();
-    private final List<Departed.Leaving> leaving = new ArrayList<>();
     private final long lastSequence;
     private long deadLetterBytes;
     private int steps;
@@ -307,21 +279,15 @@ final class Inspection {
               record.allReceives(),
               Envelope.payloadBytes(tag, bodyBytes),
               null));
-      if (record.isMoving() && !record.isRedrive()) {
-        var id =
-            new Message.Origin(
-                view.subject(),
-                stores.stream().serial(view.subject(), sequence),
-                shard.part(view.subject()));
-        leaving.add(
-            new Departed.Leaving(
-                sequence, id, record.allReceives(), record.target(), record.revision()));
-      }
       if (Tag.isDeadLetter(tag)) {
         deadLetters.add(new Stores.Entry(sequence, timeMillis, tag, bodyBytes));
         deadLetterBytes += bodyBytes;
       }
       return true;
+    }
+
+    boolean reaches(long sequence) {
+      return resumeAfter == 0 || sequence <= resumeAfter;
     }
 
     /** A dead letter's ID is in its body. Only one that is lost for good must do without it. */
@@ -334,23 +300,13 @@ final class Inspection {
     }
 
     /** Takes the bodies of the page's dead letters. One without is listed under its own number. */
-    Departed open(List<@Nullable Bytes> bodies) {
+    Reply.Listing open(List<@Nullable Bytes> bodies, Set<Long> leftOut) {
       var envelopes = envelopes(deadLetters, bodies);
       listed.replaceAll(each -> {
         var envelope = envelopes.get(each.sequence());
         return envelope == null ? each : each.from(envelope.origin(), envelope.payload().length());
       });
-      leaving.replaceAll(each -> {
-        var envelope = envelopes.get(each.sequence());
-        return envelope == null || envelope.origin() == null
-            ? each
-            : each.knownAs(envelope.origin());
-      });
-      return new Departed(leaving);
-    }
-
-    Reply.Listing without(Departed departed) {
-      listed.removeIf(each -> departed.hasArrived(each.sequence()));
+      listed.removeIf(each -> leftOut.contains(each.sequence()));
       return new Reply.Listing(listed, resumeAfter, lastSequence);
     }
   }

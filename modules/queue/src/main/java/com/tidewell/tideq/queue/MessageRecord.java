@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Reply.Arrival;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -17,16 +18,22 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * history:  | tag | receives | first receive's wall time | refused by |
  * leased:   | 0 | history | claim, or 0 for this revision | claimed | until | attempt, 8 bytes |
- * moving:   | 1 | history | target | redrive |
+ * moving:   | 3, or 1 before version 7 | history | target | redrive |
+ * moved:    | 4 | history | target | redrive | there: sequence number, serial number, losses |
  * finished: | 2 | winning claim | finished |
+ * the same, once a loss has taken a moved message's body:
+ *           | 5 | 0 | finished | target | there: sequence number, serial number |
  * </pre>
  *
  * <p>Each ends with the message's {@link LeaseChanges}, if it has any.
  */
 final class MessageRecord implements Encodable {
   private static final int LEASED = 0;
-  private static final int MOVING = 1;
+  private static final int FORMER_MOVING = 1;
   private static final int FINISHED = 2;
+  private static final int MOVING = 3;
+  private static final int MOVED = 4;
+  private static final int FORWARDED = 5;
   private static final int ABSENT = -1;
   private static final long MAX_HIDDEN_MILLIS = 43_200_000;
 
@@ -47,6 +54,9 @@ final class MessageRecord implements Encodable {
   private long attempt;
   private @Nullable Part target;
   private boolean redrive;
+  private long targetSequence;
+  private long targetSerial;
+  private long targetLosses;
 
   /** Returns whether there is a record. If not, this is as after {@code clear(0)}. */
   @CanIgnoreReturnValue
@@ -61,9 +71,14 @@ final class MessageRecord implements Encodable {
   MessageRecord decode(long storedRevision, Decoder in) {
     revision = storedRevision;
     kind = in.u8();
-    if (kind == FINISHED) {
+    if (isFinished()) {
       claim = in.number();
       sinceMillis = in.number();
+      if (kind == FORWARDED) {
+        target = Part.decode(in);
+        targetSequence = in.number();
+        targetSerial = in.number();
+      }
     } else {
       decodeLive(storedRevision, in);
     }
@@ -84,9 +99,14 @@ final class MessageRecord implements Encodable {
       untilMillis = in.number();
       attempt = in.fixed64();
     } else {
-      Invariant.check(kind == MOVING, "a message's record is of no known kind");
+      Invariant.check(isPinned(), "a message's record is of no known kind");
       target = Part.decode(in);
       redrive = in.bool();
+      if (kind == MOVED) {
+        targetSequence = in.number();
+        targetSerial = in.number();
+        targetLosses = in.number();
+      }
     }
   }
 
@@ -94,8 +114,9 @@ final class MessageRecord implements Encodable {
   public void encode(Encoder out) {
     Invariant.check(kind != ABSENT, "an absent record cannot be written");
     out.u8(kind);
-    if (kind == FINISHED) out.number(claim).number(sinceMillis);
+    if (isFinished()) out.number(claim).number(sinceMillis);
     else encodeLive(out);
+    if (kind == FORWARDED) out.value(target()).number(targetSequence).number(targetSerial);
     if (!changes.isEmpty()) out.value(changes);
   }
 
@@ -103,6 +124,7 @@ final class MessageRecord implements Encodable {
     out.number(tag).number(receives).number(firstReceiveWallMillis).number(refusedBy);
     if (kind == LEASED) out.number(claim).number(sinceMillis).number(untilMillis).fixed64(attempt);
     else out.value(target()).bool(redrive);
+    if (kind == MOVED) out.number(targetSequence).number(targetSerial).number(targetLosses);
   }
 
   /** Stands for a message with that tag which was never received. */
@@ -143,11 +165,38 @@ final class MessageRecord implements Encodable {
     return this;
   }
 
+  /** A loss has taken its body. If it had moved, only this says where it may have ended. */
+  @CanIgnoreReturnValue
+  MessageRecord finishBodiless(long nowMillis) {
+    boolean hadMoved = isMoved();
+    finish(nowMillis);
+    if (hadMoved) kind = FORWARDED;
+    return this;
+  }
+
   @CanIgnoreReturnValue
   MessageRecord move(Part newTarget, boolean isRedrive) {
     kind = MOVING;
     target = newTarget;
     redrive = isRedrive;
+    return this;
+  }
+
+  /** Gives a move the form that version 6 reads. */
+  void useFormerKind() {
+    if (kind == MOVING) kind = FORMER_MOVING;
+  }
+
+  /** Its target, whose shard has accepted so many losses, has taken the message. */
+  @CanIgnoreReturnValue
+  MessageRecord arrive(Arrival arrival, long losses, long nowMillis) {
+    Invariant.check(isPinned() && !arrival.isAbsent(), "a message cannot have arrived");
+    if (arrival.isSettled()) return finish(nowMillis);
+    kind = MOVED;
+    changes.endLease();
+    targetSequence = arrival.sequence();
+    targetSerial = arrival.serial();
+    targetLosses = losses;
     return this;
   }
 
@@ -178,18 +227,34 @@ final class MessageRecord implements Encodable {
     return kind == LEASED;
   }
 
-  /** On its way to another queue. The record is pinned, and its revision numbers the move. */
+  /** On its way to another queue. The record's revision gives the move's place in its line. */
   boolean isMoving() {
-    return kind == MOVING;
+    return kind == MOVING || kind == FORMER_MOVING;
+  }
+
+  /** Moving since before version 7. */
+  boolean isFormerMove() {
+    return kind == FORMER_MOVING;
+  }
+
+  /** Gone from this queue, which keeps its body in case its target loses it. */
+  boolean isMoved() {
+    return kind == MOVED;
+  }
+
+  /** Whether it outlasts a purge, and its body with it. */
+  boolean isPinned() {
+    return isMoving() || isMoved();
   }
 
   /** Final. It keeps only {@link #claim} and {@link #finishedMillis}. */
   boolean isFinished() {
-    return kind == FINISHED;
+    return kind == FINISHED || kind == FORWARDED;
   }
 
-  boolean isMovedAway() {
-    return kind == FINISHED && claim == 0;
+  /** Finished, and it still has its {@link #target} and its {@link #arrival}. */
+  boolean isForwarded() {
+    return kind == FORWARDED;
   }
 
   /** Whether it looks like what {@link #undoMove} leaves. */
@@ -261,6 +326,18 @@ final class MessageRecord implements Encodable {
 
   boolean isRedrive() {
     return redrive;
+  }
+
+  /** What its target last said. */
+  Arrival arrival() {
+    return kind == MOVED || kind == FORWARDED
+        ? Arrival.taken(targetSequence, targetSerial)
+        : Arrival.ABSENT;
+  }
+
+  /** How many losses the target's shard had accepted when it last said that it had the message. */
+  long targetLosses() {
+    return targetLosses;
   }
 
   private MessageRecord newClaim(long nowMillis) {

@@ -2,7 +2,6 @@ package com.tidewell.tideq.queue;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
@@ -19,22 +18,30 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries messages to other queues, exactly once: for dead letters and for redrives.
  *
- * <p>A move begins with a swap to <i>moving</i>, whose revision numbers it. Moves are sent to each
- * target strictly in that order, and the target keeps the highest number that it has taken from us.
- * So a batch may be sent again after any failure, by any leader, however much later.
+ * <pre>
+ * live ──▶ moving ── its target has it ──▶ moved ── on every replica ──▶ finished
+ *   ▲        │ │                           │   ▲                            ▲
+ *   └────────┘ │                           └───┘ sent again after a loss    │
+ *   given up   └────────────────────── purged ──────────────────────────────┘
+ * </pre>
  *
- * <p>A move that cannot be made is given up only once no earlier attempt can still arrive.
+ * <p>Invariant: <b>each side of a move keeps what the other could lose.</b> The source keeps the
+ * body until every replica of the target's stream has the message, or it has ended there ({@link
+ * Settler}). The target keeps the move's number until every replica of the source's state store has
+ * it as finished ({@link InboxSweeper}). So a move may be sent again after any failure, by any
+ * leader, however much later. And while each shard has one intact replica, one side can complete
+ * what the other has lost.
+ *
+ * <p>This class ends the state <i>moving</i>. Moves go to each target in the order in which they
+ * began. One that cannot be made is given up only once no earlier attempt can still arrive.
  */
 final class Mover {
-  private static final int BATCH_MESSAGES = 256;
   private static final long RETRY_MILLIS = 1000;
 
   /** A batch leaves within this of a quorum's word that its sender leads, or not at all. */
@@ -50,17 +57,17 @@ final class Mover {
     final long subject;
     final Part target;
     final MoveMemory.Hold memory;
+    final BatchLimit limit = new BatchLimit();
 
     /** When an attempt last left, or may have left another leader before {@link #term}. */
     long triedMillis;
 
     long term;
     boolean failing;
-
-    /** The most messages in its next batch. */
-    int batchLimit = BATCH_MESSAGES;
-
     long purgedThrough;
+
+    /** No move whose record has a higher revision has been sent, by any leader. */
+    long sentThrough;
 
     /** The target's first answer since this leader last sent anything, or null. */
     @Nullable Asked asked;
@@ -74,34 +81,30 @@ final class Mover {
 
   private record Asked(long term, long targetMillis) {}
 
-  private record Move(Stores.Entry entry, MessageRecord record) {}
-
-  private final int shard;
   private final Stores stores;
   private final Views views;
-  private final Engine.Courier courier;
-  private final Engine.Names names;
+  private final MoveCalls calls;
   private final MoveMemory memory;
   private final Map<Way, Lane> lanes = new HashMap<>();
 
-  Mover(
-      int shard,
-      Stores stores,
-      Views views,
-      Engine.Courier courier,
-      Engine.Names names,
-      MoveMemory memory) {
-    this.names = names;
-    this.memory = memory;
-    this.shard = shard;
+  Mover(Stores stores, Views views, MoveCalls calls, MoveMemory memory) {
     this.stores = stores;
     this.views = views;
-    this.courier = courier;
+    this.calls = calls;
+    this.memory = memory;
   }
 
   void notice(QueueView view) {
     var departures = view.departures();
     if (departures != null) departures.targets().forEach(target -> laneTo(view, target));
+  }
+
+  /** An earlier leader may have sent each target its first batch. */
+  void inherit(QueueView view) {
+    var departures = view.departures();
+    if (departures == null) return;
+    for (var target : departures.targets())
+      laneTo(view, target).sentThrough = departures.revisionAt(target, BatchLimit.MOST);
   }
 
   /** Those moves are still made if their target answers, and else are given up. */
@@ -112,6 +115,15 @@ final class Mover {
       var lane = laneTo(view, target);
       lane.purgedThrough = Math.max(lane.purgedThrough, last);
     }
+  }
+
+  /** The messages that are still moving, and that their targets may have taken. */
+  List<Long> mayHaveArrived(QueueView view) {
+    var departures = view.departures();
+    if (departures == null) return List.of();
+    return departures.targets().stream()
+        .flatMap(target -> departures.through(target, laneTo(view, target).sentThrough).stream())
+        .toList();
   }
 
   @CanIgnoreReturnValue
@@ -141,158 +153,142 @@ final class Mover {
             ? batch(lane, Iterables.filter(waiting, sequence -> sequence <= lane.purgedThrough))
             : List.<Move>of();
     long untilQuietMillis = lane.triedMillis + QUIET_MILLIS - stores.loop().nowMillis();
-    if (purged.isEmpty()) seekMemory(lane, nextBatch(lane));
-    else if (untilQuietMillis > 0) stores.loop().schedule(untilQuietMillis, () -> step(lane));
-    else replace(lane, purged, 0, null, (record, _) -> record.finish(stores.stateMillis()));
+    if (purged.isEmpty()) {
+      seekMemory(lane, nextBatch(lane));
+    } else if (untilQuietMillis > 0) {
+      stores.loop().schedule(untilQuietMillis, () -> step(lane));
+    } else {
+      purged.forEach(move -> move.record().finish(stores.stateMillis()));
+      write(lane, purged, purged, null);
+    }
+  }
+
+  private @Nullable QueueView view(Lane lane) {
+    return stores.isLeader() ? views.get(lane.subject) : null;
   }
 
   private Collection<Long> waiting(Lane lane) {
-    var view = stores.isLeader() ? views.get(lane.subject) : null;
+    var view = view(lane);
     var departures = view == null ? null : view.departures();
     return departures == null ? List.of() : departures.to(lane.target);
   }
 
   private List<Move> nextBatch(Lane lane) {
-    return batch(lane, Iterables.limit(waiting(lane), lane.batchLimit));
+    return batch(lane, Iterables.limit(waiting(lane), lane.limit.messages()));
   }
 
   private List<Move> batch(Lane lane, Iterable<Long> sequences) {
     var moves = new ArrayList<Move>();
     long bytes = 0;
-    for (long sequence : sequences) {
-      var entry = stores.entry(lane.subject, sequence);
-      if (entry == null || moves.size() == BATCH_MESSAGES || bytes >= memory.batchBytes()) break;
-      moves.add(moveOf(lane, entry));
-      bytes += entry.bodyBytes();
+    for (long sequence : Iterables.limit(sequences, BatchLimit.MOST)) {
+      var move = Move.read(stores, lane.subject, sequence);
+      if (move == null || bytes >= memory.batchBytes()) break;
+      Invariant.check(move.record().isMoving(), "a departure has no move's record");
+      if (!moves.isEmpty()
+          && move.record().isFormerMove() != moves.getFirst().record().isFormerMove()) break;
+      moves.add(move);
+      bytes += move.entry().bodyBytes();
     }
     return moves;
-  }
-
-  private Move moveOf(Lane lane, Stores.Entry entry) {
-    var record = new MessageRecord();
-    stores.read(lane.subject, entry.sequence(), record);
-    Invariant.check(record.isMoving(), "a departure has no move's record");
-    return new Move(entry, record);
   }
 
   /** Bodies that waited for a target that is down would hold up the moves to all others. */
   private void seekMemory(Lane lane, List<Move> moves) {
     boolean doubtful = lane.failing || memory.isSilent(lane.target.shard());
-    if (!doubtful && lane.memory.takeSpare(bodyBytes(moves))) {
+    if (moves.isEmpty()) {
+      retryLater(lane);
+    } else if (!doubtful && lane.memory.takeSpare(Move.bodyBytes(moves))) {
       read(lane, moves);
-      return;
+    } else {
+      calls.find(
+          lane.subject,
+          moves.subList(0, 1),
+          reply -> {
+            if (reply instanceof Reply.Moves)
+              lane.memory.awaitTurn(stores.loop(), () -> takeTurn(lane));
+            else retryLater(lane);
+          });
     }
-    call(
-        lane,
-        new Call.FindArrivals(lane.subject),
-        reply -> {
-          if (reply instanceof Reply.Arrivals)
-            lane.memory.awaitTurn(stores.loop(), () -> takeTurn(lane));
-          else retryLater(lane);
-        });
   }
 
   private void takeTurn(Lane lane) {
-    if (memory.isSilent(lane.target.shard())) retryLater(lane);
-    else read(lane, nextBatch(lane));
+    var moves = nextBatch(lane);
+    if (moves.isEmpty() || memory.isSilent(lane.target.shard())) retryLater(lane);
+    else read(lane, moves);
   }
 
   private void read(Lane lane, List<Move> moves) {
-    if (moves.isEmpty()) {
-      retryLater(lane);
-      return;
-    }
-    lane.memory.set(bodyBytes(moves));
-    var entries = moves.stream().map(Move::entry).toList();
+    lane.memory.set(Move.bodyBytes(moves));
     stores.readBodies(
-        lane.subject,
-        entries,
-        bodies -> {
-          // The replica may have been dropped meanwhile, and its index with it.
-          if (stores.isLeader()) send(lane, moves, bodies);
-          else retryLater(lane);
-        });
+        lane.subject, Move.entries(moves), bodies -> sendReadable(lane, moves, bodies));
   }
 
-  private static long bodyBytes(List<Move> moves) {
-    return moves.stream().mapToLong(move -> move.entry.bodyBytes()).sum();
-  }
-
-  private void call(Lane lane, Call<?> call, Consumer<Reply> done) {
-    courier.call(
-        lane.target,
-        call,
-        reply -> {
-          memory.noteCall(
-              lane.target.shard(), !reply.equals(new Reply.Refused(Refusal.UNAVAILABLE)));
-          done.accept(reply);
-        });
-  }
-
-  /** Stops at a body that is not to be had: a later number would shut it out for good. */
-  private void send(Lane lane, List<Move> moves, List<@Nullable Bytes> bodies) {
-    var messages = new ArrayList<Call.Moved>();
-    for (int i = 0; i < moves.size(); i++) {
-      var body = bodies.get(i);
+  /** Stops at a body that is not to be had, which later ones must not overtake. */
+  private void sendReadable(Lane lane, List<Move> moves, List<@Nullable Bytes> bodies) {
+    var readable = new ArrayList<Bytes>();
+    for (var body : bodies) {
       if (body == null) break;
-      messages.add(pack(lane, moves.get(i), body));
+      readable.add(body);
     }
-    if (messages.isEmpty()) {
-      askTarget(lane, moves, () -> undo(lane, moves, bodies));
-      return;
-    }
+    // The replica may have been dropped meanwhile, and its index with it.
+    if (!stores.isLeader()) retryLater(lane);
+    else if (readable.isEmpty()) askTarget(lane, moves, () -> undo(lane, moves, bodies));
+    else send(lane, moves.subList(0, readable.size()), readable);
+  }
+
+  private void send(Lane lane, List<Move> moves, List<Bytes> bodies) {
     lane.asked = null;
     whileLeading(
         lane,
         moves,
-        () ->
-            call(
-                lane,
-                new Call.Admit(stores.profile(lane.subject).owner(), lane.subject, messages),
-                reply -> {
-                  // The write that ends the moves takes as long as this shard is stalled.
-                  lane.memory.set(0);
-                  lane.batchLimit = nextLimit(lane.batchLimit, messages.size(), reply);
-                  if (reply instanceof Reply.Admitted(int count))
-                    end(lane, moves.subList(0, messages.size()), count);
-                  else retryLater(lane);
-                }));
+        () -> {
+          long term = term();
+          long sentBefore = lane.sentThrough;
+          lane.sentThrough = Math.max(sentBefore, moves.getLast().record().revision());
+          calls.send(
+              lane.subject,
+              moves,
+              bodies,
+              lossesAllowed(lane),
+              reply -> {
+                // The write that ends the moves takes as long as this shard is stalled.
+                lane.memory.set(0);
+                lane.limit.learn(moves.size(), reply);
+                if (reply.equals(Engine.Courier.UNSENT) && term == term())
+                  lane.sentThrough = sentBefore;
+                if (reply instanceof Reply.Moves taken) end(lane, moves, taken);
+                else if (reply.equals(new Reply.Refused(Refusal.OVERLOADED))) retryOutOfStep(lane);
+                else retryLater(lane);
+              });
+        });
   }
 
-  /**
-   * A batch can be too large for the target's log however long it waits. With a full disk, one
-   * message is enough to find out when there is room.
-   */
-  private static int nextLimit(int limit, int sent, Reply reply) {
-    if (!(reply instanceof Reply.Refused(var why)))
-      return Math.min(BATCH_MESSAGES, limit + 1 + limit / 8);
-    return switch (why) {
-      case DISK_FULL -> 1;
-      case OVERLOADED -> Math.max(1, sent / 2);
-      default -> limit;
-    };
+  /** In a FIFO queue, new moves wait until those that a loss has undone have been made again. */
+  private long lossesAllowed(Lane lane) {
+    var view = view(lane);
+    var outbox = view == null || !view.isFifo() ? null : view.outbox();
+    return outbox == null ? Long.MAX_VALUE : outbox.lossesSurvived(lane.target::equals);
   }
 
   /**
    * The first move cannot be sent, but an earlier attempt may have been. If the target has taken
-   * it, it is over. If not, it is given up once every such attempt is past its deadline.
+   * it, it has arrived. If not, it is given up once every such attempt is past its deadline.
    */
   private void askTarget(Lane lane, List<Move> moves, Runnable giveUp) {
     long term = term();
-    call(
-        lane,
-        new Call.FindArrivals(lane.subject),
+    calls.find(
+        lane.subject,
+        moves,
         reply -> {
-          if (!(reply instanceof Reply.Arrivals(long lastNumber, long targetMillis))
-              || term != term()) {
+          if (!(reply instanceof Reply.Moves found) || term != term()) {
             retryLater(lane);
             return;
           }
           if (lane.asked == null || lane.asked.term != term)
-            lane.asked = new Asked(term, targetMillis);
-          var taken = moves.stream().filter(move -> move.record.revision() <= lastNumber).toList();
-          if (!taken.isEmpty()) end(lane, taken, taken.size());
-          else if (targetMillis - lane.asked.targetMillis > CallLimits.UNDER_WAY_MILLIS)
+            lane.asked = new Asked(term, found.streamMillis());
+          long taken = found.arrivals().stream().takeWhile(each -> !each.isAbsent()).count();
+          if (taken > 0) end(lane, moves.subList(0, (int) taken), found);
+          else if (found.streamMillis() - lane.asked.targetMillis > CallLimits.UNDER_WAY_MILLIS)
             giveUp.run();
           else retryLater(lane);
         });
@@ -304,8 +300,8 @@ final class Mover {
             .filter(i -> bodies.get(i) == null)
             .mapToObj(moves::get)
             .toList();
-    if (unreadable.isEmpty()) retryLater(lane);
-    else replace(lane, unreadable, 0, null, (record, _) -> record.undoMove(stores.stateMillis()));
+    unreadable.forEach(move -> move.record().undoMove(stores.stateMillis()));
+    write(lane, unreadable, unreadable, null);
   }
 
   private long term() {
@@ -336,62 +332,35 @@ final class Mover {
   private boolean isUnchanged(Lane lane, Move move) {
     var record = new MessageRecord();
     return stores.isLeader()
-        && stores.read(lane.subject, move.entry.sequence(), record)
-        && record.revision() == move.record.revision();
+        && stores.read(lane.subject, move.sequence(), record)
+        && record.revision() == move.record().revision();
   }
 
-  private Call.Moved pack(Lane lane, Move move, Bytes body) {
-    var entry = move.entry;
-    var envelope = Envelope.open(entry.tag(), body);
-    var next =
-        move.record.isRedrive()
-            ? envelope.redriven(stores.loop().wallMillis())
-            : envelope.deadLettered(
-                new Part(shard, lane.subject),
-                sourceName(lane.subject),
-                stores.stream().serial(lane.subject, entry.sequence()),
-                move.record);
-    var origin = next.origin();
-    long tag =
-        origin == null
-            ? Tag.ofRedriven(entry.tag())
-            : Tag.ofDeadLetter(entry.tag(), origin, move.record.allReceives());
-    return new Call.Moved(move.record.revision(), tag, next.toBody());
-  }
-
-  /** The profile outlives the queue's deletion. It has no owner until the upgrade is finalized. */
-  private String sourceName(long subject) {
-    var owner = stores.profile(subject).owner();
-    return owner == null ? names.nameOf(subject) : owner.name();
-  }
-
-  /** Finishes the messages that the target has taken, and sends back those that it never will. */
-  private void end(Lane lane, List<Move> moves, int admitted) {
+  /** Notes the messages that the target has taken, and sends back those that it never will. */
+  private void end(Lane lane, List<Move> moves, Reply.Moves answer) {
     lane.failing = false;
-    long nowMillis = stores.stateMillis();
-    replace(
-        lane,
-        moves,
-        admitted,
-        Redrive.Status.FAILED_DESTINATION_GONE,
-        (record, i) -> {
-          if (i < admitted) record.finish(nowMillis);
-          else record.sendBack(nowMillis);
-        });
+    var returned = new ArrayList<Move>();
+    for (int i = 0; i < moves.size(); i++) {
+      var move = moves.get(i);
+      var arrival = answer.arrivals().get(i);
+      if (arrival.isAbsent()) {
+        move.record().sendBack(stores.stateMillis());
+        returned.add(move);
+      } else {
+        move.record().arrive(arrival, answer.losses(), stores.stateMillis());
+      }
+    }
+    write(lane, moves, returned, Redrive.Status.FAILED_DESTINATION_GONE);
   }
 
   /**
-   * Changes each move's record, given its index, and goes on with the lane. Redriven messages that
-   * did not arrive leave their task's count in the same write, and end it with that status, if any.
+   * Writes the moves' changed records, and goes on with the lane.
    *
-   * @param admitted how many of the first moves the target has taken
+   * @param unmade those that end without having arrived. Redriven ones leave their task's count in
+   *     the same write, and end it with that status, if any.
    */
-  private void replace(
-      Lane lane,
-      List<Move> moves,
-      int admitted,
-      Redrive.@Nullable Status ifReturned,
-      ObjIntConsumer<MessageRecord> change) {
+  private void write(
+      Lane lane, List<Move> moves, List<Move> unmade, Redrive.@Nullable Status ifUnmade) {
     if (!stores.isLeader()) {
       retryLater(lane);
       return;
@@ -403,34 +372,38 @@ final class Mover {
               if (all.stream().anyMatch(WriteOutcome.Failed.class::isInstance)) retryLater(lane);
               else step(lane);
             });
-    for (int i = 0; i < moves.size(); i++) change.accept(moves.get(i).record, i);
-    long returned =
-        moves.stream()
-            .skip(admitted)
-            .filter(move -> move.record.isRedrive() && !move.record.isMoving())
-            .count();
+    long redriven = unmade.stream().filter(move -> move.record().isRedrive()).count();
 
     stores.state().beginTogether();
-    if (returned > 0)
+    if (redriven > 0)
       stores.putProfile(
           lane.subject,
-          profile -> profile.withRedrivenReturned(returned, ifReturned),
+          profile -> profile.withRedrivenReturned(redriven, ifUnmade),
           WriteListener.of(_ -> {}));
     for (int i = 0; i < moves.size(); i++) {
       var move = moves.get(i);
       stores.put(
           lane.subject,
-          move.entry.sequence(),
-          move.record,
+          move.sequence(),
+          move.record(),
           Replica.NO_DEADLINE,
           WriteListener.of(outcomes.slot(i)));
     }
     stores.state().endTogether();
   }
 
+  /** Lanes that crowded each other out would otherwise do so again, every second. */
+  private void retryOutOfStep(Lane lane) {
+    retryAfter(lane, 1 + stores.loop().random().nextLong(RETRY_MILLIS));
+  }
+
   private void retryLater(Lane lane) {
+    retryAfter(lane, RETRY_MILLIS);
+  }
+
+  private void retryAfter(Lane lane, long millis) {
     lane.memory.set(0);
     lane.failing = true;
-    stores.loop().schedule(RETRY_MILLIS, () -> step(lane));
+    stores.loop().schedule(millis, () -> step(lane));
   }
 }

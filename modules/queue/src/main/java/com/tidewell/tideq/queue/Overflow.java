@@ -25,12 +25,18 @@ final class Overflow {
   /** Null if no move is under way. */
   @Nullable Departures departures;
 
+  /** Null if every move that has been made is settled. */
+  @Nullable Outbox outbox;
+
   Overflow(TimedSet inFlight) {
     this.inFlight = inFlight;
   }
 
   boolean isEmpty() {
-    return oldest() == SequenceSet.NONE && finished.isEmpty() && departures == null;
+    return oldest() == SequenceSet.NONE
+        && finished.isEmpty()
+        && departures == null
+        && outbox == null;
   }
 
   /** The oldest live message. */
@@ -46,7 +52,8 @@ final class Overflow {
         + finished.heapBytes()
         + attempts.heapBytes()
         + (delayed == null ? 0 : delayed.heapBytes())
-        + (departures == null ? 0 : departures.heapBytes());
+        + (departures == null ? 0 : departures.heapBytes())
+        + (outbox == null ? 0 : outbox.heapBytes());
   }
 
   void removeThrough(long last) {

@@ -21,6 +21,7 @@ public final class QueueEngine implements Engine {
   private final Stores stores;
   private final Shard shard;
   private final Arrivals arrivals;
+  private final Standings standings;
   private final LookUps lookUps;
   private final Inspection inspection;
   private final Management management;
@@ -37,9 +38,10 @@ public final class QueueEngine implements Engine {
       Workspace workspace) {
     stores = new Stores(loop, stream, state);
     this.shard = new Shard(shard, stores, courier, names, limits, workspace);
-    arrivals = new Arrivals(stores, this.shard.views());
+    arrivals = new Arrivals(this.shard);
+    standings = new Standings(this.shard);
     lookUps = new LookUps(stream);
-    inspection = new Inspection(this.shard, courier);
+    inspection = new Inspection(this.shard);
     management = new Management(this.shard);
     taskSteps = new TaskSteps(this.shard);
     this.shard.start();
@@ -145,7 +147,9 @@ public final class QueueEngine implements Engine {
 
   /** A recovery itself configures and drops subjects. */
   private boolean awaitsRecovery(CallKind kind) {
-    return shard.views().areSuspended() && kind != CallKind.CONFIGURE && kind != CallKind.DROP;
+    return (shard.views().areSuspended() || shard.recall().holdsBack(kind))
+        && kind != CallKind.CONFIGURE
+        && kind != CallKind.DROP;
   }
 
   private void dispatch(Exchange exchange, Call<?> rare) {
@@ -153,6 +157,11 @@ public final class QueueEngine implements Engine {
       case Call.Send _, Call.Receive _, Call.Delete _, Call.ChangeVisibility _ ->
           throw Invariant.broken("a common call was read as a record");
       case Call.Admit call -> arrivals.admit(exchange, call);
+      case Call.Move call -> arrivals.take(exchange, call);
+      case Call.FindMoves call -> standings.find(exchange, call);
+      case Call.ListMoves call -> standings.list(exchange, call);
+      case Call.RepeatMoves call -> shard.settler().repeat(exchange, call);
+      case Call.FindMoveFloor _ -> shard.inboxSweeper().findFloor(exchange);
       case Call.FindSends call -> lookUps.findSends(exchange, call);
       case Call.FindArrivals call -> lookUps.findArrivals(exchange, call);
       case Call.FindPurge call -> lookUps.findPurge(exchange, call);

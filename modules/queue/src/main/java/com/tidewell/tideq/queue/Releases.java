@@ -25,24 +25,30 @@ final class Releases {
 
   /**
    * Adds all that lies before the oldest live message, whether it was deleted, purged or has
-   * expired, around the messages that are being moved. Usually that is all there is to release.
+   * expired, around the bodies that moves keep. Usually that is all there is to release.
    */
   void addPrefix(QueueView view) {
     long prefixThrough = Math.min(view.oldest() - 1, view.lastSequence());
-    long done = stream.releasedThrough(view.subject());
+    boolean keepsBodies = keepsBodies(view);
+    long done =
+        Math.max(
+            stream.releasedThrough(view.subject()), keepsBodies ? view.chores().sweptThrough : 0);
     while (done < prefixThrough && !budget.isSpent()) {
-      long first = view.departures() == null ? done + 1 : firstToRelease(view, done);
-      if (first > prefixThrough) break;
+      if (keepsBodies) done = passKept(view, done, prefixThrough);
+      if (done == prefixThrough || budget.isSpent()) break;
+      long first = done + 1;
       done =
           Math.min(
-              Math.min(prefixThrough, first + budget.left() - 1), view.nextDeparture(first) - 1);
+              Math.min(prefixThrough, first + budget.left() - 1), view.nextKeptBody(first) - 1);
+      if (done < first) break;
       add(view, first, done);
     }
+    view.chores().sweptThrough = keepsBodies ? done : 0;
   }
 
   /** Takes the finished messages behind a live one off the view, as far as the budget goes. */
   void takeFinished(QueueView view) {
-    view.forgetFinishedThrough(view.oldest() - 1);
+    if (!keepsBodies(view)) view.forgetFinishedThrough(view.oldest() - 1);
     long last = 0;
     for (long first = view.nextFinished(0);
         first != SequenceSet.NONE && !budget.isSpent();
@@ -61,6 +67,7 @@ final class Releases {
       var range = ranges.get(i);
       if (range.last() >= view.oldest())
         view.ensureOverflow().finished.addRange(range.first(), range.last());
+      view.chores().sweptThrough = 0;
       reminded.accept(view);
     }
   }
@@ -78,17 +85,25 @@ final class Releases {
     return finished.size() < before;
   }
 
-  private long firstToRelease(QueueView view, long after) {
-    long[] first = {SequenceSet.NONE};
+  private static boolean keepsBodies(QueueView view) {
+    return view.nextKeptBody(1) != SequenceSet.NONE;
+  }
+
+  /** Returns how far all messages are kept or released, as far as the budget goes. */
+  private long passKept(QueueView view, long after, long through) {
+    long[] passed = {through};
     stream.scan(
         view.subject(),
         after,
         (sequence, _, _, _) -> {
-          if (view.nextDeparture(sequence) == sequence) return true;
-          first[0] = sequence;
-          return false;
+          if (sequence > through || budget.isSpent() || view.nextKeptBody(sequence) != sequence) {
+            passed[0] = Math.min(through, sequence - 1);
+            return false;
+          }
+          budget.take(1);
+          return true;
         });
-    return first[0];
+    return passed[0];
   }
 
   private void add(QueueView view, long first, long last) {

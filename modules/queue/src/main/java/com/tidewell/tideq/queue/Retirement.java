@@ -35,7 +35,9 @@ final class Retirement {
     var chores = view.chores();
     long nowMillis = stores.stateMillis();
     boolean due = chores.retireAfter != 0 || nowMillis >= view.retireMillis;
-    if (budget.isSpent() || !(due || view.isDropped())) return false;
+    // An outbox can last for days, and each search would pass over all of it.
+    boolean isUrgent = view.isDropped() && view.outbox() == null;
+    if (budget.isSpent() || !(due || isUrgent)) return false;
     if (chores.retireAfter == 0) view.retireMillis = Chores.NEVER;
     new Search(view, budget, nowMillis).run();
     return true;

@@ -20,6 +20,10 @@ final class Shard implements Views.Observer {
   private final Sweeper sweeper;
   private final DeadLetters deadLetters;
   private final Mover mover;
+  private final Settler settler;
+  private final Departed departed;
+  private final InboxSweeper inboxSweeper;
+  private final Recall recall;
   private final Redriver redriver;
   private final TaskCalls tasks;
   private boolean led;
@@ -47,8 +51,14 @@ final class Shard implements Views.Observer {
     waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
     sweeper = new Sweeper(stores, views, retention);
     deadLetters = new DeadLetters(this);
-    mover = new Mover(id, stores, views, courier, names, limits.bodyBytes().moves);
-    redriver = new Redriver(this, limits.bodyBytes().moves);
+    var moveMemory = limits.bodyBytes().moves;
+    var moveCalls = new MoveCalls(id, stores, courier, names, moveMemory);
+    mover = new Mover(stores, views, moveCalls, moveMemory);
+    settler = new Settler(stores, views, moveCalls, moveMemory);
+    departed = new Departed(stores, mover, moveCalls);
+    inboxSweeper = new InboxSweeper(this);
+    recall = new Recall(this);
+    redriver = new Redriver(this, moveMemory);
     tasks = new TaskCalls(this);
   }
 
@@ -147,6 +157,22 @@ final class Shard implements Views.Observer {
     return mover;
   }
 
+  Settler settler() {
+    return settler;
+  }
+
+  Departed departed() {
+    return departed;
+  }
+
+  InboxSweeper inboxSweeper() {
+    return inboxSweeper;
+  }
+
+  Recall recall() {
+    return recall;
+  }
+
   /** Ends a reservation. If the message is still visible, a waiting receive can now have it. */
   void unreserve(QueueView view, long sequence) {
     view.unreserve(sequence);
@@ -162,7 +188,20 @@ final class Shard implements Views.Observer {
     }
     waitingRooms.stir(view);
     mover.notice(view);
+    settler.notice(view);
     if (view.isRedriving()) tasks.notice(view);
+  }
+
+  @Override
+  public void adopted(QueueView view) {
+    view.chores().sweptThrough = 0;
+    if (led) mover.inherit(view);
+    changed(view);
+  }
+
+  @Override
+  public void reloading() {
+    recall.restart();
   }
 
   @Override
@@ -180,7 +219,12 @@ final class Shard implements Views.Observer {
   private void leaderChanged() {
     if (led == leads()) return;
     led = !led;
-    if (led) views.promoted();
-    else waitingRooms.dismissAll();
+    if (led) {
+      views.promoted();
+      inboxSweeper.notice();
+    } else {
+      waitingRooms.dismissAll();
+    }
+    recall.restart();
   }
 }

@@ -13,6 +13,9 @@ final class Spaces {
   /** In {@link #SHARD}: see {@link Recovered}. */
   static final long RECOVERED_KEY = 2;
 
+  /** In {@link #SHARD}: see {@link Recall}. */
+  static final long RECALLED_KEY = 3;
+
   private Spaces() {}
 
   /** Holds a {@link MessageRecord} under each sequence number that has one. */
@@ -23,6 +26,11 @@ final class Spaces {
   /** Holds the {@link Profile}, out of reach of the floor that a purge raises. */
   static long profile(long subject) {
     return subject << 1 | 1;
+  }
+
+  /** See {@link LossNotes}. No other key of a profile space is as high. */
+  static long lossNoteKey(long losses) {
+    return (1L << 56) + losses;
   }
 
   static boolean isProfile(long space) {

@@ -93,12 +93,14 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
       MessageRecord next,
       long deadlineMillis,
       WriteListener listener) {
+    boolean pinned = next.isPinned();
+    if (pinned && !version().isCurrent()) next.useFormerKind();
     state.put(
         Spaces.messages(subject),
         sequence,
         next.revision(),
         next,
-        next.isMoving(),
+        pinned,
         position(stream.replica()),
         deadlineMillis,
         listener);

@@ -52,6 +52,10 @@ final class SubjectRepair implements Stream.Visitor {
   }
 
   void start() {
+    LossNotes.write(stores, subject, pass.then(this::closePurged, done));
+  }
+
+  private void closePurged() {
     long purgedThrough = stores.stream().closedThrough(subject);
     stores.raiseFloor(subject, purgedThrough, pass.then(this::finishRecords, done));
   }
@@ -111,7 +115,7 @@ final class SubjectRepair implements Stream.Visitor {
   }
 
   private void finish(long sequence, MessageRecord record) {
-    writes.add(new Write(sequence, record.finish(stores.stateMillis())));
+    writes.add(new Write(sequence, record.finishBodiless(stores.stateMillis())));
   }
 
   private boolean isTurnOver() {

@@ -42,16 +42,11 @@ final class Tag {
     return idHash(tag) == idHash(idSubject, idSequence);
   }
 
-  /** Whether a moved message may have been received that often before it came. */
-  static boolean mayHaveHad(long tag, int receives) {
-    return earlierReceives(tag) >= Math.min(receives, NUMBER_MASK);
-  }
-
-  static long idHash(long tag) {
+  private static long idHash(long tag) {
     return tag & ID_MASK;
   }
 
-  static long idHash(long idSubject, long idSequence) {
+  private static long idHash(long idSubject, long idSequence) {
     long hash = HashCommon.murmurHash3(HashCommon.murmurHash3(idSubject) + idSequence) & ID_MASK;
     return hash == 0 ? ID_MASK : hash;
   }

@@ -25,8 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class Views implements Stream.Listener, StateStore.Listener {
   /** Called while a store is applying, so it only takes note of work to do. */
   interface Observer {
-    /** Also called when the view is loaded. */
     void changed(QueueView view);
+
+    /** The view has been loaded, or this replica has begun to lead. It has changed too. */
+    void adopted(QueueView view);
+
+    /** All views have been thrown away, and may be loaded again from now on. */
+    void reloading();
 
     /** Calls that wait on the queue must check their routes again. */
     void rerouted(long subject);
@@ -83,6 +88,10 @@ final class Views implements Stream.Listener, StateStore.Listener {
   /** The observer is told when it is over. */
   boolean isLoading(long subject) {
     return suspended || partial.containsKey(subject);
+  }
+
+  boolean areAllLoaded() {
+    return !suspended && !loading;
   }
 
   boolean areSuspended() {
@@ -142,7 +151,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
 
   /** Reports every queue to the observer, which now has a leader's work to do for it. */
   void promoted() {
-    loaded.values().forEach(observer::changed);
+    loaded.values().forEach(observer::adopted);
     if (!owesArchiving) return;
     owesArchiving = false;
     unlistedFrom = 0;
@@ -223,6 +232,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
     unlistedFrom = 0;
     listSome();
     loadLater();
+    observer.reloading();
   }
 
   private @Nullable ViewLoader loaderOf(long space) {
@@ -301,7 +311,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
       return null;
     }
     loaded.put(view.subject(), view);
-    observer.changed(view);
+    observer.adopted(view);
     return view;
   }
 

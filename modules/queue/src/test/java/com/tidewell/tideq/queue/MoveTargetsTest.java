@@ -140,12 +140,12 @@ class MoveTargetsTest {
     shards.simulation.runFor(20_000);
 
     assertThat(source.tally().visible()).isEqualTo(300);
-    assertThat(dead.tally()).as("one batch is under way").isEqualTo(new Tally(290, 10, 0));
+    assertThat(dead.ownTally()).as("one batch is under way").isEqualTo(new Tally(290, 10, 0));
     assertThat(dead.newestRedrive().status()).isEqualTo(Status.RUNNING);
 
     shards.restartAll();
     shards.simulation.runFor(20_000);
-    assertThat(dead.tally()).isEqualTo(new Tally(290, 10, 0));
+    assertThat(dead.ownTally()).isEqualTo(new Tally(290, 10, 0));
     shards.silentShards.clear();
     shards.simulation.runFor(20_000);
 

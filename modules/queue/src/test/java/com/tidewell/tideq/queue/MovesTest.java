@@ -122,7 +122,7 @@ class MovesTest {
     shards.courierIsCut = true;
     shards.simulation.runFor(400_000);
     shards.restartAll();
-    assertThat(source.tally()).isEqualTo(new Tally(0, 1, 0));
+    assertThat(source.ownTally()).isEqualTo(new Tally(0, 1, 0));
 
     shards.courierIsCut = false;
     shards.courierLosesReplies = false;

@@ -37,6 +37,16 @@ final class SimulatedShards {
   private static final Engine.Names NO_NAMES =
       new Engine.Names() {
         @Override
+        public int shards() {
+          return 2;
+        }
+
+        @Override
+        public boolean isGone(long subject) {
+          return false;
+        }
+
+        @Override
         public String nameOf(long subject) {
           return "";
         }
@@ -82,6 +92,9 @@ final class SimulatedShards {
   boolean courierIsCut;
 
   boolean courierLosesReplies;
+
+  /** The same for calls that carry messages, while questions are answered. */
+  boolean losesRepliesToMoves;
 
   /** The shards that refuse moves for lack of room, and how many messages they have refused. */
   final Set<Integer> fullShards = new HashSet<>();
@@ -325,12 +338,18 @@ final class SimulatedShards {
   }
 
   private void carry(Part part, Call<?> call, Consumer<Reply> done) {
-    if (call instanceof Call.Admit admit && fullShards.contains(part.shard())) {
-      refusedMoves += admit.messages().size();
+    int moves =
+        switch (call) {
+          case Call.Move move -> move.messages().size();
+          case Call.Admit admit -> admit.messages().size();
+          default -> 0;
+        };
+    if (moves > 0 && fullShards.contains(part.shard())) {
+      refusedMoves += moves;
       done.accept(new Reply.Refused(Refusal.DISK_FULL));
       return;
     }
-    if (call instanceof Call.Admit admit && admit.messages().size() > largestBatch) {
+    if (moves > largestBatch) {
       done.accept(new Reply.Refused(Refusal.OVERLOADED));
       return;
     }
@@ -341,8 +360,12 @@ final class SimulatedShards {
                 part,
                 Engine.ANY_VERSION,
                 call,
-                reply -> done.accept(courierLosesReplies ? unavailable : reply));
-    if (courierIsCut) done.accept(unavailable);
+                reply ->
+                    done.accept(
+                        courierLosesReplies || (losesRepliesToMoves && moves > 0)
+                            ? unavailable
+                            : reply));
+    if (courierIsCut) done.accept(moves > 0 ? Engine.Courier.UNSENT : unavailable);
     else if (silentShards.contains(part.shard()))
       simulation.afterMillis(Engine.Courier.LIFE_MILLIS, () -> done.accept(unavailable));
     else if (courierDelayMillis == 0) deliver.run();

@@ -171,6 +171,19 @@ final class TestQueue {
     return new Tally(counts.visible(), counts.inFlight(), counts.delayed());
   }
 
+  /** As the leader's view has them, which includes moves that may have arrived. */
+  Tally ownTally() {
+    var leader = shards.local(shards.leader(part.shard()), part.shard());
+    var census =
+        shards.simulation.<Census>await(
+            done -> leader.loop().execute(() -> leader.engine().census(done)));
+    return census.queues().stream()
+        .filter(queue -> queue.subject() == part.subject())
+        .map(queue -> new Tally(queue.visible(), queue.inFlight(), queue.delayed()))
+        .findAny()
+        .orElse(Tally.EMPTY);
+  }
+
   /** Runs {@code betweenPages} after each page. */
   List<Reply.Listed> list(int pageSize, Runnable betweenPages) {
     var all = new ArrayList<Reply.Listed>();

@@ -36,6 +36,9 @@ final class Core<W extends Waiter> {
   /** The room of a majority, as of the last heartbeat. */
   long roomBytes;
 
+  /** See {@link Replica#heldByAll}. */
+  long heldByAll;
+
   private final Runnable announceLeaderSoon;
   private final Entry applying = new Entry();
 

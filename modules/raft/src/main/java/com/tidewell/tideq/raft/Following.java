@@ -67,6 +67,7 @@ final class Following {
     core.clock.heard(heartbeat.term(), heartbeat.timeMillis(), log);
     if (!owesAck && mayAnswer()) group.sendUrgent(leader, ack());
     learnCommit(heartbeat.commit());
+    core.heldByAll = heartbeat.heldByAll();
     log.forgetUpTo(heartbeat.heldByAll());
   }
 

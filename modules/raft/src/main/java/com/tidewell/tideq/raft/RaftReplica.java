@@ -94,6 +94,11 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public long heldByAll() {
+    return core.heldByAll;
+  }
+
+  @Override
   public long roomBytes() {
     var leadership = core.leadership();
     return leadership == null ? core.roomBytes : leadership.followers.roomBytes();

@@ -48,6 +48,9 @@ public interface Replica<W extends Waiter> {
 
   long appliedIndex();
 
+  /** Every member has synced the log up to here, as of the leader's last heartbeat. */
+  long heldByAll();
+
   /** The log time of the newest applied entry. */
   long appliedTimeMillis();
 

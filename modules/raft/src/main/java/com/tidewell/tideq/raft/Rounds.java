@@ -122,6 +122,7 @@ final class Rounds {
             trouble(),
             newcomers());
     for (var follower : followers.all()) core.group.sendUrgent(follower.node, heartbeat);
+    core.heldByAll = heldByAll;
     core.log.forgetUpTo(heldByAll);
     mayWait = true;
     advance();

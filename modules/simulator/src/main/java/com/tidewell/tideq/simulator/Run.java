@@ -12,6 +12,7 @@ import com.tidewell.tideq.simulator.clients.ForgottenQueues;
 import com.tidewell.tideq.simulator.clients.Handouts;
 import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.clients.Ledger;
+import com.tidewell.tideq.simulator.clients.MoveLedger;
 import com.tidewell.tideq.simulator.clients.Redrives;
 import com.tidewell.tideq.simulator.clients.Workload;
 import com.tidewell.tideq.simulator.faults.ColdBackup;
@@ -119,21 +120,27 @@ final class Run {
   private void acceptLossesWithAStoreBehind() {
     phase("a survivor's stores are behind");
     var ledger = new Ledger(world);
+    var moves = new MoveLedger(world, ledger.shard());
     var loss = new MajorityLoss(world);
     int stream = Groups.stream(ledger.shard());
     int state = Groups.state(ledger.shard());
     for (int losses = dice.between(1, 3); losses > 0; losses--) {
       ledger.work(/* streamFollows= */ true, /* stateFollows= */ true);
+      moves.fill();
       var behind = dice.anyOf(List.of(List.of(stream), List.of(state), List.of(stream, state)));
       loss.strikeWithASurvivorBehind(
           ledger.shard(),
           behind,
-          () -> ledger.work(!behind.contains(stream), !behind.contains(state)));
+          () -> {
+            ledger.work(!behind.contains(stream), !behind.contains(state));
+            moves.work(!behind.contains(stream), !behind.contains(state));
+          });
       raftWatch.forgetThePast();
       loss.accept();
       for (int strikes = dice.between(0, 2); strikes > 0; strikes--) nemesis.strike();
       recover();
       ledger.demandExactly();
+      moves.drain();
     }
     ledger.work(/* streamFollows= */ true, /* stateFollows= */ true);
     ledger.demandExactly();

@@ -71,7 +71,8 @@ class SimulationTest {
   @Test
   void anAcceptedLossKeepsWhatItsSurvivorsHave() {
     assertThat(passing(MajorityLoss.FIRST_SEED, 100).tally())
-        .containsKeys("lost catalogs", "lost shards", "orphans", "redriven deliveries");
+        .containsKeys(
+            "lost catalogs", "lost shards", "orphans", "redriven deliveries", "moves under a loss");
   }
 
   @Test

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 sealed interface Command extends Encodable
     permits Append,
         Command.AppendOnce,
+        Command.AppendToInbox,
+        Command.Forget,
         Command.Mark,
         Command.FormerMark,
         Command.Fence,
@@ -39,8 +41,10 @@ sealed interface Command extends Encodable
     DOUBTFUL_RETRY_MARK,
     /** From format 7, for a mark that leaves one of the {@link MarkRecords}. */
     RECORDED_MARK,
-    /** From format 7. */
-    CLOSE;
+    /** From format 7, as are the next two. */
+    CLOSE,
+    APPEND_TO_INBOX,
+    FORGET;
 
     private static final Kind[] ALL = values();
   }
@@ -65,6 +69,23 @@ sealed interface Command extends Encodable
     @Override
     public void encode(Encoder out) {
       out.choice(Kind.APPEND_ONCE).number(subject).number(source).number(number).value(content);
+    }
+  }
+
+  /** See {@link Inbox#append}. */
+  record AppendToInbox(Inbox.Channel channel, long losses, long number, Content content)
+      implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.APPEND_TO_INBOX).value(channel).number(losses).number(number).value(content);
+    }
+  }
+
+  /** See {@link Inbox#forget}. */
+  record Forget(Inbox.Channel channel, long losses, long first, long last) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.FORGET).value(channel).number(losses).number(first).number(last);
     }
   }
 
@@ -175,6 +196,9 @@ sealed interface Command extends Encodable
       case APPEND, DOUBTFUL_RETRY_APPEND, PROBE, FORMER_APPEND, FORMER_PROBE ->
           reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
+      case APPEND_TO_INBOX ->
+          new AppendToInbox(Inbox.Channel.decode(in), in.number(), in.number(), Content.decode(in));
+      case FORGET -> new Forget(Inbox.Channel.decode(in), in.number(), in.number(), in.number());
       case MARK, DOUBTFUL_RETRY_MARK, RECORDED_MARK -> Mark.decode(kind, in);
       case FORMER_MARK -> new FormerMark(in.number(), in.number(), Stream.Key.decode(in));
       case FENCE -> new Fence(in.number(), in.number());

@@ -10,9 +10,9 @@ import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.StreamOutcome.Failed;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -101,17 +101,17 @@ public final class ReplicatedStream implements Stream {
       List<Numbered> messages,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done) {
-    var obstacle = appender.obstacleToArrivals(subject);
-    if (obstacle != null) {
-      context.loop().execute(() -> done.accept(Collections.nCopies(messages.size(), obstacle)));
-      return;
-    }
-    var commands = new ArrayList<Command>(messages.size());
-    for (var message : messages) {
-      var content = Command.Content.of(message.draft());
-      commands.add(new Command.AppendOnce(subject, source, message.number(), content));
-    }
-    submit(commands, deadlineMillis, done);
+    submitNumbered(
+        subject,
+        messages,
+        (number, content) -> new Command.AppendOnce(subject, source, number, content),
+        deadlineMillis,
+        done);
+  }
+
+  @Override
+  public Inbox inbox() {
+    return new ReplicatedInbox(context, this);
   }
 
   @Override
@@ -297,7 +297,25 @@ public final class ReplicatedStream implements Stream {
     fetcher.close();
   }
 
-  private void submit(Command command, long deadlineMillis, Consumer<StreamOutcome> done) {
+  void submitNumbered(
+      long subject,
+      List<Numbered> messages,
+      BiFunction<Long, Command.Content, Command> command,
+      long deadlineMillis,
+      Consumer<List<StreamOutcome>> done) {
+    var obstacle = appender.obstacleToArrivals(subject);
+    if (obstacle != null) {
+      context.loop().execute(() -> done.accept(Collections.nCopies(messages.size(), obstacle)));
+      return;
+    }
+    var commands =
+        messages.stream()
+            .map(each -> command.apply(each.number(), Command.Content.of(each.draft())))
+            .toList();
+    submit(commands, deadlineMillis, done);
+  }
+
+  void submit(Command command, long deadlineMillis, Consumer<StreamOutcome> done) {
     submit(List.of(command), deadlineMillis, outcomes -> done.accept(outcomes.getFirst()));
   }
 

@@ -4,9 +4,12 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 
-/** The kinds of rows in a stream's tables. A key is the kind's letter and two 64-bit numbers. */
+/**
+ * The kinds of rows in a stream's tables. Most keys are the kind's letter and two 64-bit numbers.
+ */
 enum RowKind {
   // In the replicated table.
+  INBOX('A'),
   DEDUP_BOUNDS('B'),
   DEDUP_ENTRIES('D'),
   EPOCH('E'),
@@ -14,6 +17,7 @@ enum RowKind {
   SUBJECT('J'),
   LOSSES('L'),
   SOURCE('O'),
+  INBOX_FLOOR('P'),
   RELIED_ON('R'),
   CLOSED_THROUGH('U'),
 
@@ -45,6 +49,11 @@ enum RowKind {
 
   Bytes key(long first, long second) {
     return writeKey(new Encoder(KEY_BYTES), first, second).toBytes();
+  }
+
+  /** Begins a key of another shape. */
+  Encoder newKey() {
+    return new Encoder(2 * KEY_BYTES).u8(letter);
   }
 
   Encoder writeKey(Encoder out, long first, long second) {

@@ -164,6 +164,9 @@ public interface Stream {
   /** The highest number that {@link #appendOnce} has taken from the source here, or 0. */
   long lastNumber(long subject, long source);
 
+  /** Only a replica whose {@linkplain Replica#version version} is current may write to it. */
+  Inbox inbox();
+
   /**
    * Gives the subject's last sequence number, and the same one to every retry of the key. A
    * doubtful key is refused during the {@linkplain AttemptTag#lockOutSeconds lock-out} that follows

@@ -58,7 +58,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
       int length,
       @Nullable PendingWrite waiter) {
     var command = Command.decode(bytes, append);
-    var outcome = context.state().apply(command, timeMillis, address, length);
+    var outcome = context.state().apply(command, index, timeMillis, address, length);
     crowding.applied(
         index,
         command,

@@ -23,6 +23,7 @@ final class StreamState {
   private final RetriedKeys retried;
   private final Marks marks;
   private final MarkRecords records;
+  private final InboxRows inbox;
   private final MessageIndex.ReleaseListener dropBodies;
   private final Prefetcher prefetcher;
 
@@ -50,6 +51,7 @@ final class StreamState {
     retried = new RetriedKeys(dedup.sibling(table, DedupWindow.RETRIED));
     marks = new Marks(dedup);
     records = new MarkRecords(dedup.sibling(table, DedupWindow.MARK_RECORDS));
+    inbox = new InboxRows(table);
     prefetcher = new Prefetcher(index, bodies, dedup);
     var row = table.get(RowKind.RELIED_ON.key());
     reliedOn = row == null ? 0 : new Decoder(row).number();
@@ -85,6 +87,10 @@ final class StreamState {
     return marks;
   }
 
+  InboxRows inbox() {
+    return inbox;
+  }
+
   Prefetcher prefetcher() {
     return prefetcher;
   }
@@ -94,13 +100,20 @@ final class StreamState {
   }
 
   /** Null stands for the usual outcome: an append has been stored as its subject's last message. */
-  @Nullable StreamOutcome apply(Command command, long timeMillis, long address, int length) {
+  @Nullable StreamOutcome apply(
+      Command command, long logIndex, long timeMillis, long address, int length) {
     dedup.expire(timeMillis);
     retried.table().expire(timeMillis);
     records.table().expire(timeMillis);
     return switch (command) {
       case Append append -> appendUnlessRetried(append, timeMillis, address, length);
       case Command.AppendOnce append -> appendOnce(append, timeMillis, address, length);
+      case Command.AppendToInbox append ->
+          appendToInbox(append, logIndex, timeMillis, address, length);
+      case Command.Forget forget -> {
+        inbox.forget(forget);
+        yield new Done(0, false);
+      }
       case Command.Mark mark -> markUnlessRetried(mark, timeMillis);
       case Command.FormerMark mark -> {
         var subject = index.subject(mark.subject());
@@ -247,6 +260,22 @@ final class StreamState {
     table.put(RowKind.SOURCE.key(append.subject(), append.source()), numberRow(append.number()));
     var content = append.content();
     long sequence = subject.last + 1;
+    int bodyBytes = content.body().length();
+    store(subject, content.tag(), bodyBytes, content.checksum(), timeMillis, address, length);
+    return new Done(sequence, false);
+  }
+
+  private StreamOutcome appendToInbox(
+      Command.AppendToInbox append, long logIndex, long timeMillis, long address, int length) {
+    var channel = append.channel();
+    var earlier = inbox.find(channel, append.number());
+    if (earlier != null) return new Done(earlier.sequence(), true);
+    if (inbox.isForgotten(channel, append.losses(), append.number())) return new Done(0, true);
+    var subject = index.subject(channel.subject());
+    if (subject.sealed) return Refused.SEALED;
+    var content = append.content();
+    long sequence = subject.last + 1;
+    inbox.add(new Inbox.Row(channel, append.number(), sequence, content.tag(), logIndex));
     int bodyBytes = content.body().length();
     store(subject, content.tag(), bodyBytes, content.checksum(), timeMillis, address, length);
     return new Done(sequence, false);

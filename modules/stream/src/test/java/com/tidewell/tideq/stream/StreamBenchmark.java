@@ -128,7 +128,7 @@ public final class StreamBenchmark {
     return new Shard() {
       @Override
       public void apply(Command command, long timeMillis, Location location) {
-        var _ = state.apply(command, timeMillis, location.address(), location.length());
+        var _ = state.apply(command, 0, timeMillis, location.address(), location.length());
       }
 
       @Override

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.hosting;
 
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
@@ -10,9 +11,22 @@ import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Terms;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /** Tells an engine where a queue has gone that was made again, or was salvaged after a loss. */
-record CatalogNames(Tables tables, Topology topology, QueueIndex index) implements Engine.Names {
+record CatalogNames(Tables tables, Topology topology, QueueIndex index, LongSupplier revision)
+    implements Engine.Names {
+  @Override
+  public int shards() {
+    return topology.shards();
+  }
+
+  @Override
+  public boolean isGone(long subject) {
+    return QueueEntry.revisionOf(subject) <= revision.getAsLong()
+        && index.withSubject(subject) == null;
+  }
+
   @Override
   public String nameOf(long subject) {
     var queue = index.withSubject(subject);

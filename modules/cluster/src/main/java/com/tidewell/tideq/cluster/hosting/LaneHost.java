@@ -135,7 +135,7 @@ public final class LaneHost {
             stream,
             state,
             router.courier(),
-            new CatalogNames(catalog.tables(), catalog.topology(), index),
+            new CatalogNames(catalog.tables(), catalog.topology(), index, catalog::revision),
             sizes.engine(),
             workspace);
     var door =

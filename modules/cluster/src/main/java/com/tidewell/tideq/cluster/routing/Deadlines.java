@@ -16,7 +16,7 @@ final class Deadlines {
   private Deadlines() {}
 
   static void set(Ask ask, LeaderCache lead, long ageMillis, CallKind kind, int waitMillis) {
-    long life = kind == CallKind.ADMIT ? Engine.Courier.LIFE_MILLIS : CallLimits.LIFE_MILLIS;
+    long life = kind.isMove() ? Engine.Courier.LIFE_MILLIS : CallLimits.LIFE_MILLIS;
     long left = life + waitMillis - ageMillis;
     ask.streamDeadlineMillis = lead.streamMillis + left;
     ask.stateDeadlineMillis = lead.stateMillis + left;

@@ -190,8 +190,26 @@ public final class Router implements Calls {
 
   /** How this loop's engines reach other shards. */
   public Engine.Courier courier() {
-    return (part, call, done) ->
-        call(part, Engine.ANY_VERSION, call, Engine.Courier.LIFE_MILLIS, done);
+    return (part, call, done) -> {
+      var held = new PendingCall[1];
+      var context =
+          new OwnCall(
+              clock.nowMillis(),
+              reply ->
+                  done.accept(
+                      held[0].kind.isMove() && held[0].attempts == 0
+                          ? Engine.Courier.UNSENT
+                          : reply));
+      held[0] =
+          hold(
+              part.shard(),
+              part.subject(),
+              Engine.ANY_VERSION,
+              call,
+              context,
+              Engine.Courier.LIFE_MILLIS);
+      held[0].isRouted = false;
+    };
   }
 
   private PendingCall hold(

@@ -148,7 +148,7 @@ public final class ShardHost {
       sends.count(ask.subject, head.count(), transport.loop().nowMillis());
     if (!leads || !Deadlines.isPlausible(ask, head.waitMillis(), engine)) {
       answer(attempt, retry());
-    } else if (head.kind() == CallKind.ADMIT && ask.term != term) {
+    } else if (head.kind().isMove() && ask.term != term) {
       // Log time stands still in an outage, so its deadline has not passed, yet its source may have
       // given it up.
       answer(attempt, retry());

@@ -91,8 +91,8 @@ final class ShardCommand extends Subcommand {
     remnants(preview).toString().lines().forEach(output::note);
     if (!shard.equals("catalog"))
       output.note(
-          "What the kept stream lacks is lost. That includes old messages that were redriven or"
-              + " dead-lettered to this shard, unless their source still has their bodies.");
+          "Sends that the kept stream lacks are lost. Dead letters and redriven messages are moved"
+              + " again. Bring up every other shard before workers go on, or some may come twice.");
     var keep =
         preview
             .path("replicas")

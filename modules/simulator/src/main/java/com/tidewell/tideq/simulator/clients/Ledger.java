@@ -155,13 +155,7 @@ public final class Ledger {
   /** Every call here can be repeated. */
   @CanIgnoreReturnValue
   private <R extends Reply> R call(Call<R> call) {
-    long endMillis = world.simulation.nowMillis() + Workload.PATIENCE_MILLIS;
-    while (true) {
-      Answer<R> answer = world.simulation.await(done -> wire.call(QUEUE, call, done));
-      if (answer.ok()) return answer.get();
-      require(world.simulation.nowMillis() < endMillis, "the queue serves: " + answer);
-      world.simulation.runFor(100);
-    }
+    return wire.insist(QUEUE, call);
   }
 
   private static void require(boolean holds, String promise) {

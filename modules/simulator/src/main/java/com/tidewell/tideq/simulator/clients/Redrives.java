@@ -36,13 +36,9 @@ public final class Redrives {
   private final String dead;
   private final boolean fifo;
 
-  /** Messages whose delete may have won, in a part that a loss has closed since. */
-  private final Set<Long> perhapsDeleted = new TreeSet<>();
+  /** An accepted loss may have taken or brought back the messages up to this one. */
+  private long lastUndone;
 
-  /** Messages that an accepted loss may have stored twice, or brought back. */
-  private final Set<Long> perhapsRepeated = new TreeSet<>();
-
-  private final Set<Long> unanswered = new TreeSet<>();
   private boolean namesDestinations;
   private boolean undoing;
   private long lastKey;
@@ -73,14 +69,8 @@ public final class Redrives {
     undoing = true;
   }
 
-  /** A loss forgets dedup keys, so a send that has no answer yet may be stored on both sides. */
   public void disksAreLost() {
-    perhapsRepeated.addAll(unanswered);
-    if (!undoing) return;
-    for (long key = 1; key <= lastKey; key++) {
-      perhapsDeleted.add(key);
-      perhapsRepeated.add(key);
-    }
+    if (undoing) lastUndone = lastKey;
   }
 
   void act() {
@@ -100,7 +90,7 @@ public final class Redrives {
         () -> {
           receive(source, 1);
           receive(dead, 1);
-          owed.removeAll(perhapsDeleted);
+          owed.removeIf(key -> key <= lastUndone);
           return deleted.keySet().containsAll(owed) && isEmpty(source) && isEmpty(dead);
         });
     if (namesDestinations) demandNoFailedTask();
@@ -127,7 +117,6 @@ public final class Redrives {
   private void send() {
     long key = ++lastKey;
     var letter = Letter.write(key, Letter.newDedupKey(dice), fifo ? (int) key % 8 + 1 : 0, 0, dice);
-    unanswered.add(key);
     client
         .wire()
         .call(
@@ -135,9 +124,7 @@ public final class Redrives {
             letter.alone(),
             answer -> {
               say("send", key, source, answer);
-              if (!answer.ok()) return;
-              owed.add(key);
-              unanswered.remove(key);
+              if (answer.ok()) owed.add(key);
             });
   }
 
@@ -201,13 +188,9 @@ public final class Redrives {
     var call = new Call.Delete(List.of(new Receipt(message.sequence(), message.claim())));
     long key = Letter.keyIn(message.payload());
     BiFunction<Queues, Queue, CompletableFuture<Boolean>> step =
-        (via, route) -> {
-          if (route.parts().contains(part))
-            return via.call(route, part, call)
+        (via, route) ->
+            via.call(route, part, call)
                 .thenApply(got -> got.verdicts().getFirst() == Reply.Verdict.OK);
-          perhapsDeleted.add(key);
-          return CompletableFuture.completedFuture(false);
-        };
     client
         .wire()
         .onRoute(
@@ -226,7 +209,7 @@ public final class Redrives {
   private void noteDeleted(long key, Place place) {
     say("delete", key, source, place);
     var first = deleted.computeIfAbsent(key, _ -> place);
-    if (!first.equals(place) && !perhapsRepeated.contains(key))
+    if (!first.equals(place) && key > lastUndone)
       throw new AssertionError(
           "redrives: message %d was deleted as %s and as %s".formatted(key, first, place));
   }

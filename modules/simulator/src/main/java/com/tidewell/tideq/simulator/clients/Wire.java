@@ -66,7 +66,19 @@ final class Wire {
     ask(backend -> route(backend, queue, step, call instanceof Call.Send, TRIES), done);
   }
 
-  /** Like the above, on the part that the queue stands for. */
+  /** Repeats a call until it succeeds, and runs the simulation meanwhile. */
+  <R extends Reply> R insist(String queue, Call<R> call) {
+    long endMillis = world.simulation.nowMillis() + Workload.PATIENCE_MILLIS;
+    while (true) {
+      Answer<R> answer = world.simulation.await(done -> call(queue, call, done));
+      if (answer.ok()) return answer.get();
+      if (world.simulation.nowMillis() >= endMillis)
+        throw new AssertionError("accepted losses: the queue serves: " + answer);
+      world.simulation.runFor(100);
+    }
+  }
+
+  /** Like {@link #call}, on the part that the queue stands for. */
   <R extends Reply> void call(TestQueue queue, Call<R> call, Consumer<Answer<R>> done) {
     onRoute(queue.name(), (via, route) -> via.call(route, queue.part(), call), done);
   }

@@ -1,0 +1,119 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.stream.Inbox;
+import com.tidewell.tideq.stream.Inbox.Channel;
+import com.tidewell.tideq.stream.StreamOutcome;
+
+/**
+ * Removes the rows of the stream's {@link Inbox} that their sources can no longer need. While there
+ * are any, the leader asks each source once a minute. See {@link Mover} for the invariant.
+ */
+final class InboxSweeper {
+  private static final long PASS_PAUSE_MILLIS = 60_000;
+  private static final long HELD_POLL_MILLIS = 100;
+  private static final int HELD_POLLS = 10;
+
+  private final Shard shard;
+  private final Stores stores;
+  private boolean running;
+
+  /** Whether a row has been seen or added since the last pass began. */
+  private boolean hasRows;
+
+  InboxSweeper(Shard shard) {
+    this.shard = shard;
+    stores = shard.stores();
+  }
+
+  /** There may be rows. */
+  void notice() {
+    hasRows = true;
+    if (running) return;
+    running = true;
+    stores
+        .loop()
+        .schedule(
+            PASS_PAUSE_MILLIS,
+            () -> {
+              hasRows = false;
+              visitAfter(Channel.FIRST);
+            });
+  }
+
+  /**
+   * The source's side. Under its floor only pinned records can change, so once every replica has
+   * that floor, no loss can bring back a message before the first of those.
+   */
+  void findFloor(Exchange exchange) {
+    if (!exchange.isLoaded()) return;
+    var view = shard.views().get(exchange.subject());
+    long last = view == null ? 0 : Math.min(view.floor(), view.nextKeptBody(1) - 1);
+    long number = last == 0 ? 0 : stores.stream().serial(exchange.subject(), last);
+    var floor = new Reply.MoveFloor(number, stores.stream().replica().lossesAccepted());
+    answerOnceHeld(exchange, floor, stores.state().replica().appliedIndex(), HELD_POLLS);
+  }
+
+  private void answerOnceHeld(Exchange exchange, Reply.MoveFloor floor, long index, int pollsLeft) {
+    if (floor.number() == 0 || stores.state().replica().heldByAll() >= index)
+      exchange.answer(floor);
+    else if (pollsLeft == 0) exchange.answer(new Reply.MoveFloor(0, floor.losses()));
+    else
+      stores
+          .loop()
+          .schedule(HELD_POLL_MILLIS, () -> answerOnceHeld(exchange, floor, index, pollsLeft - 1));
+  }
+
+  private void visitAfter(Channel previous) {
+    var rows = shard.leads() ? inbox().rowsAfter(previous, Long.MAX_VALUE, 1) : null;
+    if (rows == null || rows.isEmpty()) {
+      running = false;
+      if (hasRows && shard.leads()) notice();
+      return;
+    }
+    hasRows = true;
+    var channel = rows.getFirst().channel();
+    shard
+        .courier()
+        .call(
+            new Part(channel.group(), channel.source()),
+            new Call.FindMoveFloor(),
+            reply -> {
+              if (reply instanceof Reply.MoveFloor floor)
+                forget(channel, rows.getFirst().number(), floor);
+              else visitAfter(new Channel(channel.group(), Long.MAX_VALUE, Long.MAX_VALUE));
+            });
+  }
+
+  private void forget(Channel channel, long first, Reply.MoveFloor floor) {
+    long last =
+        first > floor.number() || !shard.leads()
+            ? 0
+            : inbox().rowsAfter(channel, first - 1, Inbox.MOST_FORGOTTEN).stream()
+                .filter(row -> row.channel().equals(channel) && row.number() <= floor.number())
+                .mapToLong(Inbox.Row::number)
+                .max()
+                .orElse(0);
+    if (last == 0) {
+      visitAfter(channel);
+      return;
+    }
+    inbox()
+        .forget(
+            channel,
+            floor.losses(),
+            first,
+            last,
+            outcome -> {
+              if (outcome instanceof StreamOutcome.Done)
+                stores.loop().inBackground(() -> forget(channel, last + 1, floor));
+              else visitAfter(channel);
+            });
+  }
+
+  private Inbox inbox() {
+    return stores.stream().inbox();
+  }
+}

@@ -1,0 +1,50 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.raft.StateMachine;
+import com.tidewell.tideq.state.StateStore;
+import com.tidewell.tideq.state.WriteListener;
+import com.tidewell.tideq.state.WriteOutcome;
+import java.util.function.Consumer;
+
+/**
+ * Tells a message that a loss took from the stream from one that had been deleted or purged. The
+ * recovery finishes both alike, and only the first may be moved here again. So a queue that takes
+ * moves first notes its floor and the time.
+ */
+final class LossNotes {
+  private LossNotes() {}
+
+  /** An earlier note of that loss stays. False means "not known". */
+  static void write(Stores stores, long subject, Consumer<Boolean> done) {
+    var profile = stores.profile(subject);
+    long losses = stores.stream().losses();
+    if (losses == 0 || profile.arrivalsFrom() == 0 || profile.dropped()) {
+      done.accept(true);
+      return;
+    }
+    long floor = stores.state().floor(Spaces.messages(subject)).key();
+    long nowMillis = stores.stateMillis();
+    stores.putNote(
+        subject,
+        Spaces.lossNoteKey(losses),
+        0,
+        out -> out.number(floor).number(nowMillis),
+        WriteListener.of(outcome -> done.accept(!(outcome instanceof WriteOutcome.Failed))));
+  }
+
+  /** Whether the state store had that message as gone before the loss that followed its arrival. */
+  static boolean hadEnded(Stores stores, long subject, long sequence) {
+    long space = Spaces.profile(subject);
+    long key =
+        stores.state().keyAfter(space, Spaces.lossNoteKey(sequence >>> StateMachine.LEAP_BITS));
+    if (sequence == 0 || key == StateStore.NO_KEY) return false;
+    var note = new Decoder();
+    var _ = stores.state().read(space, key, note);
+    long floor = note.number();
+    long notedMillis = note.number();
+    var record = new MessageRecord();
+    stores.read(subject, sequence, record);
+    return sequence <= floor || (record.isFinished() && record.finishedMillis() < notedMillis);
+  }
+}

@@ -1,0 +1,136 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Reply.Arrival;
+import com.tidewell.tideq.base.Bytes;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * A source's calls to the target of its moves. Each takes moves that have one target and one form,
+ * and gives {@link Reply.Moves} if it succeeds.
+ *
+ * <p>A move's number is its message's serial number, which no loss changes. One that began before
+ * version 7 is numbered by its record's revision instead, and is settled as soon as it is taken.
+ */
+final class MoveCalls {
+  private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
+
+  private final int shard;
+  private final Stores stores;
+  private final Engine.Courier courier;
+  private final Engine.Names names;
+  private final MoveMemory memory;
+
+  MoveCalls(
+      int shard, Stores stores, Engine.Courier courier, Engine.Names names, MoveMemory memory) {
+    this.shard = shard;
+    this.stores = stores;
+    this.courier = courier;
+    this.names = names;
+    this.memory = memory;
+  }
+
+  /** Sends a move for each body. See {@link Call.Move} for the losses. */
+  void send(
+      long subject,
+      List<Move> moves,
+      List<Bytes> bodies,
+      long lossesAllowed,
+      Consumer<Reply> done) {
+    var first = moves.getFirst().record();
+    var owner = stores.profile(subject).owner();
+    var messages =
+        IntStream.range(0, bodies.size())
+            .mapToObj(i -> pack(subject, moves.get(i), bodies.get(i)))
+            .toList();
+    call(
+        first.target(),
+        first.isFormerMove()
+            ? new Call.Admit(owner, subject, messages)
+            : new Call.Move(owner, new Part(shard, subject), losses(), lossesAllowed, messages),
+        reply ->
+            done.accept(
+                reply instanceof Reply.Admitted(int count)
+                    ? former(messages.size(), i -> i < count, 0)
+                    : reply));
+  }
+
+  void find(long subject, List<Move> moves, Consumer<Reply> done) {
+    var first = moves.getFirst().record();
+    var sought = moves.stream().map(move -> sought(subject, move)).toList();
+    call(
+        first.target(),
+        first.isFormerMove()
+            ? new Call.FindArrivals(subject)
+            : new Call.FindMoves(new Part(shard, subject), losses(), sought),
+        reply ->
+            done.accept(
+                reply instanceof Reply.Arrivals(long last, long streamMillis)
+                    ? former(sought.size(), i -> sought.get(i).number() <= last, streamMillis)
+                    : reply));
+  }
+
+  private static Reply former(int count, IntPredicate isTaken, long streamMillis) {
+    var arrivals =
+        IntStream.range(0, count).mapToObj(i -> isTaken.test(i) ? Arrival.SETTLED : Arrival.ABSENT);
+    return new Reply.Moves(arrivals.toList(), 0, streamMillis);
+  }
+
+  private void call(Part target, Call<?> call, Consumer<Reply> done) {
+    courier.call(
+        target,
+        call,
+        reply -> {
+          memory.noteCall(
+              target.shard(), !reply.equals(UNAVAILABLE) && !reply.equals(Engine.Courier.UNSENT));
+          done.accept(reply);
+        });
+  }
+
+  private Call.Sought sought(long subject, Move move) {
+    var arrival = move.record().arrival();
+    return new Call.Sought(number(subject, move), arrival.sequence(), arrival.serial());
+  }
+
+  /** The profile outlives the queue's deletion. It has no owner until the upgrade is finalized. */
+  private String sourceName(long subject) {
+    var owner = stores.profile(subject).owner();
+    return owner == null ? names.nameOf(subject) : owner.name();
+  }
+
+  private long losses() {
+    return stores.stream().replica().lossesAccepted();
+  }
+
+  private long number(long subject, Move move) {
+    return move.record().isFormerMove()
+        ? move.record().revision()
+        : stores.stream().serial(subject, move.sequence());
+  }
+
+  private Call.Moved pack(long subject, Move move, Bytes body) {
+    var entry = move.entry();
+    var record = move.record();
+    var envelope = Envelope.open(entry.tag(), body);
+    var next =
+        record.isRedrive()
+            ? envelope.redriven(stores.loop().wallMillis())
+            : envelope.deadLettered(
+                new Part(shard, subject),
+                sourceName(subject),
+                stores.stream().serial(subject, entry.sequence()),
+                record);
+    var origin = next.origin();
+    long tag =
+        origin == null
+            ? Tag.ofRedriven(entry.tag())
+            : Tag.ofDeadLetter(entry.tag(), origin, record.allReceives());
+    return new Call.Moved(number(subject, move), tag, next.toBody());
+  }
+}

@@ -1,0 +1,149 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Reply.Arrival;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.raft.StateMachine;
+import com.tidewell.tideq.stream.Inbox;
+import com.tidewell.tideq.stream.Stream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Tells a source how its moves stand at this shard. One that a loss has taken from the stream is
+ * absent, and will be made again, unless anything shows that its message has ended or moved on.
+ */
+final class Standings {
+  private static final int LISTED_MOVES = 1024;
+
+  /** A lost message, by its place in the call, as the queue that it moved on to knows it. */
+  private record Forward(int index, Call.Sought move) {}
+
+  private final Shard shard;
+  private final Stores stores;
+  private final Stream stream;
+
+  Standings(Shard shard) {
+    this.shard = shard;
+    stores = shard.stores();
+    stream = stores.stream();
+  }
+
+  /**
+   * For a move that may never have come it is a write, since a barrier would not wait for an
+   * attempt that is still uncommitted.
+   */
+  void find(Exchange exchange, Call.FindMoves call) {
+    Runnable judge = () -> judge(exchange, call);
+    if (call.moves().stream().allMatch(move -> move.sequence() != 0))
+      stream.replica().barrier(exchange.ifSure(judge));
+    else
+      stream.fence(
+          exchange.subject(), LookUps.BELOW_EVERY_FENCE, exchange.ifDone(_ -> judge.run()));
+  }
+
+  void list(Exchange exchange, Call.ListMoves call) {
+    stream.replica().barrier(exchange.ifSure(() -> answerPage(exchange, call)));
+  }
+
+  private void judge(Exchange exchange, Call.FindMoves call) {
+    if (!shard.leads() || shard.views().areSuspended() || shard.recall().isListing()) {
+      exchange.retry();
+      return;
+    }
+    var channel = Arrivals.channel(call.source(), exchange);
+    var arrivals = new ArrayList<Arrival>();
+    var forwards = new LinkedHashMap<Part, List<Forward>>();
+    var record = new MessageRecord();
+    for (var move : call.moves()) {
+      var arrival = standing(channel, call.losses(), move);
+      if (arrival.isAbsent()
+          && stores.read(exchange.subject(), move.sequence(), record)
+          && record.isForwarded()) {
+        var next = new Call.Sought(0, record.arrival().sequence(), record.arrival().serial());
+        forwards
+            .computeIfAbsent(record.target(), _ -> new ArrayList<>())
+            .add(new Forward(arrivals.size(), next));
+      }
+      arrivals.add(arrival);
+    }
+    var answer = Arrivals.reply(stream, arrivals);
+    Gather.<Map.Entry<Part, List<Forward>>, Boolean>all(
+        forwards.entrySet(),
+        (each, heard) -> follow(exchange, each.getKey(), each.getValue(), arrivals, heard),
+        heard -> {
+          if (heard.contains(false)) exchange.refuse(Refusal.UNAVAILABLE);
+          else exchange.answer(answer);
+        });
+  }
+
+  /** Their numbers were lost with their bodies, so that queue can only say which have ended. */
+  private void follow(
+      Exchange exchange,
+      Part next,
+      List<Forward> forwards,
+      List<Arrival> arrivals,
+      Consumer<Boolean> heard) {
+    var sought = forwards.stream().map(Forward::move).toList();
+    shard
+        .courier()
+        .call(
+            next,
+            new Call.FindMoves(shard.part(exchange.subject()), 0, sought),
+            reply -> {
+              if (reply instanceof Reply.Moves found) {
+                for (int i = 0; i < forwards.size(); i++)
+                  arrivals.set(forwards.get(i).index, found.arrivals().get(i));
+              }
+              heard.accept(reply instanceof Reply.Moves);
+            });
+  }
+
+  private Arrival standing(Inbox.Channel channel, long sourceLosses, Call.Sought move) {
+    var row = stream.inbox().find(channel, move.number());
+    if (row != null) return standing(row);
+    boolean hasEnded =
+        (move.number() != 0 && stream.inbox().isForgotten(channel, sourceLosses, move.number()))
+            || LossNotes.hadEnded(stores, channel.subject(), move.sequence())
+            || shard.recall().hasMovedOn(channel.subject(), move.serial());
+    return hasEnded ? Arrival.SETTLED : Arrival.ABSENT;
+  }
+
+  /** Every replica is a copy of the last loss's survivor, so all have what came before that. */
+  private Arrival standing(Inbox.Row row) {
+    long subject = row.channel().subject();
+    boolean isSettled =
+        row.index() <= stream.replica().heldByAll()
+            || row.sequence() >>> StateMachine.LEAP_BITS < stream.losses()
+            || stream.isReleased(subject, row.sequence());
+    return isSettled
+        ? Arrival.SETTLED
+        : Arrival.taken(row.sequence(), stream.serial(subject, row.sequence()));
+  }
+
+  private void answerPage(Exchange exchange, Call.ListMoves call) {
+    if (!shard.leads()) {
+      exchange.retry();
+      return;
+    }
+    var after = new Inbox.Channel(call.sourceShard(), call.afterSource(), call.afterTarget());
+    var moves =
+        stream.inbox().rowsAfter(after, call.afterNumber(), LISTED_MOVES).stream()
+            .filter(row -> row.channel().group() == call.sourceShard())
+            .map(row ->
+                new Reply.TakenMove(
+                    row.channel().source(),
+                    row.channel().subject(),
+                    row.number(),
+                    standing(row),
+                    !Tag.isDeadLetter(row.tag())))
+            .toList();
+    exchange.answer(new Reply.TakenMoves(moves, stream.replica().lossesAccepted()));
+  }
+}

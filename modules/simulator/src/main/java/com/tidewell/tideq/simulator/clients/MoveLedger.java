@@ -1,0 +1,156 @@
+package com.tidewell.tideq.simulator.clients;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Moves old messages among three queues while a survivor is behind. After the loss each must be in
+ * just one of them, and none that either of the survivor's stores knows to be deleted.
+ */
+public final class MoveLedger {
+  /** The first has the second for its dead letters. */
+  private static final List<String> QUEUES = List.of("moves-0", "moves-1", "moves-2");
+
+  private static final int HIDDEN_SECONDS = 30;
+
+  /** By then the stream has released what was deleted. */
+  private static final int SWEEP_MILLIS = 4_000;
+
+  private final World world;
+  private final Dice dice;
+  private final Wire wire;
+  private final int lostShard;
+  private final boolean fifo;
+  private final List<Part> parts = new ArrayList<>();
+  private final Set<Long> live = new TreeSet<>();
+  private final Set<Long> deleted = new TreeSet<>();
+
+  /** Whether both stores of some shard may have missed a move or a delete. */
+  private boolean mayHaveMissedAll;
+
+  private int rounds;
+  private long lastKey;
+
+  public MoveLedger(World world, int lostShard) {
+    this.world = world;
+    this.lostShard = lostShard;
+    dice = world.dice;
+    wire = new Wire(world);
+    fifo = dice.oneIn(3);
+    var tenant = new Tenant(new Client(world, dice, wire, new History(world)));
+    var dead = tenant.create(QUEUES.get(1), Tenant.rules(fifo, null));
+    parts.add(tenant.create(QUEUES.get(0), Tenant.rules(fifo, new Rules.DeadLetter(dead, 1))));
+    parts.add(dead);
+    parts.add(tenant.create(QUEUES.get(2), Tenant.rules(fifo, null)));
+  }
+
+  /** Sends messages that every replica will have. */
+  public void fill() {
+    deleted.clear();
+    rounds = 0;
+    for (int sends = dice.between(10, 60); sends > 0; sends--) {
+      int group = fifo ? dice.between(1, 5) : 0;
+      var letter = Letter.write(++lastKey, Letter.newDedupKey(dice), group, 0, dice);
+      call(dice.anyOf(QUEUES), letter.alone());
+      live.add(lastKey);
+    }
+  }
+
+  /** Says which of the survivor's stores hear of these calls. */
+  public void work(boolean streamFollows, boolean stateFollows) {
+    boolean eitherFollows = streamFollows || stateFollows;
+    for (int left = dice.between(0, eitherFollows ? 3 : 1); left > 0; left--) {
+      if (dice.oneIn(3)) failSome();
+      else redrive(dice.between(0, 2), dice.between(1, 2));
+      rounds++;
+      world.trace.count("moves under a loss", 1);
+      if (dice.oneIn(2)) take(dice.anyOf(QUEUES));
+    }
+    world.simulation.runFor(stateFollows ? dice.anyScale(SWEEP_MILLIS) : SWEEP_MILLIS);
+    mayHaveMissedAll = !eitherFollows || !areOtherShardsLevel();
+  }
+
+  /** For a cluster that has recovered. */
+  public void drain() {
+    if (mayHaveMissedAll) world.trace.count("moves that may have been missed whole", rounds);
+    var mayReturn = new TreeSet<>(mayHaveMissedAll ? deleted : Set.<Long>of());
+    world.demand(
+        "a loss takes no message that was moved",
+        Workload.PATIENCE_MILLIS,
+        () -> {
+          for (var queue : QUEUES) {
+            for (var message : receive(queue, HIDDEN_SECONDS)) {
+              long key = Letter.keyIn(message.payload());
+              if (!delete(queue, message) || live.remove(key) || mayReturn.remove(key)) continue;
+              // Nothing ties a copy to its original if the survivor missed the one in between.
+              if (mayHaveMissedAll && rounds > 1) continue;
+              throw new AssertionError(
+                  "accepted losses: a message that was moved comes once: %d in %s"
+                      .formatted(key, queue));
+            }
+          }
+          return live.isEmpty() && QUEUES.stream().allMatch(this::isEmpty);
+        });
+  }
+
+  /** They lose disks too, if they share the nodes. */
+  private boolean areOtherShardsLevel() {
+    return parts.stream()
+        .filter(part -> part.shard() != lostShard)
+        .flatMap(part -> Groups.of(part.shard()).stream())
+        .allMatch(world::isLevel);
+  }
+
+  private void failSome() {
+    IntStream.range(0, dice.between(2, 6)).forEach(_ -> receive(QUEUES.getFirst(), 0));
+  }
+
+  /** It may still be under way when the disks go. */
+  private void redrive(int from, int step) {
+    var target = parts.get((from + step) % parts.size());
+    call(QUEUES.get(from), new Call.StartTask(dice.random().nextLong(), target, 0));
+    world.simulation.runFor(dice.anyScale(1_000));
+  }
+
+  private void take(String queue) {
+    for (var message : receive(queue, HIDDEN_SECONDS)) {
+      long key = Letter.keyIn(message.payload());
+      if (delete(queue, message) && live.remove(key)) deleted.add(key);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private List<Message> receive(String queue, int hiddenSeconds) {
+    long attempt = dice.random().nextLong() | 1;
+    return call(queue, new Call.Receive(10, hiddenSeconds, 0, attempt, true)).messages();
+  }
+
+  private boolean delete(String queue, Message message) {
+    var receipt = new Receipt(message.sequence(), message.claim());
+    return call(queue, new Call.Delete(List.of(receipt))).verdicts().getFirst() == Reply.Verdict.OK;
+  }
+
+  private boolean isEmpty(String queue) {
+    var counts = call(queue, new Call.Count());
+    return counts.visible() + counts.inFlight() == 0;
+  }
+
+  /** Every call here can be repeated. */
+  @CanIgnoreReturnValue
+  private <R extends Reply> R call(String queue, Call<R> call) {
+    return wire.insist(queue, call);
+  }
+}

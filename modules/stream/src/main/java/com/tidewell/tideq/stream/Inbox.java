@@ -1,0 +1,70 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends numbered messages from other groups, each once, and in whatever order they come. Unlike
+ * {@link Stream#appendOnce}, it keeps a row for each number. So a sender that has lost some of its
+ * past can learn which were taken, and one whose messages this stream has lost can send them again.
+ *
+ * <p>Invariant: a number that a channel has taken has a row, or is under that channel's floor.
+ */
+public interface Inbox {
+  /** The most rows that one {@link #forget} removes. */
+  int MOST_FORGOTTEN = 1024;
+
+  /** The way from one of a group's sources to one subject here. They sort in this order. */
+  record Channel(int group, long source, long subject) implements Encodable {
+    public static final Channel FIRST = new Channel(0, 0, 0);
+
+    static Channel decode(Decoder in) {
+      return new Channel(in.fixed32(), in.fixed64(), in.fixed64());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.fixed32(group).fixed64(source).fixed64(subject);
+    }
+  }
+
+  /**
+   * A number that was taken.
+   *
+   * @param sequence what its message got here
+   * @param index that of the log entry which brought it
+   */
+  record Row(Channel channel, long number, long sequence, long tag, long index) {}
+
+  /**
+   * Appends each message whose number is new. Any other gives a duplicate, even once the subject is
+   * sealed, with its sequence number or, if that is forgotten, 0.
+   *
+   * @param losses how many the sender has accepted. A floor from before its last one does not
+   *     count, so a sender whose numbers have fallen loses nothing.
+   */
+  void append(
+      Channel channel,
+      long losses,
+      List<Stream.Numbered> messages,
+      long deadlineMillis,
+      Consumer<List<StreamOutcome>> done);
+
+  @Nullable Row find(Channel channel, long number);
+
+  /** Whether the floor covers that number, for a sender that has accepted so many losses. */
+  boolean isForgotten(Channel channel, long losses, long number);
+
+  /** The next rows after that number of that channel, in later channels too. */
+  List<Row> rowsAfter(Channel channel, long number, int max);
+
+  /**
+   * Removes the channel's rows from {@code first} to {@code last}, and raises its floor to the
+   * last. The sender must have ended all its messages up to there, for good.
+   */
+  void forget(Channel channel, long losses, long first, long last, Consumer<StreamOutcome> done);
+}

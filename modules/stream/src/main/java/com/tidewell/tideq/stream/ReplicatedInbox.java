@@ -1,0 +1,45 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.raft.Replica;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes to a stream's {@link Inbox} through its log, and reads this replica's. */
+record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implements Inbox {
+  @Override
+  public void append(
+      Channel channel,
+      long losses,
+      List<Stream.Numbered> messages,
+      long deadlineMillis,
+      Consumer<List<StreamOutcome>> done) {
+    stream.submitNumbered(
+        channel.subject(),
+        messages,
+        (number, content) -> new Command.AppendToInbox(channel, losses, number, content),
+        deadlineMillis,
+        done);
+  }
+
+  @Override
+  public @Nullable Row find(Channel channel, long number) {
+    return context.state().inbox().find(channel, number);
+  }
+
+  @Override
+  public boolean isForgotten(Channel channel, long losses, long number) {
+    return context.state().inbox().isForgotten(channel, losses, number);
+  }
+
+  @Override
+  public List<Row> rowsAfter(Channel channel, long number, int max) {
+    return context.state().inbox().after(channel, number, max);
+  }
+
+  @Override
+  public void forget(
+      Channel channel, long losses, long first, long last, Consumer<StreamOutcome> done) {
+    stream.submit(new Command.Forget(channel, losses, first, last), Replica.NO_DEADLINE, done);
+  }
+}
