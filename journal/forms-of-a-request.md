@@ -21,6 +21,10 @@ So we read both against RFC 9112's requirements for servers, AWS's page on dates
 
 Of the suite's 76 signed requests, 69 give its canonical request. Six are no valid HTTP, with a space in the path or a folded line. One adds a session token after signing, and Tideq has no such tokens.
 
+**Cost.** Parsing a usual head and checking its signature, on a busy machine, in four alternated runs: 1,689, 1,529, 1,689 and 1,592 ns before, and 1,643, 1,612, 1,590 and 1,647 after. Each is the best of 40 rounds of 100,000. No difference shows.
+
+**A wrong guess.** `Date` was first read by Netty's `DateFormatter`, which is made for cookies and takes almost anything. `SignatureFuzzTest` got a 500 from a junk date within a second. The JDK's strict formatters replaced it.
+
 ## Not taken
 
 | Option | Why not |

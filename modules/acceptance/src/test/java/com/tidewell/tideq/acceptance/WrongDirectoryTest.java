@@ -26,6 +26,25 @@ class WrongDirectoryTest {
     }
   }
 
+  /** With no tenant's key, nothing in it shows the cluster. */
+  @Test
+  void unmarkedDataThatCannotBeJudgedRunsOnceTheOperatorAdoptsIt() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      var tenant = cluster.admin("ListTenants", Map.of()).path("tenants").path(0).path("name");
+      cluster.tideq("tenant", "remove", tenant.asString(), "--yes");
+      cluster.stop(1);
+      var nodeDir = cluster.nodeDir(1);
+      Files.delete(nodeDir.resolve("data/owner"));
+
+      assertThat(cluster.run("node", "--dir", nodeDir).fails()).contains("tideq adopt " + nodeDir);
+      assertThat(cluster.run("adopt", nodeDir).fails()).contains("--yes");
+      assertThat(cluster.run("adopt", nodeDir, "--yes").succeeds()).contains("belongs to node 1");
+
+      cluster.restart(1);
+      cluster.awaitReady(1);
+    }
+  }
+
   /** Formats 1 and 2 have no file that names the owner. */
   @Test
   void founderRefusesTheUnmarkedDataOfAJoinedNode() throws Exception {

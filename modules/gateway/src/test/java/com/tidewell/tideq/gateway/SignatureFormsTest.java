@@ -75,7 +75,7 @@ class SignatureFormsTest {
         "EEE, dd MMM uuuu HH:mm:ss '-0000'",
         "EEE, dd MMM uuuu HH:mm:ss 'GMT'",
         "EEEE, dd-MMM-uu HH:mm:ss 'GMT'",
-        "EEE MMM dd HH:mm:ss uuuu"
+        "EEE MMM ppd HH:mm:ss uuuu"
       })
   void theDateHeaderCanDateASignatureWhichThenExpiresLikeAnyOther(String pattern) {
     String request =
@@ -96,7 +96,14 @@ class SignatureFormsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"yesterday", "2027-01-05T13:26", "20271305T132613Z"})
+  @ValueSource(
+      strings = {
+        "yesterday",
+        "2027-01-05T13:26",
+        "20271305T132613Z",
+        "Fri, 31 Dec 9999 23:59:59 -1800",
+        "2f7e8649e94fb4fc21fe77e8310c060f61caaff8st:pe;host;x-amz-content-sha256;x-amz-date;x-amz-target;x-note, Signature=de7fc9e8f9d4459: c"
+      })
   void aDateThatCannotBeReadIsRefused(String date) {
     String request = signer.header("X-Amz-Date", "").header("Date", date).sign("/", "/\n", LIST);
 

@@ -9,11 +9,12 @@ import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Words;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import io.netty.handler.codec.DateFormatter;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Locale;
 
 /** Finds a signature's parts in a head, and makes the checks that need no key. For one loop. */
@@ -21,8 +22,15 @@ public final class SignatureReader {
   private static final int MAX_KEY_ID_LENGTH = 128;
   private static final int MAX_REGION_LENGTH = 64;
   private static final long MAX_SKEW_SECONDS = 15 * 60;
-  private static final DateTimeFormatter TIMESTAMP =
-      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final DateTimeFormatter TIMESTAMP = inUtc("uuuuMMdd'T'HHmmss'Z'");
+
+  /** The usual form, and the two obsolete ones that RFC 9110 has a server take. */
+  private static final List<DateTimeFormatter> HTTP_DATES =
+      List.of(
+          DateTimeFormatter.RFC_1123_DATE_TIME,
+          inUtc("EEEE, dd-MMM-uu HH:mm:ss 'GMT'"),
+          inUtc("EEE MMM ppd HH:mm:ss uuuu"));
+
   private static final byte[] SCOPE_END = Signature.SCOPE_END.getBytes(ISO_8859_1);
 
   /** The last valid date, as a word, and when it began. */
@@ -89,9 +97,15 @@ public final class SignatureReader {
     if (date.isEmpty()) date = head.get(Header.DATE);
     if (date.isEmpty()) throw incomplete("The request has neither X-Amz-Date nor Date.");
     if (date.length() == TIMESTAMP_LENGTH) return head.append(date);
-    var httpDate = DateFormatter.parseHttpDate(date);
-    if (httpDate == null) throw badDate();
-    return head.append(TIMESTAMP.format(httpDate.toInstant()));
+    for (var form : HTTP_DATES) {
+      try {
+        String timestamp = TIMESTAMP.format(form.parse(date, Instant::from));
+        if (timestamp.length() == TIMESTAMP_LENGTH) return head.append(timestamp);
+      } catch (DateTimeException _) {
+        // It may have the next form.
+      }
+    }
+    throw badDate();
   }
 
   private long seconds(byte[] text, int at) {
@@ -121,6 +135,10 @@ public final class SignatureReader {
     int ones = text[at + 1] - '0';
     if (tens < 0 || ones < 0 || ones > 9 || 10 * tens + ones > max) throw badDate();
     return 10 * tens + ones;
+  }
+
+  private static DateTimeFormatter inUtc(String pattern) {
+    return DateTimeFormatter.ofPattern(pattern, Locale.US).withZone(ZoneOffset.UTC);
   }
 
   private static SqsException badDate() {
