@@ -46,4 +46,17 @@ Only the last was built. The others fell on paper.
 
 ## Checked
 
-RESULTS
+On three real nodes that shared three cores, two runs of each build, in turns. A task's time in seconds, with messages of 4 KB:
+
+| Task | Least | `b749a7e8` | Now |
+|---|--:|--:|--:|
+| 3,000 at 500 a second, one part | 6 | 6.2, 6.1 | 6.0, 6.1 |
+| The same on 64 parts | 6 | 6.4, 6.5 | 6.1, 6.1 |
+| 200 at 25 a second, one part | 8 | 8.3, 8.2 | 8.0, 8.1 |
+| The same on 64 parts | 8 | 9.1, 9.1 | 8.0, 8.1 |
+
+- **An upgrade.** Thirteen tasks, narrow, FIFO and wide, were ended, cancelled or running on `b749a7e8`, or began beside it. Its nodes were killed and replaced in turn, one went back, and eight tasks still ran at finalizing.
+  Each kept its listing, moved its old messages once and no newer one, and knew its retry.
+- **That run found a fault of the new code.** A start beside an active wide task got 503, not 400. The gateway took any answered write on a wide queue for a partial effect, and the old code had refused before it wrote. `Effects.mayHaveActed` now reads the answer.
+- **Retries** after twelve other tasks, and after one and ten re-creations of the queue, moved nothing. On `b749a7e8` they moved 3, 10 and 10 of 10 newer messages.
+- **Six faults were planted.** The tests caught five. The sixth, a failed part that hides a cancellation, got a test of its own.
