@@ -27,3 +27,4 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - The notes of retried calls can take three times the room that they did, which nobody has measured on a node of 256 MB.
 - A plain first start once logged that a peer "may belong to a copy".
 - After the last fix for small uploads, a neighbour's large send was refused once, on a very busy machine.
+- Once in eight runs, on a busy machine, a cluster of four was not ready 120 s after two of its nodes woke from a pause of 40 s, with a deletion under way between them. Its logs were not kept.

@@ -10,6 +10,8 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** A shard knows whose queue a subject is. */
@@ -62,6 +64,27 @@ class QueueIdTest {
     var again = cluster.lookUp(2, "jobs");
     cluster.send(2, again, "new");
     assertThat(cluster.drain(2, again)).containsExactly("new");
+  }
+
+  @Test
+  void olderQueuesOnAShardThatIsDownHoldUpNoOthers() {
+    var cluster = TestCluster.unfinalized(1, 6, 2);
+    for (int i = 0; i < 700; i++) cluster.create(1, "old-" + i);
+    cluster.kill(4, 5);
+
+    cluster.finalizeUpgrade();
+
+    cluster.eventually(6_000, 1_000, () -> shardsWithOlderQueues(cluster).equals(Set.of(1)));
+    cluster.start(4, 5);
+    cluster.eventually(30_000, 1_000, () -> shardsWithOlderQueues(cluster).isEmpty());
+  }
+
+  private static Set<Integer> shardsWithOlderQueues(TestCluster cluster) {
+    List<Queue> all = cluster.on(1, node -> node.directory().list(ACCOUNT, "", "", 1_000));
+    return all.stream()
+        .filter(queue -> queue.id() == Queue.NO_ID)
+        .map(TestCluster::shardOf)
+        .collect(Collectors.toSet());
   }
 
   @Test

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  */
 final class Chore<R> {
   private static final long ROUND_MILLIS = 1_000;
-  private static final int MOST_PER_ROUND = 256;
+  static final int MOST_PER_ROUND = 256;
 
   /**
    * One piece of the work.

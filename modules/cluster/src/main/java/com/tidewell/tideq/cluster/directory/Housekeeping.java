@@ -23,6 +23,8 @@ final class Housekeeping {
   /** For so long after a queue's hold was ended, its next hold lasts as long as a call can. */
   private static final long PATIENT_MILLIS = 60_000;
 
+  private static final QueueName BEFORE_ALL = new QueueName(0, "");
+
   private final Loop home;
   private final Catalog catalog;
   private final QueueIndex queues;
@@ -34,6 +36,8 @@ final class Housekeeping {
 
   /** When this node ended each queue's hold. Its caller may only have been slow. */
   private final Map<QueueName, Long> holdEndedMillis = new HashMap<>();
+
+  private QueueName identifiedThrough = BEFORE_ALL;
 
   Housekeeping(
       Loop home,
@@ -83,9 +87,15 @@ final class Housekeeping {
     holds.takeOver(job, entry, () -> job.succeed(entry.queue()));
   }
 
+  /** After an upgrade that is every queue, so a round lists only the next few. */
   private Stream<Chore.Task<Queue>> queuesWithoutIds() {
     if (!catalog.version().isCurrent()) return Stream.empty();
-    return queues.unidentified().stream()
+    var next =
+        queues.unidentified().tailMap(identifiedThrough, false).values().stream()
+            .limit(Chore.MOST_PER_ROUND)
+            .toList();
+    identifiedThrough = next.isEmpty() ? BEFORE_ALL : QueueName.of(next.getLast().queue());
+    return next.stream()
         .map(entry ->
             new Chore.Task<>(
                 entry.queue().version(),

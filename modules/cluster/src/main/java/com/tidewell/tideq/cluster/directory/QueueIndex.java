@@ -9,6 +9,7 @@ import com.tidewell.tideq.queue.QueueMemory;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -20,7 +21,7 @@ public final class QueueIndex {
   private final Map<Long, Queue> bySubject = new ConcurrentHashMap<>();
   private final Map<QueueName, QueueEntry> pending = new ConcurrentSkipListMap<>();
   private final Map<QueueName, QueueEntry> widened = new ConcurrentSkipListMap<>();
-  private final Map<QueueName, QueueEntry> unidentified = new ConcurrentSkipListMap<>();
+  private final NavigableMap<QueueName, QueueEntry> unidentified = new ConcurrentSkipListMap<>();
   private final RouteTable settled = new RouteTable();
   private final AtomicIntegerArray partsByShard;
   private final AtomicIntegerArray widePartsByShard;
@@ -80,8 +81,8 @@ public final class QueueIndex {
   }
 
   /** The settled ones that have no ID. */
-  Collection<QueueEntry> unidentified() {
-    return unidentified.values();
+  NavigableMap<QueueName, QueueEntry> unidentified() {
+    return unidentified;
   }
 
   Collection<QueueEntry> pending() {
