@@ -59,6 +59,17 @@ class LeavingMessagesTest {
   }
 
   @Test
+  void newLeaderThatCannotReachTheTargetDoubtsItsPredecessorsMoves() {
+    beginAMoveWhoseReplyIsLost();
+    assertThat(second.drain()).containsExactly("round");
+    shards.courierIsCut = true;
+
+    shards.failOver(0);
+
+    assertThat(first.reply(new Call.Count())).isEqualTo(UNAVAILABLE);
+  }
+
+  @Test
   void letterThatNeverLeftIsShownThoughItsTargetIsAway() {
     shards.courierIsCut = true;
     beginAMove("waits");
