@@ -50,6 +50,21 @@ on later batches leaves the last rows for ever. So the target asks, once a minut
 - **The floor cannot tell a purge from a loss.** Retention soon raises it over the numbers that a recovery leaps. So it is noted before the recovery.
 - **A floor was kept by source and target subject.** A restored catalog can give one subject to queues on two shards, and one's floor would have swallowed the other's moves. It now names the shard.
 - **A view can lack a moved message** whose body its stream had already released. An assertion to the contrary stopped a node in 1 of the first 200 seeds.
+- **A recovered shard could not serve after one round of questions.** It takes no message until a second replica votes, so clients would have seen its queues without the moves that were owed. They now wait for up to 30 s.
+
+## How it was checked
+
+Each rule was taken out in turn, and a check had to fail.
+
+| Without | Caught by |
+|---|---|
+| Keeping the body until every replica has the arrival | 12 of 27 loss seeds |
+| The recall | 2 of 30 loss seeds |
+| Waiting for the source's replicas before forgetting | `SettlingTest` |
+| The loss note, the list of messages that moved on, the forwarding record, or the wait of a FIFO queue's new moves | `UndoneMovesTest` |
+| A new leader's doubt | Nothing at first, since that leader soon sent the batch itself. `LeavingMessagesTest` gained a case. |
+
+An older planted bug also survived, as its test dropped a replica before the move had begun. The test now waits for the move.
 
 ## What it costs
 

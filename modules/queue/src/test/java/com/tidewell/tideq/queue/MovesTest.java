@@ -406,7 +406,10 @@ class MovesTest {
     shards.restartAll();
     shards.courierDelayMillis = 2_000;
     dead.call(new Call.StartTask(7, null, 0));
-    shards.simulation.runFor(1_000);
+    while (dead.ownTally().inFlight() == 0) shards.simulation.runFor(100);
+    shards.simulation.runFor(500);
+    // Sending the move has read the profile. Another queue's takes its place.
+    var _ = shards.queueOn(1, STANDARD);
 
     var leaving = shards.local(shards.leader(1), 1);
     leaving.loop().execute(leaving.drop());
