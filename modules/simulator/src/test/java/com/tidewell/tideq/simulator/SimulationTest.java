@@ -76,6 +76,11 @@ class SimulationTest {
   }
 
   @Test
+  void promisesHoldBeforeAndWhileAnUpgradeIsFinalized() {
+    assertThat(passing(Shape.FIRST_UPGRADED_SEED, 100).tally()).containsKey("finalizations");
+  }
+
+  @Test
   void promisesHoldWhileShardsChangeCells() {
     var _ = passing(Shape.FIRST_DIVIDED_SEED, 30);
   }

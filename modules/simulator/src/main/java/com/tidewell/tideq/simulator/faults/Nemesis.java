@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.faults;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.world.Dice;
@@ -20,6 +21,7 @@ public final class Nemesis {
   private final Dice dice;
   private final Outages outages;
   private final Partitions partitions;
+  private final Operator operator;
   private final List<Fault> faults = new ArrayList<>();
 
   public Nemesis(World world, History history) {
@@ -27,7 +29,7 @@ public final class Nemesis {
     dice = world.dice;
     outages = new Outages(world);
     partitions = new Partitions(world, history);
-    var operator = new Operator(world);
+    operator = new Operator(world);
     var loss = new DataLoss(world, partitions, operator, this::mendAll);
     var all =
         List.of(
@@ -64,6 +66,9 @@ public final class Nemesis {
 
   /** Strikes once, mostly at a leader, and lets a moment pass. */
   public void strike() {
+    // Some runs end before it comes, and so meet all their faults with the last release's forms.
+    if (world.shape.foundingVersion() < ClusterVersion.CURRENT && dice.oneIn(12))
+      operator.finalizeUpgrade();
     var fault = dice.anyOf(faults);
     var anyone = dice.anyOf(world.machines());
     var victim = dice.oneIn(2) ? world.leader(dice.anyOf(world.groups())).orElse(anyone) : anyone;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.faults;
 
+import java.util.stream.Collectors;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.simulator.world.Dice;
@@ -56,6 +57,14 @@ final class Operator {
           joining = added;
           if (added) world.addMachine();
         });
+  }
+
+  /** Names every node as gone, so that no fault holds it up. */
+  void finalizeUpgrade() {
+    var all = world.machines().stream().map(Machine::id).collect(Collectors.toSet());
+    ask(
+        admin -> admin.finalizeUpgrade(all),
+        answered -> world.trace.count(answered ? "finalizations" : "finalizations cut short", 1));
   }
 
   /** Says whether the request succeeded, unless the node that took it dies. */

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.world;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simkit.SimProcess;
@@ -22,7 +23,7 @@ public final class Machine {
     this.world = world;
     disk = new SimDisk(world.simulation);
     var formatter = new SimProcess(world.simulation);
-    NodeStorage.format(disk.mount(formatter));
+    NodeStorage.format(disk.mount(formatter), id < world.shape.joiner() ? world.shape.foundingVersion() : ClusterVersion.PREVIOUS);
     formatter.kill();
     disk.stopOnFailure();
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.world;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.placement.Cells;
@@ -20,9 +21,13 @@ public record Shape(
     long replaceAfterMillis,
     StorageSettings storage,
     RaftSettings raft,
-    Weighing weighing) {
+    Weighing weighing,
+    int foundingVersion) {
   /** Lower seeds are left as they were, so that those which once failed keep their course. */
   public static final long FIRST_WEIGHED_SEED = 2_000_000;
+
+  /** A million seeds from here found their cluster on the last release's version. */
+  public static final long FIRST_UPGRADED_SEED = 4_000_000;
 
   /** From here on a cluster has the nodes and shards for two cells, or has once one joins. */
   public static final long FIRST_DIVIDED_SEED = 10_000_000;
@@ -46,7 +51,8 @@ public record Shape(
         dice.oneIn(2) ? dice.between(3_000, 10_000) : NodeSpec.DEFAULT_REPLACE_AFTER_MILLIS,
         drawStorage(dice),
         raft,
-        seed >= FIRST_WEIGHED_SEED ? TOUCHY : Weighing.DEFAULT);
+        seed >= FIRST_WEIGHED_SEED ? TOUCHY : Weighing.DEFAULT,
+ seed / 1_000_000 == FIRST_UPGRADED_SEED / 1_000_000 ? ClusterVersion.PREVIOUS : ClusterVersion.CURRENT);
   }
 
   NodeSpec spec(int id) {
