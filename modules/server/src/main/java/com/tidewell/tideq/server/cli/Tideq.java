@@ -35,7 +35,7 @@ import tools.jackson.databind.JsonNode;
     description = "A replicated, SQS-compatible message queue.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    version = "tideq 0.2.0",
+    version = "tideq 0.3.0",
     subcommands = {
       DevCommand.class,
       InitCommand.class,

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.simulator.faults;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Machine;

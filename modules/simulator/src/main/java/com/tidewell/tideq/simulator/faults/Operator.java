@@ -1,6 +1,5 @@
 package com.tidewell.tideq.simulator.faults;
 
-import java.util.stream.Collectors;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.simulator.world.Dice;
@@ -9,6 +8,7 @@ import com.tidewell.tideq.simulator.world.World;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Routine work on a cluster, done at the worst of times. */
 final class Operator {

@@ -23,7 +23,9 @@ public final class Machine {
     this.world = world;
     disk = new SimDisk(world.simulation);
     var formatter = new SimProcess(world.simulation);
-    NodeStorage.format(disk.mount(formatter), id < world.shape.joiner() ? world.shape.foundingVersion() : ClusterVersion.PREVIOUS);
+    NodeStorage.format(
+        disk.mount(formatter),
+        id < world.shape.joiner() ? world.shape.foundingVersion() : ClusterVersion.PREVIOUS);
     formatter.kill();
     disk.stopOnFailure();
   }

@@ -52,7 +52,9 @@ public record Shape(
         drawStorage(dice),
         raft,
         seed >= FIRST_WEIGHED_SEED ? TOUCHY : Weighing.DEFAULT,
- seed / 1_000_000 == FIRST_UPGRADED_SEED / 1_000_000 ? ClusterVersion.PREVIOUS : ClusterVersion.CURRENT);
+        seed / 1_000_000 == FIRST_UPGRADED_SEED / 1_000_000
+            ? ClusterVersion.PREVIOUS
+            : ClusterVersion.CURRENT);
   }
 
   NodeSpec spec(int id) {

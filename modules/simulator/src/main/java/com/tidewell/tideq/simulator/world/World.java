@@ -83,10 +83,17 @@ public final class World {
         .max(Comparator.comparingLong(machine -> status(machine, group).term()));
   }
 
-  /** Whether all nodes are ready and on one version, and every group has a leader and all its voters, each trusted. */
+  /**
+   * Whether all nodes are ready and on one version, and every group has a leader and all its
+   * voters, each trusted.
+   */
   public boolean isSound() {
     return machines.stream().map(Machine::boot).allMatch(World::isReady)
-        && machines.stream().map(each -> each.boot().storage().version().active()).distinct().count() == 1
+        && machines.stream()
+                .map(each -> each.boot().storage().version().active())
+                .distinct()
+                .count()
+            == 1
         && groups().stream().allMatch(this::isSound);
   }
 
