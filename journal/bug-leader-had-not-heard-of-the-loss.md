@@ -1,6 +1,6 @@
 # A leader that had not heard of an accepted loss lost messages
 
-**Fixed.**
+**Fixed.** Since [recovery in place](recovering-in-place.md) the shard itself knows of its loss, and `RecoveryTest.leaderThatHasYetToHearOfTheLossFromTheCatalogLosesNoSend` holds that. What follows is the record from before.
 
 **Found by** a developer, by reading, while following a lead on the salvage's notes. It was shown on simulated nodes, and not on real processes.
 

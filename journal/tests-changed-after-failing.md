@@ -282,8 +282,6 @@ Someone who wrote none of these changes reviewed them.
 
 ## Tests of a node's data and addresses
 
-Nobody but their author has judged these yet.
-
 | Change | Why | Now |
 |---|---|---|
 | `DataOwnershipTest`: a founder that has met nobody | It demanded that one of two equal directories start and the other not, which no code can do. | Both are refused until they are adopted, and a declined adoption changes nothing. |
@@ -294,7 +292,7 @@ Nobody but their author has judged these yet.
 
 ## Tests that rested on one draw of chance
 
-Both failed once each creation of a queue drew one random number, for its ID. Nobody but their author has judged the changes yet.
+Both failed once each creation of a queue drew one random number, for its ID.
 
 | Change | Why | Now |
 |---|---|---|
@@ -303,7 +301,7 @@ Both failed once each creation of a queue drew one random number, for its ID. No
 
 ## Tests of retries
 
-These demanded rules that [were replaced](a-retry-undoes-nothing.md). Nobody but their author has judged the changes yet.
+These demanded rules that [were replaced](a-retry-undoes-nothing.md).
 
 | Change | Why | Now |
 |---|---|---|
@@ -315,8 +313,6 @@ These demanded rules that [were replaced](a-retry-undoes-nothing.md). Nobody but
 
 ## Tests of members, and of limits
 
-Nobody but their author has judged these yet.
-
 | Change | Why | Now |
 |---|---|---|
 | `MoveSafetyTest.aMoveWhoseNewNodeDiesAfterItsOldOneGoesOnToAThird` | It watched for a move's first stage through `status`, which takes 1.5 s beside a dead node. The stage is shorter, so it saw it only by luck. | It reads the placement each millisecond, so its four delays count from the stage's very end. |
@@ -327,7 +323,7 @@ Nobody but their author has judged these yet.
 
 ## Tests of move tasks
 
-They changed with [the task's one record](one-record-for-a-move-task.md). Nobody but their author has judged these yet.
+They changed with [the task's one record](one-record-for-a-move-task.md).
 
 | Change | Why | Now |
 |---|---|---|
@@ -337,10 +333,9 @@ They changed with [the task's one record](one-record-for-a-move-task.md). Nobody
 | `WideTaskAfterLossTest` | It demanded that a task be forgotten, or stop on its sound part, after another part's loss. | Written anew for recovery in place: the task stays listed, ends rightly and moves nothing newer, and no loss undoes its cancellation. |
 | `MoveTasksTest`: starts on a queue that was created again | It watched for a call that is no longer made. | The same story, and two more orders of attempts. |
 
-
 ## Tests of the copying salvage
 
-[Recovery in place](recovering-in-place.md) makes no copy, so these could not take their steps. Nobody but their author has judged the changes yet.
+[Recovery in place](recovering-in-place.md) makes no copy, so these could not take their steps.
 
 | Change | Why | Now |
 |---|---|---|
@@ -351,8 +346,6 @@ They changed with [the task's one record](one-record-for-a-move-task.md). Nobody
 
 ## Tests of the catalog's recovery
 
-Nobody but their author has judged these yet.
-
 | Change | Why | Now |
 |---|---|---|
 | `CopyOlderThanJoinsTest`: the marked case is gone | It demanded a refusal that [no node can know to give](bug-catalog-older-than-joins.md). | `ForgottenNodeTest` demands that the forgotten nodes stop and keep their replicas, and that their messages can be served again. |
@@ -361,7 +354,7 @@ Nobody but their author has judged these yet.
 
 ## Tests that counted a message whose move was in doubt
 
-They failed once a source [no longer showed what its target may have deleted](bug-deleted-letter-shown-by-source.md). Nobody but their author has judged the changes yet.
+They failed once a source [no longer showed what its target may have deleted](bug-deleted-letter-shown-by-source.md).
 
 | Change | Why | Now |
 |---|---|---|
@@ -370,3 +363,31 @@ They failed once a source [no longer showed what its target may have deleted](bu
 | `CycleListingTest` | It listed a queue whose target's answers were all lost, which now gets 503. | `LeavingMessagesTest` loses only the answers to moves, and demands the exact listing. The 503 has a case of its own. |
 | The cut courier of `SimulatedShards` | It sent nothing, but answered as if it might have. | It answers as the router does when no attempt has left. |
 | `UndoneMovesTest` | It demanded that a message whose arrival was lost be back in its source. | It must be in its target, once. |
+
+## A review of the changes for 0.3.0
+
+An AI model that wrote none of them judged the sections from [a node's data](#tests-of-a-nodes-data-and-addresses) to [moves in doubt](#tests-that-counted-a-message-whose-move-was-in-doubt). No person has.
+It read the changed tests' differences, and ran what a row says. The rewritten `UndoneMovesTest` and the tests of move tasks it compared by their cases' names alone.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `RoomForMovesTest` | In part. Its old demand held for 100 of 100 seeds on 0.2.0, and for only 77 now, which looked like a regression. But it rested on the phase of the node's measure of its room. With that shifted, 0.2.0 fails 3 of 20. | **It was not.** Nothing demanded that a full node drop its replica. A second test now does, at 20 phases, for a node that has seen its disk fill. |
+| `BalancingTest` | Yes: the number of rounds is chance. | **It was not.** Any small gain made a round, and the whole had no bound. It now has 6.4 s for each round that the load needs, which is the old 32 s for five. |
+| `UndoneMovesTest`: two cases of a leader that has not heard of the loss | Their steps needed a copy. | **They had no heir.** `RecoveryTest` has the one of a send again. The other demanded that bodies wait for a copy. The wait that remains for a loss accepted by 0.2.0 has no test. |
+| `MoveSafetyTest`, `LossTest`, `DamagedSurvivorTest`, `DoubleAcceptanceTest`, the tests of the copying | Yes, or a right fix made their steps impossible. | Yes. `RepeatedLossTest` demands more. `DoubleAcceptanceTest` compares eras where it compared subjects. |
+| The marked tests that now state a limit | Yes: each demanded that equal histories end differently. | They hold what the manual says, and guard no promise. |
+| `SendToDeletedQueueTest`, `LatePurgeTest`, `RetriedChangeTest`, `RedriveScopeTest` | Yes. | Yes for every answer. The bound of eight questions at a time is in the code, and no longer in a test. |
+| `MovesTest`, `MoveTargetsTest`, `CycleListingTest` | Yes. | Yes: the same figures, and the 503 has its own case. |
+| The Raft module's tests, `DataOwnershipTest`, `SiteTest`, `CopiedClusterTest`, `BackupTest` | Adapted to a call, or they demanded the bug. | Yes. |
+| The simulator's `Redrives`, the harness, and `failed-seeds.txt` | No check was eased. | Stricter: a send with no answer may no longer be stored twice. One seed was added, and none taken out. |
+| The references of `SignatureFuzzTest` and `FramingFuzzTest` | They knew none of the new forms. | They allow only those forms more. |
+
+Some fixes had tests that nobody had seen fail. With the code of 0.2.0:
+
+| Test | Result |
+|---|---|
+| `InitCommandTest` | 24 of 56 cases fail, among them the alias, the spellings of a host and `1.10`. |
+| `DataOwnershipTest`, its cases of unmarked data | The three that demand a refusal of data that cannot be judged fail. |
+| `CopiedClusterTest` | The join after a move fails, and so does the copy that changed one `peer`. |
+| `LocalDiskTest.powerCutInTheFirstStartOfAnEmptyNodeSetsNothingAside` | It fails. |
+| `ContainerTest`, a start as another user | With only the old `DirectoryLock` put back, it fails: the node may not set the time of `data/lock`. |

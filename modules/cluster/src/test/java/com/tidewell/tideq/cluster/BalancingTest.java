@@ -213,10 +213,13 @@ class BalancingTest {
         120_000, () -> loads(cluster).stream().allMatch(node -> node.replicas() <= 55));
     assertThat(loads(cluster)).anyMatch(node -> node.replicaTraffic() > 150);
     // Rounds of trades follow, 6 s apart. A rest after the growth would take 90 s.
+    long startMillis = cluster.simulation.nowMillis();
+    int rounds = Math.ceilDiv(busiest(cluster) - 110, 15);
     for (int busiest = busiest(cluster); busiest > 110; busiest = busiest(cluster)) {
       int before = busiest;
       cluster.eventually(7_000, () -> busiest(cluster) < before);
     }
+    assertThat(cluster.simulation.nowMillis() - startMillis).isLessThanOrEqualTo(rounds * 6_400L);
   }
 
   /** A replica counts once its move has ended. */

@@ -10,8 +10,10 @@ import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.base.Ports;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,33 @@ class RecoveryTest extends LostShardScenario {
 
     awaitVisible(lost, 5);
     assertThat(cluster.drain(2, queue(lost))).isEqualTo(jobs);
+  }
+
+  /** The state store has finished the numbers that the stream would give out next. */
+  @Test
+  void leaderThatHasYetToHearOfTheLossFromTheCatalogLosesNoSend() {
+    var route = cluster.lookUp(4, lost);
+    starveNodeOne(Groups.stream(SHARD));
+    send(lost, 10);
+    purge(lost);
+    cluster.simulation.runFor(1_000);
+    cluster.kill(4, 5);
+    cluster.feedAll();
+    loseBothDisks();
+    List.of(4, 5).forEach(node -> cluster.starvePort(node, Ports.CATALOG));
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
+    cluster.kill(2, 3);
+    cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
+    cluster.kill(1);
+    cluster.simulation.runFor(5_000);
+
+    boolean isAcknowledged = succeeds(cluster.call(4, route, cluster.sendOf("job")));
+
+    cluster.feedAll();
+    cluster.start(1, 2, 3);
+    awaitRecovery();
+    assertThat(cluster.drain(2, queue(lost)))
+        .isEqualTo(isAcknowledged ? List.of("job") : List.of());
   }
 
   @Test

@@ -9,6 +9,8 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Moves toward nodes that have little room. */
 class RoomForMovesTest {
@@ -114,15 +116,42 @@ class RoomForMovesTest {
     return cluster.hosts(shard).stream().filter(cluster.hosts(0)::contains).toList();
   }
 
-  @Test
-  void moveToANodeThatFillsUpGoesToAnother() {
-    var cluster = new TestCluster(1, 3, 1);
+  private static Queue beginAMoveThatNodeFourHearsNothingOf(TestCluster cluster) {
     Queue queue = cluster.create(1, "orders");
     for (int i = 0; i < 100; i++) cluster.send(1, queue, LARGE);
     cluster.join(1, 4, "");
     cluster.starve(4, Groups.stream(0));
     cluster.on(1, node -> node.admin().setDraining(3, true));
     cluster.eventually(30_000, () -> cluster.hosts(0).contains(4));
+    return queue;
+  }
+
+  /** A node measures its room every 200 ms. */
+  @ParameterizedTest
+  @MethodSource("phases")
+  void nodeThatHasSeenItsDiskFillInAMoveDropsItsReplicaWhileStillFull(int phaseMillis) {
+    var cluster = new TestCluster(phaseMillis, 3, 1);
+    Queue queue = beginAMoveThatNodeFourHearsNothingOf(cluster);
+    cluster.simulation.runFor(phaseMillis);
+    cluster.disk(4).leaveFree(300 << 10);
+    cluster.simulation.runFor(200);
+    cluster.feedAll();
+
+    cluster.join(1, 5, "");
+
+    cluster.eventually(120_000, () -> cluster.hosts(0).equals(List.of(1, 2, 5)));
+    assertThat(cluster.drain(5, queue)).hasSize(100);
+  }
+
+  static IntStream phases() {
+    return IntStream.rangeClosed(1, 20).map(step -> 10 * step);
+  }
+
+  /** The bodies may come before its next measure, and take its last byte. */
+  @Test
+  void moveToANodeThatFillsUpGoesToAnother() {
+    var cluster = new TestCluster(1, 3, 1);
+    Queue queue = beginAMoveThatNodeFourHearsNothingOf(cluster);
     cluster.disk(4).leaveFree(300 << 10);
     cluster.feedAll();
 
