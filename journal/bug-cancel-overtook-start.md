@@ -1,6 +1,6 @@
 # A cancelled wide move task went on
 
-**Fixed.**
+**Fixed.** A task has since got [one record](one-record-for-a-move-task.md), and the tests below have gone into `WideTaskTest`, `LegacyTaskTest` and `MoveTasksTest`.
 
 **Found by** an independent tester of moves, by reading. A simulated cluster then showed it.
 

@@ -34,7 +34,7 @@ A node that has moved is unlinked until its peers have its address. If its name 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A copy's joined node took the port of its stopped original. Purges on the copy destroyed 50 of the original's 120 messages. | It passed the call back of both clusters, and we had dropped the comparison of founders for known nodes. | That rule is back. Two founders could form the same bridge, so no link is made if a founder differs in both `peer` and `endpoint`. | `aNodeThatHasTheFirstFounderElsewhereGetsNoLinkWithAThird` |
-| A node that was joined to a copy served the original. | It got its founders from an unedited `founding.yaml`. | `join` compares them with the cluster's. | `noNodeIsJoinedWithTheAddressOfAFounderThatIsElsewhere` |
+| A node that was joined to a copy served the original. | It got its founders from an unedited `founding.yaml`. | `join` [takes the cluster's](bug-join-after-a-move.md). | `aNodeJoinsWhereTheFoundersAreNowAndNotWhereTheyBegan` |
 | With the name server down, a restarted node refused every link. | It could call nobody back. | `HostNames` keeps the last answers in a file. | `HostNamesTest`, and the tester's script |
 | Moving one founder took an outage. | It had no link until a peer restarted, and that cost the majority. | `MoveWatch` reads the addresses in `node.yaml` again. | `aFounderThatMovesIsLinkedWithoutARestartOfItsPeers` |
 

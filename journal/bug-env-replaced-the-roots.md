@@ -1,6 +1,6 @@
 # After `env`, boto3 could not connect to a balancer with its own certificate
 
-**Fixed.**
+**Fixed,** but the fix prints a stack trace for a faulty endpoint or CA file, which is **open**.
 
 **Found by** an independent tester of clients, with the shipped HAProxy and a `publicUrl`. Every call failed with `CERTIFICATE_VERIFY_FAILED`.
 

@@ -1,6 +1,6 @@
 # A disk that came back was trusted by a follower that had helped to replace it
 
-**Fixed.** A machine that is restored with its memory is noticed in the usual case, and the rest of that is **open**.
+**Fixed.** A machine that is restored with its memory has [its own page](bug-restored-with-memory.md).
 
 **Found by** an independent review of [the fix for returning volumes](bug-volumes-brought-back.md), by reading. We then showed both on simulated nodes.
 

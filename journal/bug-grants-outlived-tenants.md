@@ -1,6 +1,6 @@
 # Grants outlived a suspension, and passed to an account's next tenant
 
-**Fixed.** That a node which is cut off accepts a revoked key is **impossible** to prevent.
+**Fixed.** That a node which is cut off accepts a revoked key is [a limit](../docs/guarantees.md#where-the-promises-end).
 
 **Found by** a review of the manual, which listed them as limits.
 
@@ -18,4 +18,4 @@ A call now carries the owner's account beside its key, for up to 6 bytes. `ShutO
 
 **What cannot be had.** Take a shard's three nodes, which stop hearing from all others. In one history the others have crashed. In another they are cut off, and have revoked a key.
 The three see the same in both. In the first they must serve, since a shard with a majority keeps serving, so they do in the second. A revocation could wait for them, but that only withholds its answer.
-The same holds for the admin actions that diagnose or mend a catalog with no majority. All others first get a current copy and check their key in it. `ShutOutTest.nodesThatAreCutOffTogetherRefuseARevokedKey` is expected to fail.
+The same holds for the admin actions that diagnose or mend a catalog with no majority. All others first get a current copy and check their key in it. `ShutOutTest.nodesThatAreCutOffTogetherAcceptARevokedKeyOnlyUntilTheCutEnds` shows the limit and its end.

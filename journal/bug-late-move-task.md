@@ -1,6 +1,6 @@
 # A refused or repeated start of a move task moved messages
 
-**Fixed.**
+**Fixed.** A task has since got [one record](one-record-for-a-move-task.md), and the tests below have gone into `WideTaskTest`, `LegacyTaskTest` and `MoveTasksTest`.
 
 **Found by** an independent tester who checked a record of requests, and a tester of repeated calls. A retry got a final 400, and its first attempt then moved the messages. A retry after a widening moved newer ones.
 

@@ -1,6 +1,6 @@
 # A held start of a move task began a second task on the name's next queue
 
-**Fixed,** within [the limits of a late receive](bug-late-receive-beside-a-deletion.md). Nothing was lost.
+**Fixed,** within [the limits of a late receive](bug-late-receive-beside-a-deletion.md). Nothing was lost. A task has since got [one record](one-record-for-a-move-task.md), and the tests below have gone into `WideTaskTest`, `LegacyTaskTest` and `MoveTasksTest`.
 
 **Found by** an independent tester of our fixes. A proxy held the first attempt for 7 s, while the retry succeeded and the dead-letter queue was deleted and created again. It then moved 20 of 20 new messages.
 

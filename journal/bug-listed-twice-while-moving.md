@@ -1,6 +1,6 @@
 # A message that went round a cycle during its own move was listed twice
 
-**Fixed.**
+**Fixed.** Its tests are now in `LeavingMessagesTest`.
 
 **Found by** a developer, by reading, while fixing [the plain case](bug-listed-twice-in-a-cycle.md). Simulated shards then showed it.
 

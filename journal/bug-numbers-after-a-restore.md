@@ -1,6 +1,6 @@
 # Sequence numbers can fall after a cold restore
 
-**Impossible** to prevent.
+**[A limit](../docs/guarantees.md#where-the-promises-end),** which no node can prevent.
 
 **Found by** the simulator, in seed 419 of `a81ad59`: see [epochs](epochs-after-a-restore.md). The numbers stay distinct. Only their order against the forgotten ones is lost.
 

@@ -1,6 +1,6 @@
 # Late calls for an ended wide move task spoiled a newer one's count, or ran it again
 
-**Fixed.**
+**Fixed.** A task has since got [one record](one-record-for-a-move-task.md), and the tests below have gone into `WideTaskTest`, `LegacyTaskTest` and `MoveTasksTest`.
 
 **Found by** an independent tester of moves: once in 1,873 rounds of racing starts and cancellations, the tasks listed 84 messages as moved where 85 were. The tester guessed this cause, and a simulated cluster shows it every time. We did not repeat the race itself.
 

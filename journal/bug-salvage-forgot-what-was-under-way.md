@@ -1,6 +1,6 @@
 # After `accept-loss`, moves hung or were made twice, and delays were forgotten
 
-**Fixed.** These were three finds with one cause: the salvage copied bodies, and knew nothing of what the engine had under way.
+**Fixed.** These were three finds with one cause: the salvage copied bodies, and knew nothing of what the engine had under way. The copying has since [gone](recovering-in-place.md), and its tests have gone into `RecoveryTest` and `RepeatedLossTest`.
 
 **Found by** independent testers of the operator's tools and of queues' life cycles.
 

@@ -1,6 +1,6 @@
 # `accept-loss` never ended for a deep queue, or one with an unreadable dead letter
 
-**Fixed.**
+**Fixed.** The copying has since [gone](recovering-in-place.md), and its tests have gone into `RecoveryTest` and `RepeatedLossTest`.
 
 **Found by** an independent tester of the operator's tools. A queue that held half of the disk filled the rest with its copy, and then could be neither drained nor purged. One flipped bit in a dead letter stopped another.
 

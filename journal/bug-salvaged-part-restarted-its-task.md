@@ -1,6 +1,6 @@
 # After a loss, a wide move task started again on the salvaged part
 
-**Fixed.**
+**Fixed.** The copying has since [gone](recovering-in-place.md), and `WideTaskAfterLossTest` was written anew.
 
 **Found by** an independent tester of recovery, in 2 of 2 runs. A slow task ran on a queue of width 2, whose second part's shard was lost and salvaged. Then 100 messages came, and the first part's leader was restarted.
 The task's total rose from 207 to 439, and it moved 45 messages that had come after its start. With no restart it moved none of them.

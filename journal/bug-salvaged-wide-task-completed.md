@@ -1,6 +1,6 @@
 # After a loss, a wide move task was listed as COMPLETED with messages left
 
-**Fixed.**
+**Fixed.** The copying has since [gone](recovering-in-place.md), and `WideTaskAfterLossTest` was written anew.
 
 **Found by** an independent tester of recovery, once: 95 of 95 moved, with 94 left. A simulated cluster shows it every time.
 

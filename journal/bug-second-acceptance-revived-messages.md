@@ -1,6 +1,6 @@
 # A loss that was accepted twice brought back a message that had moved
 
-**Fixed.**
+**Fixed.** The copying has since [gone](recovering-in-place.md), and its tests have gone into `RecoveryTest` and `RepeatedLossTest`.
 
 **Found by** the simulator's new stories of accepted losses, in seed 3000094 of that day. It was not tried on real processes.
 

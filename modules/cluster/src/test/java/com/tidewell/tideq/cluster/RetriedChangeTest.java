@@ -20,6 +20,7 @@ import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.simkit.KnownBug;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -69,6 +70,26 @@ class RetriedChangeTest {
     cluster.finish(delete(3, unique(1)));
 
     assertThat(cluster.drain(3, cluster.lookUp(3, "jobs"))).containsExactly("newer");
+  }
+
+  /** It takes tens of thousands of changes to fill a row by chance. */
+  @Test
+  @KnownBug("After a flood of its own account's changes, a retry can undo a newer change")
+  void aFloodOfChangesMakesNoRetriedDeleteANewOne() {
+    cluster.create(1, "jobs");
+    cluster.finish(delete(1, unique(1)));
+    var recreated = cluster.create(2, "jobs");
+    for (long call = 1; call <= 64; call++) {
+      long inItsRow = 1 + (call << 20);
+      cluster.finish(retain(2, 345_600, unique(inItsRow)));
+    }
+
+    var retry = delete(3, unique(1));
+
+    cluster.simulation.runUntil(retry::isDone);
+    assertThat(cluster.<List<Queue>>on(3, node -> node.directory().list(ACCOUNT, "", "", 10)))
+        .map(Queue::id)
+        .containsExactly(recreated.id());
   }
 
   @Test
