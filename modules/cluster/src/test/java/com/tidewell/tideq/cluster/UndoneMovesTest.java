@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.ArrayList;
@@ -170,6 +171,25 @@ class UndoneMovesTest extends LostShardScenario {
 
     assertThat(drain(source)).isEmpty();
     assertThat(drain(lost)).isEqualTo(arePurged ? List.of() : jobs.subList(10, 20));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void receiptOfALostArrivalIsRefusedSinceItsMessageComesAgain(
+      boolean isRedrive, boolean isSourceLostToo) {
+    var source = isSourceLostToo ? neighbour() : healthy;
+    var jobs = send(source, 10);
+    fallBehind(Behind.STREAM);
+    move(source, lost, isRedrive, 10);
+    var held = receive(lost, 10, 900);
+    cluster.simulation.runFor(200);
+
+    loseTheOthersAndRecover();
+
+    assertThat(held)
+        .extracting(message -> delete(lost, message))
+        .containsOnly(Verdict.STALE_RECEIPT);
+    assertThat(drain(lost)).isEqualTo(jobs);
   }
 
   @ParameterizedTest

@@ -165,12 +165,16 @@ final class MessageRecord implements Encodable {
     return this;
   }
 
-  /** A loss has taken its body. If it had moved, only this says where it may have ended. */
+  /**
+   * A loss has taken its body. If it had moved, only this says where it may have ended. If it had
+   * come by a move, its source will send it again, and no receipt may seem to delete it.
+   */
   @CanIgnoreReturnValue
   MessageRecord finishBodiless(long nowMillis) {
     boolean hadMoved = isMoved();
     finish(nowMillis);
     if (hadMoved) kind = FORWARDED;
+    if (Tag.isMoved(tag)) claim = 0;
     return this;
   }
 
