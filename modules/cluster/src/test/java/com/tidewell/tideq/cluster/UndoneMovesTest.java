@@ -304,6 +304,26 @@ class UndoneMovesTest extends LostShardScenario {
     assertThat(drain(healthy)).isEqualTo(jobs);
   }
 
+  /** The loss may also come before the shard has heard that they have arrived. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 6, 8, 11, 15, 20, 1_000})
+  void messagesWhoseNextMoveIsNotYetSettledAreNotMovedAgainEither(int lossAfterMillis) {
+    var jobs = send(healthy, 40);
+    fallBehind(Behind.STREAM);
+    move(healthy, lost, /* isRedrive= */ false, 40);
+    cluster.kill(3);
+    cluster.simulation.runFor(5_000);
+    startRedrive(lost, healthy, 0);
+    cluster.simulation.runFor(lossAfterMillis);
+
+    loseTheOthersAndRecover();
+    cluster.simulation.runFor(30_000);
+
+    var held = new ArrayList<>(drain(healthy));
+    held.addAll(drain(lost));
+    assertThat(held).containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void messagesThatWereDeletedAfterSeveralLostMovesStayDeleted(int trips) {

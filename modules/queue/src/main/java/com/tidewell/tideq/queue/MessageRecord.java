@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * moving:   | 3, or 1 before version 7 | history | target | redrive |
  * moved:    | 4 | history | target | redrive | there: sequence number, serial number, losses |
  * finished: | 2 | winning claim | finished |
- * the same, once a loss has taken a moved message's body:
- *           | 5 | 0 | finished | target | there: sequence number, serial number |
+ * the same, once a loss has taken the body of one that was moving or moved:
+ *           | 5 | 0 | finished | target | there, or 0: sequence number, serial number |
  * </pre>
  *
  * <p>Each ends with the message's {@link LeaseChanges}, if it has any.
@@ -166,14 +166,18 @@ final class MessageRecord implements Encodable {
   }
 
   /**
-   * A loss has taken its body. If it had moved, only this says where it may have ended. If it had
+   * A loss has taken its body. If it was leaving, only this says where it may be now. If it had
    * come by a move, its source will send it again, and no receipt may seem to delete it.
    */
   @CanIgnoreReturnValue
   MessageRecord finishBodiless(long nowMillis) {
-    boolean hadMoved = isMoved();
+    boolean mayHaveMoved = kind == MOVING || kind == MOVED;
+    if (kind == MOVING) {
+      targetSequence = 0;
+      targetSerial = 0;
+    }
     finish(nowMillis);
-    if (hadMoved) kind = FORWARDED;
+    if (mayHaveMoved) kind = FORWARDED;
     if (Tag.isMoved(tag)) claim = 0;
     return this;
   }

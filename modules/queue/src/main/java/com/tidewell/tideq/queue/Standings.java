@@ -22,8 +22,11 @@ import java.util.function.Consumer;
 final class Standings {
   private static final int LISTED_MOVES = 1024;
 
-  /** A lost message, by its place in the call, as the queue that it moved on to knows it. */
-  private record Forward(int index, Call.Sought move) {}
+  /** A floor may have passed a move that a loss undid, so none counts for a forwarded one. */
+  private static final long AFTER_EVERY_FLOOR = Long.MAX_VALUE;
+
+  /** A lost message: its place in the call, its move to this shard, and its next move. */
+  private record Forward(int index, Call.Sought lost, Call.Sought move) {}
 
   private final Shard shard;
   private final Stores stores;
@@ -66,10 +69,11 @@ final class Standings {
       if (arrival.isAbsent()
           && stores.read(exchange.subject(), move.sequence(), record)
           && record.isForwarded()) {
-        var next = new Call.Sought(0, record.arrival().sequence(), record.arrival().serial());
+        var there = record.arrival();
+        var next = new Call.Sought(move.serial(), there.sequence(), there.serial());
         forwards
             .computeIfAbsent(record.target(), _ -> new ArrayList<>())
-            .add(new Forward(arrivals.size(), next));
+            .add(new Forward(arrivals.size(), move, next));
       }
       arrivals.add(arrival);
     }
@@ -83,7 +87,7 @@ final class Standings {
         });
   }
 
-  /** Their numbers were lost with their bodies, so that queue can only say which have ended. */
+  /** A lost move stands as the next one does, so its source keeps the body until that settles. */
   private void follow(
       Exchange exchange,
       Part next,
@@ -95,11 +99,18 @@ final class Standings {
         .courier()
         .call(
             next,
-            new Call.FindMoves(shard.part(exchange.subject()), 0, sought),
+            new Call.FindMoves(shard.part(exchange.subject()), AFTER_EVERY_FLOOR, sought),
             reply -> {
               if (reply instanceof Reply.Moves found) {
-                for (int i = 0; i < forwards.size(); i++)
-                  arrivals.set(forwards.get(i).index, found.arrivals().get(i));
+                for (int i = 0; i < forwards.size(); i++) {
+                  var lost = forwards.get(i).lost;
+                  var stage = found.arrivals().get(i);
+                  arrivals.set(
+                      forwards.get(i).index,
+                      stage.isAbsent() || stage.isSettled()
+                          ? stage
+                          : Arrival.taken(lost.sequence(), lost.serial()));
+                }
               }
               heard.accept(reply instanceof Reply.Moves);
             });
@@ -109,7 +120,7 @@ final class Standings {
     var row = stream.inbox().find(channel, move.number());
     if (row != null) return standing(row);
     boolean hasEnded =
-        (move.number() != 0 && stream.inbox().isForgotten(channel, sourceLosses, move.number()))
+        stream.inbox().isForgotten(channel, sourceLosses, move.number())
             || LossNotes.hadEnded(stores, channel.subject(), move.sequence())
             || shard.recall().hasMovedOn(channel.subject(), move.serial());
     return hasEnded ? Arrival.SETTLED : Arrival.ABSENT;
