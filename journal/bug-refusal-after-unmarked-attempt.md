@@ -1,7 +1,8 @@
 # A refusal can follow an unmarked attempt that took effect
 
 **Fixed** for visibility changes, and for a send with an invocation ID whose queue or grant has gone. The last cases came with [the rework](a-retry-undoes-nothing.md), which overtook the tables below for wide queues, doubtful IDs and lost rights.
-With no ID, a dedup ID or a lost key, and for other calls to a deleted queue, it is one of the [limits](../docs/guarantees.md#retries): a repeat and a new call meet the same state.
+A send with a dedup ID was at first left out, as a new call with that ID finds the same key. But 503 is true of both, so its owner gets that too: `RetriesTest.norIsOneWithADedupIdThoughOnlyItsOwnerLearnsOfThat`. Another account would learn from it what the owner has sent.
+With no ID, a partner's dedup ID or a lost key, and for other calls to a deleted queue, it is one of the [limits](../docs/guarantees.md#retries): a repeat and a new call meet the same state.
 
 **Found by** ourselves, in [refusals after a repeat](refusals-after-a-repeat.md). We later showed it for a send on real processes.
 

@@ -46,7 +46,7 @@ final class FakeCatalog implements Directory, Admin {
   private final Map<QueueName, Queue> staleCopy = new HashMap<>();
   private long lastSubject;
 
-  /** The keys of the sends that the deleted queue with subject 1 has stored. */
+  /** The keys of the sends that the deleted queue with the last subject has stored. */
   List<DedupKey> formerSends = List.of();
 
   /** How much memory the latest call was said to pin. */
@@ -209,7 +209,7 @@ final class FakeCatalog implements Directory, Admin {
   public CompletableFuture<Boolean> mayHaveStored(
       long account, String name, LongFunction<List<DedupKey>> keysFor) {
     return completedFuture(
-        keysFor.apply(1).stream()
+        keysFor.apply(lastSubject).stream()
             .anyMatch(key ->
                 formerSends.stream()
                     .anyMatch(sent ->

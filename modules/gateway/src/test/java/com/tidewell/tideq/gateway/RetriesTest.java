@@ -221,6 +221,31 @@ class RetriesTest {
     assertThat(node.exchange(send.apply("new")).status()).isEqualTo(400);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"queue", "messageGroup"})
+  void norIsOneWithADedupIdThoughOnlyItsOwnerLearnsOfThat(String scope) {
+    var attributes =
+        "{'FifoQueue':'true','ContentBasedDeduplication':'true','DeduplicationScope':'%s'}"
+            .formatted(scope);
+    node.call("CreateQueue", "{'QueueName':'a.fifo','Attributes':" + attributes + "}");
+    String queue = "{'QueueUrl':'http://host/111122223333/a.fifo'";
+    String byContent = queue + ",'MessageGroupId':'g','MessageBody':'hello'}";
+    var sends = List.of(byContent, byContent.replace("}", ",'MessageDeduplicationId':'hello'}"));
+    for (String send : sends)
+      assertThat(node.call("SendMessage", send, attempt(BOTO, 1)).status()).isEqualTo(200);
+    node.catalog.formerSends = node.shards.sentKeys();
+    node.call("DeleteQueue", queue + "}");
+
+    for (String send : sends) {
+      String strangers =
+          node.request(FakeCatalog.STRANGER, "AmazonSQS.SendMessage", send, attempt(BOTO, 1));
+      String fresh = send.replace("hello", "new");
+      assertThat(node.call("SendMessage", send, attempt(BOTO, 1)).status()).isEqualTo(503);
+      assertThat(node.call("SendMessage", fresh, attempt(BOTO, 1)).status()).isEqualTo(400);
+      assertThat(node.exchange(strangers).status()).isEqualTo(400);
+    }
+  }
+
   @Test
   void withNoIdItIsANewCallAndIsToldSo() {
     String send = node.request("SendMessage", SEND);

@@ -61,7 +61,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
    * Whether an attempt that it may repeat, unmarked, took effect before its queue or its grant
    * went.
    */
-  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name) {
+  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name, boolean isGone) {
     return CompletableFuture.completedFuture(false);
   }
 
@@ -269,7 +269,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
       if (failure == null || !Refusals.deniesTheQueue(failure)) end(failure, true);
       else
         CompletableFuture.completedFuture(name)
-            .thenCompose(this::mayRepeatASuccess)
+            .thenCompose(_ -> mayRepeatASuccess(name, Refusals.isNotFound(failure)))
             .whenComplete((met, unknown) -> {
               if (unknown == null && met) exchange().attempts().markInDoubt();
               end(unknown == null ? failure : unknown, true);

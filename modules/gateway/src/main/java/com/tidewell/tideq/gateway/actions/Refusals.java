@@ -101,7 +101,7 @@ public final class Refusals {
     return isNotFound(failure) || isError(failure, SqsError.ACCESS_DENIED);
   }
 
-  private static boolean isNotFound(Throwable failure) {
+  static boolean isNotFound(Throwable failure) {
     return is(failure, Refusal.NO_SUCH_QUEUE) || isError(failure, SqsError.QUEUE_DOES_NOT_EXIST);
   }
 

@@ -102,24 +102,38 @@ final class Send extends EntryAction<SendEntry> {
             draft.key);
   }
 
-  /** Only a key that is made from an invocation ID tells a repeat from a new call. */
+  /** Only the owner may ask for dedup IDs, as the answer tells what others have sent. */
   @Override
-  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name) {
+  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name, boolean isGone) {
     var exchange = exchange();
     if (exchange.mayHaveActed() || !exchange.invocation().hasId())
       return CompletableFuture.completedFuture(false);
-    return exchange.directory().mayHaveStored(name.account(), name.name(), this::unnamedKeysIn);
+    boolean namedToo = isGone && name.account() == exchange.account();
+    boolean isFifo = QueueName.isFifo(name.name());
+    return exchange
+        .directory()
+        .mayHaveStored(name.account(), name.name(), subject -> keysIn(subject, namedToo, isFifo));
   }
 
-  private List<DedupKey> unnamedKeysIn(long firstSubject) {
+  /** The queue's settings have gone with it, so these are the keys under any of them. */
+  private List<DedupKey> keysIn(long firstSubject, boolean namedToo, boolean isFifo) {
     var keys = new ArrayList<DedupKey>();
     try {
       read(exchange().parse());
       for (int i = 0; i < count(); i++) {
         var entry = entry(i);
-        if (entry.unreadable != null || draft(entry).hasGivenDedupId) continue;
+        if (entry.unreadable != null) continue;
+        var draft = draft(entry);
+        var key = draft.key;
+        draft.settleDedupId(isFifo);
+        if (namedToo && !draft.payload.dedupId.isEmpty()) {
+          for (boolean perGroup : isFifo ? List.of(false, true) : List.of(false)) {
+            exchange().context().keys().namedSend(firstSubject, draft.payload, perGroup, key);
+            keys.add(key.toRecord());
+          }
+        }
+        if (draft.hasGivenDedupId) continue;
         setUnnamedKey(entry, firstSubject);
-        var key = draft(entry).key;
         // A doubtful tag names one request, and would not find that of its repeat.
         long tag = AttemptTag.isDoubtful(key.attempt()) ? AttemptTag.ANY : key.attempt();
         keys.add(new DedupKey(key.high(), key.low(), tag));
