@@ -367,7 +367,7 @@ They failed once a source [no longer showed what its target may have deleted](bu
 ## A review of the changes for 0.3.0
 
 An AI model that wrote none of them judged the sections from [a node's data](#tests-of-a-nodes-data-and-addresses) to [moves in doubt](#tests-that-counted-a-message-whose-move-was-in-doubt). No person has.
-It read the changed tests' differences, and ran what a row says. The rewritten `UndoneMovesTest` and the tests of move tasks it compared by their cases' names alone.
+It read the changed tests' differences, and ran what a row says. It knew the deleted tests of the copying and of wide tasks mostly by their names, and read what replaces them.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -375,6 +375,7 @@ It read the changed tests' differences, and ran what a row says. The rewritten `
 | `BalancingTest` | Yes: the number of rounds is chance. | **It was not.** Any small gain made a round, and the whole had no bound. It now has 6.4 s for each round that the load needs, which is the old 32 s for five. |
 | `UndoneMovesTest`: two cases of a leader that has not heard of the loss | Their steps needed a copy. | **They had no heir.** `RecoveryTest` has the one of a send again. The other demanded that bodies wait for a copy. The wait that remains for a loss accepted by 0.2.0 has no test. |
 | `MoveSafetyTest`, `LossTest`, `DamagedSurvivorTest`, `DoubleAcceptanceTest`, the tests of the copying | Yes, or a right fix made their steps impossible. | Yes. `RepeatedLossTest` demands more. `DoubleAcceptanceTest` compares eras where it compared subjects. |
+| The rest of `UndoneMovesTest`, the tests of move tasks, and `ConsoleTest` | Yes. They demanded a copy, a task on each part, or the word "failed". | Yes. Amid a redrive each message must now come exactly once, where it could be in both queues. |
 | The marked tests that now state a limit | Yes: each demanded that equal histories end differently. | They hold what the manual says, and guard no promise. |
 | `SendToDeletedQueueTest`, `LatePurgeTest`, `RetriedChangeTest`, `RedriveScopeTest` | Yes. | Yes for every answer. The bound of eight questions at a time is in the code, and no longer in a test. |
 | `MovesTest`, `MoveTargetsTest`, `CycleListingTest` | Yes. | Yes: the same figures, and the 503 has its own case. |
