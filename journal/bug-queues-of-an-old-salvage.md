@@ -1,6 +1,6 @@
 # Queues that an earlier release had salvaged stayed broken after the upgrade
 
-**Fixed.** `FormerSalvage` marks every queue of such a shard as one that may hold delays and arrivals. A dead letter with no source name goes to its queue's only source on that shard. With several there, nothing stored says which was which, so the task fails and needs a `DestinationArn`. What follows is the record from before.
+**Fixed.** `FormerSalvage` marks every queue of such a shard as one that may hold delays and arrivals. A dead letter with no source name goes to its queue's only source on that shard. With several there, nothing stored says which was which, so the task fails and needs a `DestinationArn`. `FormerSalvageTest` opens a cluster that the real 0.1.0 salvaged. What follows is the record from before.
 
 Then: open, and it has no test yet.
 
