@@ -40,6 +40,42 @@ class RecoveryTest extends LostShardScenario {
     assertThat(call(healthy, new Call.Count()).inFlight()).isZero();
   }
 
+  /** Node 4 has got the other group back when node 5 loses its disk. Node 1 is behind in this one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossOfOneGroupLeavesTheOtherAsItIs(boolean losesStream) {
+    int group = losesStream ? Groups.stream(SHARD) : Groups.state(SHARD);
+    var early = send(lost, 6);
+    starveNodeOne(group);
+    var late = send(lost, 3, 0, " late");
+    var held = receive(lost, 10, 600);
+    for (int i : List.of(0, 2, 6)) delete(lost, held.get(i));
+    cluster.simulation.runFor(2_000);
+    cluster.wipe(4);
+    cluster.starve(4, group);
+    cluster.start(4);
+    cluster.simulation.runFor(10_000);
+    cluster.wipe(5);
+    cluster.start(5);
+    cluster.simulation.runFor(5_000);
+    cluster.feedAll();
+
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
+    awaitRecovery();
+    cluster.eventually(120_000, () -> isRebuilt(4) && isRebuilt(5));
+
+    var shard = cluster.node(4).shards().getLast();
+    assertThat(shard.stream().losses() > 0).isEqualTo(losesStream);
+    assertThat(shard.state().losses() > 0).isEqualTo(!losesStream);
+    var expected = new ArrayList<>(List.of(early.get(1)));
+    expected.addAll(early.subList(3, 6));
+    if (losesStream) assertThat(call(lost, new Call.Count()).inFlight()).isEqualTo(4);
+    else expected.addAll(late.subList(1, 3));
+    expected.addAll(send(lost, 5, 0, " after"));
+    cluster.simulation.runFor(600_000);
+    assertThat(cluster.drain(2, queue(lost))).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
   @Test
   void redriveToTheLostShardGoesOnOnceItHasRecovered() {
     var jobs = send(healthy, 100);
