@@ -37,7 +37,7 @@ All but the chosen ones were only reasoned about.
 A copy that release 0.2 left half done has messages in two subjects, and no leap can join them. So a small copier stays: `FormerSalvage` and `FormerCopy`. It writes only the old forms, and needs no finalize.
 A subject that awaits it has no view, which replaced the old hooks in the sweeper, the mover and the tasks. `FormerSalvageTest` opens such a cluster, which the real 0.2.0 made and which was killed at message 258 of 910.
 
-It does not read the notes by which 0.2 followed a copy through a second loss. So if a second loss undid a finished copy, and the copy after that is half done too, 0.2 must finish it. The changelog says so.
+At first it did not read the notes by which 0.2 followed a copy through a second loss, and [lost messages](finishing-an-old-salvage.md).
 
 ## Costs
 

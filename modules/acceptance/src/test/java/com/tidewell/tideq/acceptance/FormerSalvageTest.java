@@ -25,11 +25,12 @@ class FormerSalvageTest {
       DevCluster.ROOT.resolve("modules/acceptance/src/test/salvages");
 
   /**
-   * Release 0.2 accepted the loss of its only shard, and was killed while it copied the queue {@code
-   * big}. Some other queues were copied, and some not begun. Every body begins with its number.
+   * Release 0.2 accepted the loss of its only shard, and was killed while it copied the queue
+   * {@code big}. Some other queues were copied, and some not begun. Every body begins with its
+   * number.
    *
-   * <p>In {@code big} and the small queues, every third message had been deleted and the others were
-   * in flight. A task was moving 300 messages from {@code dead} to {@code moved}.
+   * <p>In {@code big} and the small queues, every third message had been deleted and the others
+   * were in flight. A task was moving 300 messages from {@code dead} to {@code moved}.
    */
   @Test
   void salvageThatAnEarlierReleaseLeftHalfDoneIsFinished() throws Exception {

@@ -40,7 +40,9 @@ class RecoveryTest extends LostShardScenario {
     assertThat(call(healthy, new Call.Count()).inFlight()).isZero();
   }
 
-  /** Node 4 has got the other group back when node 5 loses its disk. Node 1 is behind in this one. */
+  /**
+   * Node 4 has got the other group back when node 5 loses its disk. Node 1 is behind in this one.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lossOfOneGroupLeavesTheOtherAsItIs(boolean losesStream) {

@@ -98,6 +98,22 @@ final class TestCluster {
     return new TestCluster(seed, shards, Cells.UNBOUNDED, founders, ClusterVersion.PREVIOUS);
   }
 
+  /** Starts on the disks that the founders had at that time of another simulation. */
+  TestCluster(long seed, int shards, long stoppedMillis, List<SimDisk.Image> disks) {
+    foundingVersion = ClusterVersion.PREVIOUS;
+    this.shards = shards;
+    cellSize = Cells.UNBOUNDED;
+    founders = IntStream.rangeClosed(1, disks.size()).mapToObj(id -> founder(id, "")).toList();
+    simulation = new Simulation(seed);
+    network = new SimNetwork(simulation);
+    simulation.runFor(stoppedMillis);
+    for (var founder : founders) {
+      machines.put(founder.id(), new Machine(new SimDisk(simulation)));
+      disk(founder.id()).rollBack(disks.get(founder.id() - 1));
+    }
+    start(founders.stream().mapToInt(Founder::id).toArray());
+  }
+
   private TestCluster(long seed, int shards, int cellSize, List<Founder> founders, int version) {
     foundingVersion = version;
     this.shards = shards;

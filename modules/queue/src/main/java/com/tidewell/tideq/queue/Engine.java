@@ -49,8 +49,19 @@ public interface Engine {
      */
     Part successorOf(Part part, String name, long neighbour);
 
-    /** Whether an earlier release has closed the subject, and its {@link FormerCopy} is to come. */
+    /**
+     * Whether an earlier release has closed the subject, and a {@link FormerCopy} of it or of one
+     * of its heirs is to come.
+     */
     boolean awaitsCopy(int shard, long subject);
+
+    /** The subject that it was copied to after such a loss, then that one's heir, and so on. */
+    List<Long> heirsOf(long subject);
+
+    /**
+     * Whether a loss came amid the copy to it, so that a number may have stood for two messages.
+     */
+    boolean isRefilled(long subject);
 
     /** Whether an earlier release accepted a loss on that shard after a queue got that version. */
     boolean hasLossAfter(int shard, long version);

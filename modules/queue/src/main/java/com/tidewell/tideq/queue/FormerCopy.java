@@ -5,7 +5,6 @@ import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.WriteListener;
@@ -22,7 +21,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Finishes what an earlier release began after a loss: the copy of a closed subject's live messages
  * to a fresh one, in order and once each. It writes only that release's forms. The closed subject
- * is sealed and has no view, so nothing else comes or goes, and any leader may repeat any step.
+ * is sealed and takes no calls, so nothing else comes or goes, and any leader may repeat any step.
+ *
+ * <p>The stream alone says how far the copy has come. Of the rest, each message is copied unless
+ * its {@link FormerLineage} shows it to be gone.
  */
 public final class FormerCopy {
   private static final Logger LOG = LoggerFactory.getLogger(FormerCopy.class);
@@ -70,9 +72,11 @@ public final class FormerCopy {
     Runnable next =
         () -> {
           // It was loaded before this node had heard that it is closed.
-          if (shard.views().ifLoaded(from) != null) shard.views().reloaded();
+          var view = shard.views().ifLoaded(from);
+          if (view != null && !view.isDropped()) shard.views().reloaded();
           if (!stores.areConsistent()) done.accept(Outcome.WAITING);
-          else if (stores.stream().isSealed(from) && isReady(to)) new Page(from, to, done).copy();
+          else if (stores.stream().isSealed(from) && isReady(to))
+            new Page(from, to, newHandovers(), done).copy();
           else prepare(from, to, rules, done);
         };
     if (mayRun()) stores.barriers(ifSure(next, done));
@@ -90,10 +94,17 @@ public final class FormerCopy {
 
   private void prepare(long from, long to, Rules rules, Consumer<Outcome> done) {
     Runnable seal = () -> stores.stream().seal(from, outcome -> end(isDone(outcome), done));
-    stores.updateProfile(
-        to,
-        profile -> profile.configured(to, rules, /* isHeld= */ false).asCopied(),
-        ifSure(seal, done));
+    Runnable configure =
+        () ->
+            stores.updateProfile(
+                to,
+                profile -> profile.configured(to, rules, /* isHeld= */ false).asCopied(),
+                ifSure(seal, done));
+    new FormerLineage(shard, newHandovers()).noteFloor(from, ifSure(configure, done));
+  }
+
+  private FormerHandovers newHandovers() {
+    return new FormerHandovers(stores, shard.courier());
   }
 
   private Consumer<Boolean> ifSure(Runnable next, Consumer<Outcome> done) {
@@ -114,6 +125,8 @@ public final class FormerCopy {
   private final class Page implements Stream.Visitor {
     private final long from;
     private final long to;
+    private final FormerHandovers handovers;
+    private final FormerLineage lineage;
     private final Consumer<Outcome> done;
 
     /** Each has the tag that its copy is to have. */
@@ -121,51 +134,44 @@ public final class FormerCopy {
 
     private final List<Long> moving = new ArrayList<>();
     private final MessageRecord record = new MessageRecord();
-    private long first;
     private long through;
     private long bytes;
     private int steps;
 
-    Page(long from, long to, Consumer<Outcome> done) {
+    Page(long from, long to, FormerHandovers handovers, Consumer<Outcome> done) {
       this.from = from;
       this.to = to;
+      this.handovers = handovers;
       this.done = done;
+      lineage = new FormerLineage(shard, handovers);
     }
 
     void copy() {
-      stores.stream().scan(from, Math.max(floor(), stores.stream().lastNumber(to, from)), this);
-      if (steps == 0) done.accept(Outcome.COMPLETE);
+      through = lineage.lastCopied(from);
+      stores.stream().scan(from, through, this);
+      if (steps == 0 && stores.entryAfter(from, 0) == null) done.accept(Outcome.COMPLETE);
+      else if (steps == 0) release();
       else if (!moving.isEmpty())
         Gather.<Long, Boolean>all(moving, this::endMove, all -> end(!all.contains(false), done));
+      else if (handovers.hasQuestions())
+        handovers.ask(ifSure(new Page(from, to, handovers, done)::copy, done));
       else stores.readBodies(from, entries, this::append);
-    }
-
-    /** The earlier release raised it behind the copy, which a second loss may have undone. */
-    private long floor() {
-      if (!shard.names().hasLossAfter(shard.part(to).shard(), to))
-        return stores.state().floor(Spaces.messages(from)).key();
-      var own = stores.state().get(Spaces.profile(from), Spaces.OWN_FLOOR_KEY);
-      return own == null ? 0 : new Decoder(own.value()).number();
     }
 
     @Override
     public boolean visit(long sequence, long timeMillis, long tag, int bodyBytes) {
-      if (steps++ == 0) first = sequence;
+      steps++;
       through = sequence;
       stores.read(from, sequence, record);
       if (record.isMoving()) {
         moving.add(sequence);
-      } else if ((record.isAbsent() || record.isLeased()) && !isRetired(sequence)) {
+      } else if (!lineage.isGone(from, sequence)) {
         long leftMillis = timeMillis + Tag.delaySeconds(tag) * 1000L - stores.streamMillis();
         long copyTag = Tag.delayedAtMost(tag, Math.ceilDiv(Math.max(0, leftMillis), 1000));
         entries.add(new Stores.Entry(sequence, timeMillis, copyTag, bodyBytes));
         bytes += bodyBytes;
       }
       return steps < PAGE_MESSAGES && bytes < PAGE_BYTES;
-    }
-
-    private boolean isRetired(long sequence) {
-      return stores.state().retiredAfter(Spaces.messages(from), sequence - 1) == sequence;
     }
 
     /** No attempt has left since the subject was closed. So it has arrived, or it stays. */
@@ -223,7 +229,9 @@ public final class FormerCopy {
                 outcomes -> stored.accept(outcomes.stream().allMatch(FormerCopy::isDone)));
     }
 
+    /** Also what an earlier page has left. A deleted subject may never be swept again. */
     private void release() {
+      long first = Math.min(through, stores.stream().releasedThrough(from) + 1);
       stores.release(
           List.of(new Stream.Range(from, first, through)), outcome -> end(isDone(outcome), done));
     }

@@ -49,7 +49,8 @@ final class Shard implements Views.Observer {
     views = new Views(stores, this, limits, subject -> names.awaitsCopy(id, subject));
     retention = new Retention(stores);
     waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
-    sweeper = new Sweeper(stores, views, retention);
+    sweeper =
+        new Sweeper(stores, views, retention, subject -> missesALoss() || awaitsCopy(subject));
     deadLetters = new DeadLetters(this);
     var moveMemory = limits.bodyBytes().moves;
     var moveCalls = new MoveCalls(id, stores, courier, names, moveMemory);

@@ -28,6 +28,14 @@ final class Spaces {
     return subject << 1 | 1;
   }
 
+  /**
+   * See {@link FormerLineage}. The notes of {@link FormerHandovers} lie between the first of these
+   * and {@link #OWN_FLOOR_KEY}.
+   */
+  static long stretchKey(int generation, long lastSequence) {
+    return ((long) generation << 48) + lastSequence;
+  }
+
   /** See {@link LossNotes}. No other key of a profile space is as high. */
   static long lossNoteKey(long losses) {
     return (1L << 56) + losses;

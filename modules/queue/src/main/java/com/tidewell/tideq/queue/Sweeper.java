@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import com.google.common.math.LongMath;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class Sweeper {
   private final Retirement retirement;
   private final Agenda agenda;
 
+  /** Whether a {@link FormerCopy} may yet need bodies that the subject's view has as gone. */
+  private final LongPredicate isSpared;
+
   private Loop.@Nullable Timer timer;
   private long timerMillis = Chores.NEVER;
   private long pausedUntilMillis;
@@ -38,7 +42,8 @@ final class Sweeper {
   private final Runnable endOne = this::endOne;
   private boolean closed;
 
-  Sweeper(Stores stores, Views views, Retention retention) {
+  Sweeper(Stores stores, Views views, Retention retention, LongPredicate isSpared) {
+    this.isSpared = isSpared;
     this.stores = stores;
     this.loop = stores.loop();
     this.views = views;
@@ -134,6 +139,7 @@ final class Sweeper {
   }
 
   private long lead(QueueView view, Releases releases, Quota budget) {
+    if (isSpared.test(view.subject())) return Agenda.GATHER_MILLIS;
     if (retention.isDue(view)) {
       var enforced = begin();
       retention.enforce(view, _ -> enforced.run());

@@ -67,6 +67,16 @@ final class SimulatedShards {
         }
 
         @Override
+        public List<Long> heirsOf(long subject) {
+          return List.of();
+        }
+
+        @Override
+        public boolean isRefilled(long subject) {
+          return false;
+        }
+
+        @Override
         public boolean hasLossAfter(int shard, long version) {
           return false;
         }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.simkit;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,13 @@ public final class SimDisk {
     private Image(SimDirectory directory, @Nullable SimPages pages) {
       this.directory = directory;
       this.pages = pages;
+    }
+
+    /** Reads a disk that another build has left: its files, and then its pages if it has any. */
+    public static Image decode(Decoder in) {
+      var directory = new SimDirectory();
+      for (long left = in.number(); left > 0; left--) directory.put(in.text(), SimFile.decode(in));
+      return new Image(directory, in.bool() ? SimPages.decode(in) : null);
     }
   }
 

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.simkit;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -25,6 +26,14 @@ final class SimFile {
 
   SimFile(long inode) {
     this.inode = inode;
+  }
+
+  static SimFile decode(Decoder in) {
+    var file = new SimFile(in.number());
+    file.size = in.smallNumber();
+    file.data = in.bytes().toArray();
+    file.usedBytes = file.data.length;
+    return file;
   }
 
   long inode() {

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.simkit;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.disk.CorruptPagesException;
 import com.tidewell.tideq.base.disk.PageChange;
 import com.tidewell.tideq.base.disk.PageDatabase;
@@ -20,6 +21,12 @@ final class SimPages {
   private boolean corrupt;
   private boolean knownCorrupt;
   private @Nullable Bytes corruptKey;
+
+  static SimPages decode(Decoder in) {
+    var pages = new SimPages();
+    for (long left = in.number(); left > 0; left--) pages.flushed.put(in.bytes(), in.bytes());
+    return pages;
+  }
 
   /** The hook runs before each step that changes the disk. */
   PageDatabase open(Runnable beforeChange) {

@@ -66,6 +66,9 @@ public final class Tables {
   public final Table<Long, Salvage> heirs =
       new Table<>(40, NUMBER, Encoder::value, Salvage::decode);
 
+  /** By an heir that a second loss closed while it was being filled, the subject that fills it. */
+  public final Table<Long, Long> refills = new Table<>(42, NUMBER, NUMBER);
+
   /**
    * The stretches of revisions whose writes a loss of the catalog may have taken: by the last
    * revision of each, the one before its first.
@@ -107,6 +110,7 @@ public final class Tables {
           budgets,
           salvages,
           heirs,
+          refills,
           adminKeys,
           recentCalls,
           markers,

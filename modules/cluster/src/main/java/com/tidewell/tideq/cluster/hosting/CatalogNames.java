@@ -9,6 +9,7 @@ import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Terms;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -52,7 +53,27 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index, LongSupp
   @Override
   public boolean awaitsCopy(int shard, long subject) {
     return topology.isClosed(shard, subject)
-        && (index.withSubject(subject) != null || tables.salvages.get(subject) != null);
+        && (index.withSubject(subject) != null
+            || tables.salvages.get(subject) != null
+            || heirsOf(subject).stream()
+                .anyMatch(
+                    heir -> topology.isClosed(shard, heir) && index.withSubject(heir) != null));
+  }
+
+  @Override
+  public List<Long> heirsOf(long subject) {
+    var heirs = new ArrayList<Long>();
+    for (var next = tables.heirs.get(subject);
+        next != null;
+        next = tables.heirs.get(next.fresh().subject())) {
+      heirs.add(next.fresh().subject());
+    }
+    return heirs;
+  }
+
+  @Override
+  public boolean isRefilled(long subject) {
+    return tables.refills.get(subject) != null;
   }
 
   @Override

@@ -15,10 +15,12 @@ import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.queue.FormerCopy;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -28,7 +30,8 @@ import java.util.stream.Stream;
  *
  * <ol>
  *   <li>Note a fresh subject for it.
- *   <li>Copy its live messages there, and switch the queue over.
+ *   <li>Copy its live messages there, and then those that its ancestors still hold because a loss
+ *       undid their copies. Drop the ancestors, and switch the queue over.
  *   <li>Drop the old subject, and remove the note.
  * </ol>
  */
@@ -130,51 +133,81 @@ final class FormerSalvage {
     }
     var fresh = salvage.fresh();
     if (queue == null) {
-      Runnable finish =
-          () -> drop(job, subject, () -> write.accept(List.of(tables.salvages.remove(subject))));
+      Runnable finish = () -> write.accept(List.of(tables.salvages.remove(subject)));
       // The index gains the fresh subject before it loses the old, so this means a deleted queue.
-      if (index.withSubject(fresh.subject()) == null) drop(job, fresh.subject(), finish);
-      else finish.run();
+      if (index.withSubject(fresh.subject()) == null)
+        drop(job, List.of(fresh.subject(), subject), finish);
+      // It is an ancestor now, and is dropped as one.
+      else if (catalog.topology().isClosed(fresh)) finish.run();
+      else drop(job, List.of(subject), finish);
     } else if (isBeingDeleted(queue)) {
       done.run();
+    } else if (catalog.topology().isClosed(fresh) && tables.refills.get(fresh.subject()) == null) {
+      write.accept(List.of(tables.refills.put(fresh.subject(), subject)));
     } else {
+      // If a second loss has closed the fresh subject too, it is filled first and copied next.
+      var line = lineOf(subject);
       var parts = queue.parts().stream().map(part -> part.subject() == subject ? fresh : part);
       var switchOver =
           tables.queues.put(QueueName.of(queue), QueueEntry.begin(queue, parts.toList()));
       copyUntil(
           job,
           loop.nowMillis() + TURN_MILLIS,
-          next -> copy.step(subject, fresh.subject(), queue.settings().rules(), next),
+          line,
+          (from, next) -> copy.step(from, fresh.subject(), queue.settings().rules(), next),
           outcome -> {
             if (outcome == FormerCopy.Outcome.WAITING) waiting.add(subject);
-            if (outcome == FormerCopy.Outcome.COMPLETE) write.accept(List.of(switchOver));
+            if (outcome == FormerCopy.Outcome.COMPLETE)
+              drop(job, rest(line), () -> write.accept(List.of(switchOver)));
             else done.run();
           });
     }
   }
 
+  /** The subject, then the one that was copied to it, and so on. */
+  private List<Long> lineOf(long subject) {
+    var line = new ArrayList<>(List.of(subject));
+    // An heir is newer than its ancestor.
+    for (var row : tables.heirs.sorted().headMap(subject, false).descendingMap().entrySet()) {
+      if (row.getValue().fresh().subject() == line.getLast()) line.add(row.getKey());
+    }
+    return line;
+  }
+
   private void copyUntil(
       Job<?> job,
       long endMillis,
-      Consumer<Consumer<FormerCopy.Outcome>> step,
+      List<Long> sources,
+      BiConsumer<Long, Consumer<FormerCopy.Outcome>> step,
       Consumer<FormerCopy.Outcome> done) {
-    step.accept(outcome ->
-        job.resume(() -> {
-          if (outcome == FormerCopy.Outcome.ADVANCED && loop.nowMillis() < endMillis)
-            copyUntil(job, endMillis, step, done);
-          else done.accept(outcome);
-        }));
+    step.accept(
+        sources.getFirst(),
+        outcome ->
+            job.resume(() -> {
+              if (outcome == FormerCopy.Outcome.COMPLETE && sources.size() > 1)
+                copyUntil(job, endMillis, rest(sources), step, done);
+              else if (outcome == FormerCopy.Outcome.ADVANCED && loop.nowMillis() < endMillis)
+                copyUntil(job, endMillis, sources, step, done);
+              else done.accept(outcome);
+            }));
   }
 
   /** A drop that fails lets the job run out. */
-  private void drop(Job<?> job, long subject, Runnable next) {
-    if (!copy.mayRun()) return;
-    CatalogSettings.drop(
-        engine,
-        subject,
-        dropped -> {
-          if (dropped) job.resume(next);
-        });
+  private void drop(Job<?> job, List<Long> subjects, Runnable next) {
+    if (subjects.isEmpty()) {
+      next.run();
+    } else if (copy.mayRun()) {
+      CatalogSettings.drop(
+          engine,
+          subjects.getFirst(),
+          dropped -> {
+            if (dropped) job.resume(() -> drop(job, rest(subjects), next));
+          });
+    }
+  }
+
+  private static List<Long> rest(List<Long> subjects) {
+    return subjects.subList(1, subjects.size());
   }
 
   private boolean isBeingDeleted(Queue queue) {
