@@ -325,6 +325,36 @@ class UndoneMovesTest extends LostShardScenario {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nextMoveMayStayUnsettledForLongerThanRecordsAreKept(boolean doesLeadChange) {
+    var jobs = send(healthy, 40);
+    fallBehind(Behind.STREAM);
+    move(healthy, lost, /* isRedrive= */ false, 40);
+    cluster.network.isolate(3);
+    cluster.simulation.runFor(3_000);
+    cluster.starve(3, Groups.stream(0));
+    cluster.network.heal();
+    cluster.simulation.runFor(3_000);
+    move(lost, healthy, /* isRedrive= */ true, 40);
+    cluster.kill(4, 5);
+    cluster.feedAll();
+    cluster.starve(3, Groups.stream(0));
+
+    acceptLoss();
+    awaitRecovery();
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+    if (doesLeadChange) {
+      int leader = cluster.leader(SHARD);
+      cluster.kill(leader);
+      cluster.start(leader);
+    }
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+
+    assertThat(drain(lost)).isEmpty();
+    assertThat(drain(healthy)).isEqualTo(jobs);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void messagesThatWereDeletedAfterSeveralLostMovesStayDeleted(int trips) {
     var target = neighbour();

@@ -56,6 +56,9 @@ final class Recall {
   /** Serial numbers, by subject. They are kept for as long as a finished record would be. */
   private final Map<Long, SequenceSet> movedOn = new HashMap<>();
 
+  /** In the state store's time, or 0 until this leader first needs it. */
+  private long followedMillis;
+
   Recall(Shard shard) {
     this.shard = shard;
     stores = shard.stores();
@@ -87,10 +90,22 @@ final class Recall {
     return serials != null && serials.contains(serial);
   }
 
+  /** A source still waits for a move that only a forwarded record leads to. */
+  void noteFollowed() {
+    followedMillis = stores.stateMillis();
+  }
+
+  /** When a forwarded record was last needed. A new leader must assume that one just was. */
+  long followedMillis() {
+    if (followedMillis == 0) noteFollowed();
+    return followedMillis;
+  }
+
   /** The lead has changed, or the views have been thrown away. */
   void restart() {
     running = null;
     movedOn.clear();
+    followedMillis = 0;
     if (!shard.leads() || shard.views().areSuspended() || hasReached(HEARD_ALL)) return;
     running = new Run(!hasReached(ASKED_ALL));
     stores.loop().execute(running::askOnceLoaded);

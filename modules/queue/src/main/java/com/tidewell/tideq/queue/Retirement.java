@@ -4,6 +4,7 @@ import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -22,12 +23,17 @@ final class Retirement {
 
   private final Stores stores;
   private final Supplier<Runnable> begin;
+
+  /** See {@link Recall#followedMillis}. */
+  private final LongSupplier followedMillis;
+
   private final MessageRecord record = new MessageRecord();
 
   /** {@code begin} gives what to run when a search's writes have their outcomes. */
-  Retirement(Stores stores, Supplier<Runnable> begin) {
+  Retirement(Stores stores, Supplier<Runnable> begin, LongSupplier followedMillis) {
     this.stores = stores;
     this.begin = begin;
+    this.followedMillis = followedMillis;
   }
 
   /** Searches on if it is time, and returns whether it did. */
@@ -131,6 +137,8 @@ final class Retirement {
     private long dueMillis(long key) {
       if (!record.isFinished())
         return record.isLeased() && key <= view.floor() ? nowMillis : Chores.NEVER;
+      if (record.isForwarded() && !view.isDropped())
+        return followedMillis.getAsLong() + Chores.KEEP_FINISHED_MILLIS;
       // A deleted queue answers no repeated delete.
       if (view.isDropped()) return nowMillis;
       return record.finishedMillis() + Chores.KEEP_FINISHED_MILLIS;

@@ -50,7 +50,12 @@ final class Shard implements Views.Observer {
     retention = new Retention(stores);
     waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
     sweeper =
-        new Sweeper(stores, views, retention, subject -> missesALoss() || awaitsCopy(subject));
+        new Sweeper(
+            stores,
+            views,
+            retention,
+            subject -> missesALoss() || awaitsCopy(subject),
+            () -> recall().followedMillis());
     deadLetters = new DeadLetters(this);
     var moveMemory = limits.bodyBytes().moves;
     var moveCalls = new MoveCalls(id, stores, courier, names, moveMemory);

@@ -94,6 +94,7 @@ final class Standings {
       List<Forward> forwards,
       List<Arrival> arrivals,
       Consumer<Boolean> heard) {
+    shard.recall().noteFollowed();
     var sought = forwards.stream().map(Forward::move).toList();
     shard
         .courier()

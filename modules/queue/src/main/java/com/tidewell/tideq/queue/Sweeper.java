@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +43,19 @@ final class Sweeper {
   private final Runnable endOne = this::endOne;
   private boolean closed;
 
-  Sweeper(Stores stores, Views views, Retention retention, LongPredicate isSpared) {
+  Sweeper(
+      Stores stores,
+      Views views,
+      Retention retention,
+      LongPredicate isSpared,
+      LongSupplier followedMillis) {
     this.isSpared = isSpared;
     this.stores = stores;
     this.loop = stores.loop();
     this.views = views;
     this.retention = retention;
     this.agenda = new Agenda(views);
-    this.retirement = new Retirement(stores, this::begin);
+    this.retirement = new Retirement(stores, this::begin, followedMillis);
   }
 
   /** What is in a view's window takes no memory, and can wait for a promotion. */
