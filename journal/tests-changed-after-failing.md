@@ -392,3 +392,11 @@ Some fixes had tests that nobody had seen fail. With the code of 0.2.0:
 | `CopiedClusterTest` | The join after a move fails, and so does the copy that changed one `peer`. |
 | `LocalDiskTest.powerCutInTheFirstStartOfAnEmptyNodeSetsNothingAside` | It fails. |
 | `ContainerTest`, a start as another user | With only the old `DirectoryLock` put back, it fails: the node may not set the time of `data/lock`. |
+
+## A founder that could not be ready
+
+`CopiedClusterTest.aFounderAtNewAddressesGetsNoLinkWithAJoinedNodeOfTheOriginal` failed once, on a machine with four times as many runnable threads as cores: node 1 never became ready.
+The test joins a second node to a cluster of one, stops the first, and restarts it where the second must refuse it. About 3 s after the join the second node has a vote, and the first is then rightly unready without it.
+So the test raced the planner. 0.2.0 behaves the same: with the stop held back until then, its node 1 was not ready after 25 s. The test now waits for that node to answer, and its assertions are unchanged.
+
+In the same run `StockClientsFailoverTest` found that the lead had moved before it could kill the leader. That is its set-up, and a starved leader is meant to hand over. It was left as it is.

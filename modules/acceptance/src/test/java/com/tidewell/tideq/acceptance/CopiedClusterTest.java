@@ -36,7 +36,8 @@ class CopiedClusterTest {
       var moved = "127.0.0.1:" + FreePorts.take(1);
       edit(cluster, 1, text -> text.replace(old, moved));
       cluster.restart(1);
-      cluster.awaitReady(1);
+      // The joined node may have a vote by now.
+      cluster.awaitLive(1);
 
       assertThat(isUp(cluster, joined)).isFalse();
       assertThat(newDir.resolve("node.log")).content().contains("a copy of the cluster");

@@ -191,10 +191,19 @@ final class DevCluster implements AutoCloseable {
   }
 
   void awaitReady(int node) throws InterruptedException {
+    awaitHealth(node, "ready");
+  }
+
+  /** For a node that may have no majority. */
+  void awaitLive(int node) throws InterruptedException {
+    awaitHealth(node, "live");
+  }
+
+  private void awaitHealth(int node, String state) throws InterruptedException {
     await(
-        "node " + node + " is ready",
+        "node " + node + " is " + state,
         () ->
-            get(node, "/health/ready", null)
+            get(node, "/health/" + state, null)
                 .handle((response, _) -> response != null && response.statusCode() == 200)
                 .join());
   }
