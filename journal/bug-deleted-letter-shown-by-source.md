@@ -11,3 +11,6 @@
 **Test.** `LeavingMessagesTest`.
 
 **Cost.** A source's counts fail while a target that may have its last batch is down. Sends, receives and deletes go on.
+
+A new leader must assume that its predecessor sent the batch, so this also hits moves that began after their target went down. On real processes with 8 of 20 shards down, 30 of 30 such sources answered their counts.
+After each live node had been paused for 3 s, 30 of 30 answered 503, and all still took sends. A note in the log before a batch's first attempt would tell these apart, at one more write for each batch. It was not tried.
