@@ -73,6 +73,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [An epoch after every full stop](epochs-after-a-restore.md)
 - [Going on after a majority has lost its data](accepting-a-loss.md)
 - [Recovering a shard in place](recovering-in-place.md)
+- [Breaking the recovery](breaking-the-recovery.md)
 - [Finishing a salvage that 0.2 left after several losses](finishing-an-old-salvage.md)
 
 ## Storage

@@ -38,6 +38,9 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
+- [A dead letter that a loss has moved again loses its lease](breaking-the-recovery.md#open)
+- [`accept-loss` answers before its survivor has synced](breaking-the-recovery.md#open)
+- [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 
 ## Limits
 
@@ -52,6 +55,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [After a full survivor's recovery, a moved message came again after its delete, or was in two queues](breaking-the-recovery.md#fixed)
 - [A copy of a cluster talked to the original](bug-copy-reaches-original.md)
 - [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
 - [The second `join --replaces` after a loss got 503](bug-second-replacement-refused.md)
