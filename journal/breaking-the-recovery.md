@@ -50,7 +50,7 @@ Each passed on the final code, but for those marked with a star, which ran only 
 | 20 of the survivor's 200 bodies were damaged | 180 delivered, 20 reported, and `shard delete-lost` |
 
 One run listed two orphans of eight. Its subjects' numbers suggest that the cut came late, so that six queues went to the shard that was lost. Its logs were not kept.
-The script then checked where they went, and three more runs listed all eight.
+Five other runs listed all eight, and the last of them also checked where the queues went.
 
 ## Fixed
 
