@@ -5,7 +5,7 @@
 ## The problem
 
 [Recovery in place](recovering-in-place.md) kept a copier for one subject. But if a second loss has undone a finished copy, the bodies are only in the subject before, which the state store has as dropped.
-The copier left them out, and the sweeper released them. It also lost the bodies of moves that a loss had undone. The changelog warned of the first, and nobody knew of the second.
+The copier left them out, and the sweeper could release them. It also lost the bodies of moves that a loss had undone. The changelog warned of the first, and nobody knew of the second.
 
 ## How we knew
 
@@ -20,13 +20,19 @@ Of the 50 first images whose shard had a leader, the old copier ended with the w
 | Copy the older subjects whole | Deleted copies return. The notes exist to prevent that. |
 | Read 0.2's notes | Chosen: two small readers. It writes two of 0.2's forms, the floor before a copy and the mark of an heir that is filled twice, so a node can still go back. |
 
-The sweeper now spares a subject that awaits a copy, and every subject while its node has yet to hear of a loss. Giving the older subject no view was not enough: a dropped subject needs one, to be swept afterwards.
+The sweeper now spares a subject that awaits a copy, and every subject while its node has yet to hear of a loss. It keeps its view, to be swept afterwards.
 
 ## What we had missed
 
 - **Copied bodies stayed for good** in 14 images. The survivor had a page's copy and not its release, and no sweeper came to that subject again. A page now releases all before it too.
 - **34 images had no leader.** The kill had come before the acceptance was on disk. They became a case of their own: this build accepts the loss again, and recovers in place amid the copy.
 - **Moves under way** needed no fix. Ten that had arrived are in `moves-under-way-1`, and twenty that had not in `moves-under-way-11`. Nor did the loss of one group alone.
+
+## Checks
+
+With the fix, 232 images ended with exactly their live messages, also with four power cuts of the leader. Eighteen are kept.
+We then took out one rule at a time: the notes of copies, those of moves, either outcome of a move under way, and the sweeper's restraint. Each made a kept image fail but the last.
+In all of them 0.2 had archived the older subject, so no sweeper came. `undone-drop-2` stops it just before that, and fails too.
 
 ## What 0.2 did not record
 

@@ -47,6 +47,7 @@ final class MakeSalvages extends LostShardScenario {
       switch (arguments[1]) {
         case "undone-copy" -> maker.undoneCopies(1);
         case "undone-copies" -> maker.undoneCopies(3);
+        case "undone-drop" -> maker.undoneDrop();
         case "purged-copy" -> maker.purgedCopy();
         case "loss-amid-copy" -> maker.lossAmidCopy();
         case "moves-under-way" -> maker.movesUnderWay(seed % 2 == 0);
@@ -78,6 +79,21 @@ final class MakeSalvages extends LostShardScenario {
       loseAgain();
     }
     copyAbout(random.nextInt(live.size() / 2));
+  }
+
+  /** The loss comes as soon as the old subject is dropped, while a sweeper would still find it. */
+  private void undoneDrop() {
+    fill(30, "");
+    long subject = subject();
+    acceptLoss();
+    letNodeOneMissTheCopy();
+    cluster.start(1, 2, 3);
+    cluster.simulation.runUntil(() -> cluster.node(1).shards().size() == 2);
+    var state = cluster.node(1).shards().getLast().state();
+    cluster.simulation.runUntil(() -> state.floor(subject << 1).key() == 30);
+    long revision = state.get(subject << 1 | 1, 1).revision();
+    cluster.simulation.runUntil(() -> state.get(subject << 1 | 1, 1).revision() > revision);
+    loseAgain();
   }
 
   private void purgedCopy() {
