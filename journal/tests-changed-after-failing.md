@@ -364,6 +364,19 @@ They failed once a source [no longer showed what its target may have deleted](bu
 | The cut courier of `SimulatedShards` | It sent nothing, but answered as if it might have. | It answers as the router does when no attempt has left. |
 | `UndoneMovesTest` | It demanded that a message whose arrival was lost be back in its source. | It must be in its target, once. |
 
+## Scripts that once showed a fault on real processes
+
+These live outside the repository. All were run on `3cbb4f23` by someone who wrote none of its changes. Nobody but their author has judged the replacements yet.
+
+| Script | Why it failed | Now |
+|---|---|---|
+| `status` beside a replica that its leader cannot reach | It cut two nodes apart by giving each a wrong address for the other. Such an edit now [shuts a node out from all](bug-copy-reaches-original.md#a-copy-that-changed-only-one-peer), so the cluster lost its majority. | A packet filter cuts that one link. The steps and the demand are the same, and `can-stop` must also refuse. |
+| An upgrade from 0.2.0 keeps everything | Its last check demanded that 0.2.0 refuse the data, though a node may now go back until the upgrade is finalized. The other 29 held. | It finalizes before that check, and also demands that this succeeds and changes no queue. |
+| Dead letters for a dead shard hold up no other tenant | Its set-up counts their sources. In two runs on starved cores a node stalled and lost its leads, and the new leaders [answered 503](bug-deleted-letter-shown-by-source.md). It passed on 0.2.0, and unchanged on quiet cores. | It stands. A variant for busy machines goes on receiving after a 503, with the same verdict. Its one run met none. |
+
+The independent checker once reported 72 answers from a node whose packets it had cut. Its filter began to track connections only after they had opened, and took whichever end spoke next for the dialler.
+So a one-way cut ran the wrong way on some links, which one plain connection showed too. With tracking on from the start, none of 1,253 calls to a cut-off node got an answer.
+
 ## A review of the changes for 0.3.0
 
 An AI model that wrote none of them judged the sections from [a node's data](#tests-of-a-nodes-data-and-addresses) to [moves in doubt](#tests-that-counted-a-message-whose-move-was-in-doubt). No person has.
