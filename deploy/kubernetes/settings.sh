@@ -37,6 +37,7 @@ for node in "${nodes[@]}"; do
   {
     grep -v '^secret:' "$node/node.yaml"
     echo "secretFile: ../secrets/secret"
+    echo "masterKeysFile: ../secrets/master-keys"
     echo "authorityFile: ../secrets/$name-ca.pem"
     echo "nodeCertificateFile: ../secrets/$name.pem"
     echo "nodeKeyFile: ../secrets/$name-key.pem"
@@ -45,6 +46,7 @@ done
 
 begin Secret tideq-secrets
 encoded secret <<<"$secret"
+if [[ -f $1/master-keys ]]; then encoded master-keys <"$1/master-keys"; fi
 for node in "${nodes[@]}"; do
   name=${node##*/}
   encoded "$name-ca.pem" <"$node/tls/ca.pem"

@@ -24,6 +24,7 @@ provider "aws" {
 resource "aws_sqs_queue" "dead" {
   name                      = "dead"
   message_retention_seconds = 1209600
+  sqs_managed_sse_enabled   = true
 }
 
 resource "aws_sqs_queue" "jobs" {
@@ -38,4 +39,7 @@ resource "aws_sqs_queue" "routes" {
   name                        = "routes.fifo"
   fifo_queue                  = true
   content_based_deduplication = true
+
+  kms_master_key_id                 = "alias/aws/sqs"
+  kms_data_key_reuse_period_seconds = 600
 }

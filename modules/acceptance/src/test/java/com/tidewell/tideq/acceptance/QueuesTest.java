@@ -34,7 +34,7 @@ class QueuesTest {
                 "ReceiveMessageWaitTimeSeconds",
                 "0",
                 "SqsManagedSseEnabled",
-                "false"))
+                "true"))
         .doesNotContainKeys("FifoQueue", "Policy")
         .hasEntrySatisfying("CreatedTimestamp", seconds -> assertThat(seconds).matches("\\d{10}"));
     assertThat(tenant.sqs().getQueueAttributes(r -> r.queueUrl(url)).hasAttributes()).isFalse();

@@ -110,7 +110,17 @@ public sealed interface Call<R extends Reply> extends Encodable {
     }
   }
 
-  record Change(Receipt receipt, int visibilitySeconds) {}
+  record Change(Receipt receipt, int visibilitySeconds) {
+    /** In place of a timeout: nobody has seen the message, so its receive does not count. */
+    public static final int UNSEEN = -2;
+
+    /** The same, and it stays hidden for a few seconds, so that it holds up no others. */
+    public static final int UNREADABLE = -3;
+
+    public static boolean undoesAReceive(int visibilitySeconds) {
+      return visibilitySeconds == UNSEEN || visibilitySeconds == UNREADABLE;
+    }
+  }
 
   record Count() implements Call<Reply.Counts> {}
 

@@ -12,6 +12,9 @@ public final class Payloads {
   /** The same, where what was compressed is the body with the escapes of a JSON string. */
   public static final int COMPRESSED_ESCAPED = 3;
 
+  /** Another payload, encrypted. The next four bytes say by how much that one grows. */
+  public static final int ENCRYPTED = 4;
+
   public static final int MD5_BYTES = 16;
 
   private static final int MAX_BODY_BYTES = 1 << 20;
@@ -30,9 +33,12 @@ public final class Payloads {
     return Allowance.bytesFor(expandedBytes(payload));
   }
 
-  private static int expandedBytes(Decoder in) {
+  /** The size of all that is left in the decoder, with its body expanded. */
+  public static int expandedBytes(Decoder in) {
     int length = in.remaining();
     int format = length == 0 ? 0 : in.u8();
+    if (format == ENCRYPTED && in.remaining() >= Integer.BYTES)
+      return length + Math.clamp(in.fixed32(), 0, MAX_BODY_BYTES);
     if (format != COMPRESSED && format != COMPRESSED_ESCAPED) return length;
     try {
       in.skip(MD5_BYTES);

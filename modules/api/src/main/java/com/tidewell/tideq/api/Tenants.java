@@ -22,6 +22,14 @@ public interface Tenants {
 
   AdminKeys adminKeys();
 
+  /** The ID of the alias's master key, as far as this node's copy knows, if one was chosen. */
+  @Nullable Integer masterKeyInUse(String alias);
+
+  /** All such IDs. Any thread may ask. */
+  List<Integer> masterKeysInUse();
+
+  CompletableFuture<Boolean> useMasterKey(String alias, int id, @Nullable CallStamp call);
+
   /** As far as this node's copy knows. */
   @Nullable Access known(String keyId);
 

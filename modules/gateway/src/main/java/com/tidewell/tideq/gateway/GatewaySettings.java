@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.base.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +16,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record GatewaySettings(
     Bytes clusterSecret,
+    Keyring keyring,
     @Nullable String publicUrl,
     long maxHeldBytes,
     long connectionBytes,
     int maxConnections) {
-  /** Gives connections twice as much as calls. */
+  /** Gives connections twice as much as calls, and has only the first master key. */
   GatewaySettings(
       Bytes clusterSecret, @Nullable String publicUrl, long maxHeldBytes, int maxConnections) {
-    this(clusterSecret, publicUrl, maxHeldBytes, 2 * maxHeldBytes, maxConnections);
+    this(clusterSecret, new Keyring(clusterSecret), publicUrl, maxHeldBytes, 2 * maxHeldBytes, maxConnections);
   }
 
   @Override

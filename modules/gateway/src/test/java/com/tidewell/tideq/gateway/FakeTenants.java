@@ -27,6 +27,7 @@ final class FakeTenants implements Tenants {
   private final Vault vault = new Vault(TestNode.SECRET);
   private final Map<Long, Tenant> tenants = new HashMap<>();
   private final Map<String, TenantKey> keys = new HashMap<>();
+  private final Map<String, Integer> masterKeys = new HashMap<>();
   private long version;
   private final FakeAdminKeys adminKeys = new FakeAdminKeys();
 
@@ -55,6 +56,22 @@ final class FakeTenants implements Tenants {
   void change(AccessKey key, UnaryOperator<Tenant> change) {
     tenants.compute(key.account(), (_, tenant) -> change.apply(tenant));
     version++;
+  }
+
+  @Override
+  public @Nullable Integer masterKeyInUse(String alias) {
+    return masterKeys.get(alias);
+  }
+
+  @Override
+  public List<Integer> masterKeysInUse() {
+    return List.copyOf(masterKeys.values());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> useMasterKey(String alias, int id, @Nullable CallStamp call) {
+    masterKeys.put(alias, id);
+    return CompletableFuture.completedFuture(true);
   }
 
   @Override

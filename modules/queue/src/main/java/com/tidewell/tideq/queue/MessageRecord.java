@@ -147,6 +147,13 @@ final class MessageRecord implements Encodable {
     return newClaim(nowMillis).renew(newUntilMillis, newAttempt);
   }
 
+  /** One receive fewer. The new claim has no receipt, so a repeat of this changes nothing. */
+  void undoReceive(long nowMillis, long hiddenMillis) {
+    if (receives > 0 && --receives == 0) firstReceiveWallMillis = 0;
+    // A lease of no length would look like the end of a move.
+    newClaim(nowMillis).renew(nowMillis + Math.max(1, hiddenMillis), 0);
+  }
+
   /** Changes a lease, which keeps its receipt. */
   @CanIgnoreReturnValue
   MessageRecord renew(long newUntilMillis, long newAttempt) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.base.Invariant;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class ReceiptUse implements WriteListener {
   /** Stands for a delete where a visibility timeout would be. */
   static final int DELETE = -1;
+
+  private static final long UNREADABLE_MILLIS = 5_000;
 
   /** The call's next receipt. */
   @Nullable ReceiptUse next;
@@ -60,6 +63,7 @@ final class ReceiptUse implements WriteListener {
       return visibilitySeconds == DELETE ? Verdict.OK : Verdict.ALREADY_DELETED;
     if (!record.isLeased() || sequence <= view.floor()) return Verdict.STALE_RECEIPT;
     if (record.claim() != claim) return Verdict.STALE_RECEIPT;
+    if (Call.Change.undoesAReceive(visibilitySeconds)) return Verdict.OK;
     if (visibilitySeconds != DELETE && mayBeOvertaken(record, nowMillis)) return Verdict.OVERTAKEN;
     if (view.isFifo() && record.untilMillis() <= nowMillis) return Verdict.LAPSED;
     boolean tooLong = visibilitySeconds > 0 && untilMillis(nowMillis) > record.latestUntilMillis();
@@ -88,6 +92,10 @@ final class ReceiptUse implements WriteListener {
    * yet, and must not win after all.
    */
   void applyTo(MessageRecord lease, long nowMillis) {
+    if (Call.Change.undoesAReceive(visibilitySeconds)) {
+      lease.undoReceive(nowMillis, visibilitySeconds == Call.Change.UNSEEN ? 0 : UNREADABLE_MILLIS);
+      return;
+    }
     if (visibilitySeconds != DELETE) lease.changes().add(stamp(), nowMillis);
     if (verdict != Verdict.OK) lease.renew(lease.untilMillis(), 0);
     else if (visibilitySeconds == DELETE) lease.finish(nowMillis);

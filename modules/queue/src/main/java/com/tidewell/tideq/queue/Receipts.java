@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Reply.Verdict;
@@ -38,7 +39,9 @@ final class Receipts extends Operation implements Encodable {
     boolean deletes = head.kind() == CallKind.DELETE;
     ReceiptUse last = null;
     for (var reader = work.receiptsReader.open(head, call); reader.next(call); ) {
-      int seconds = deletes ? ReceiptUse.DELETE : Math.max(0, reader.visibilitySeconds());
+      int asked = reader.visibilitySeconds();
+      int seconds =
+          deletes ? ReceiptUse.DELETE : Call.Change.undoesAReceive(asked) ? asked : Math.max(0, asked);
       var use = work.receiptUses.take().set(this, reader.sequence(), reader.claim(), seconds);
       if (last == null) first = use;
       else last.next = use;

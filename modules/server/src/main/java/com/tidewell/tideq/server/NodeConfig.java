@@ -32,6 +32,7 @@ public record NodeConfig(
     int id,
     @Nullable String secret,
     @Nullable String secretFile,
+    @Nullable String masterKeysFile,
     int shards,
     int cellSize,
     String clientListen,
@@ -54,7 +55,7 @@ public record NodeConfig(
     @Nullable List<Member> movedNodes) {
 
   private static final int SECRET_BYTES = 32;
-  private static final String SECRET_FORM = "[A-Za-z0-9+/]{43}=";
+  static final String SECRET_FORM = "[A-Za-z0-9+/]{43}=";
   static final int MIN_MEMORY_MB = 256;
   private static final int DEFAULT_MEMORY_MB = 4096;
   private static final int DEFAULT_WARM_UP_SECONDS = 27;
@@ -169,6 +170,7 @@ public record NodeConfig(
         id,
         secretFile == null ? secret : secretIn(file.resolveSibling(secretFile)),
         /* secretFile= */ null,
+        beside(file, Objects.requireNonNullElse(masterKeysFile, MasterKeyFile.NAME)),
         shards,
         cellSize,
         clientListen,
@@ -210,6 +212,7 @@ public record NodeConfig(
         /* id= */ 1,
         newSecret(),
         /* secretFile= */ null,
+        /* masterKeysFile= */ null,
         /* shards= */ 1,
         /* cellSize= */ 0,
         anyPort,

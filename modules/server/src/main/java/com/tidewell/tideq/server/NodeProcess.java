@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server;
 
+import java.util.Objects;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.base.disk.Disk;
@@ -45,6 +46,9 @@ public final class NodeProcess {
     heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(config.memoryBytes()));
     var addresses = new PeerAddresses(HostNames.ofSystem(nodeDir));
     server = new NodeServer(config, nodeDir, disk, addresses, NodeProcess::fail);
+    var masterKeys = new MasterKeyFile(Path.of(Objects.requireNonNull(config.masterKeysFile())));
+    masterKeys.load(server.keyring());
+    masterKeys.follow(server.keyring());
     node = server.node();
     addresses.learnFrom(node);
     var _ = server.servePeers();

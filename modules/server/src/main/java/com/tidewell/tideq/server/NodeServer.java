@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server;
 
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.NodeMemory.Share;
@@ -53,6 +54,7 @@ public final class NodeServer implements AutoCloseable {
   private final FounderAddresses founderAddresses;
   private final Mesh mesh;
   private final Gateway gateway;
+  private final Keyring keyring;
 
   /**
    * Takes the disk over, and starts the node. It listens on neither port yet.
@@ -67,6 +69,7 @@ public final class NodeServer implements AutoCloseable {
       Consumer<Throwable> onFailure)
       throws IOException {
     this.config = config;
+    keyring = new Keyring(config.secretBytes());
     // Each loads a native library, which takes half a second.
     var tlsLoad = new FutureTask<>(() -> new NodeTls(config, nodeDir));
     Thread.ofPlatform().name("certificates").daemon().start(tlsLoad);
@@ -123,11 +126,12 @@ public final class NodeServer implements AutoCloseable {
             config.shards(),
             storage,
             loopGroup,
-            new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()));
+            new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()), keyring);
     gateway =
         new Gateway(
             new GatewaySettings(
                 config.secretBytes(),
+                keyring,
                 config.publicUrl(),
                 spec.memory().bytes(Share.REQUESTS),
                 spec.memory().bytes(Share.CONNECTIONS),
@@ -164,6 +168,10 @@ public final class NodeServer implements AutoCloseable {
 
   NodeStorage storage() {
     return storage;
+  }
+
+  Keyring keyring() {
+    return keyring;
   }
 
   Gateway gateway() {

@@ -82,6 +82,9 @@ public final class Tables {
   public final Table<String, TenantKey> adminKeys =
       new Table<>(9, TEXT, new Codec<>(Encoder::value, TenantKey::decode));
 
+  /** By alias, the ID of the master key for new messages. The keys are in no table. */
+  public final Table<String, Integer> masterKeys = new Table<>(60, TEXT, ID);
+
   /** By node, the bytes that it has for the catalog. */
   final Table<Integer, Long> budgets = new Table<>(20, ID, NUMBER);
 
@@ -112,6 +115,7 @@ public final class Tables {
           heirs,
           refills,
           adminKeys,
+          masterKeys,
           recentCalls,
           markers,
           cells,

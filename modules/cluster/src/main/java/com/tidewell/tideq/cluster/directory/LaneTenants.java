@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import java.util.Objects;
 import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Queue;
@@ -56,6 +57,31 @@ public final class LaneTenants implements Tenants {
   @Override
   public AdminKeys adminKeys() {
     return adminKeys;
+  }
+
+  @Override
+  public @Nullable Integer masterKeyInUse(String alias) {
+    return tables.masterKeys.get(alias);
+  }
+
+  @Override
+  public List<Integer> masterKeysInUse() {
+    return List.copyOf(tables.masterKeys.sorted().values());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> useMasterKey(String alias, int id, @Nullable CallStamp call) {
+    return attempt(call, (job, attempt) -> useMasterKey(job, alias, id, attempt));
+  }
+
+  private void useMasterKey(Job<Boolean> job, String alias, int id, Attempt attempt) {
+    long asOf = catalog.revision();
+    if (attempt.hasSucceeded() || Objects.equals(masterKeyInUse(alias), id)) {
+      job.succeed(true);
+    } else {
+      var edits = List.of(tables.masterKeys.put(alias, id));
+      attempt.write(job, asOf, edits, _ -> useMasterKey(job, alias, id, attempt));
+    }
   }
 
   @Override

@@ -59,6 +59,8 @@ final class Actions {
               named("CreateAdminKey", AdminKeyActions::create),
               named("ExpireOtherAdminKeys", AdminKeyActions::expireOthers),
               named("ListAdminKeys", AdminKeyActions::list),
+              named("ListMasterKeys", MasterKeyActions::list),
+              named("UseMasterKey", MasterKeyActions::use),
               named("Status", AdminActions::status),
               named("QueueInfo", AdminActions::queueInfo),
               named("NodeInfo", AdminActions::nodeInfo),

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.google.common.base.CharMatcher;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.WidePolls;
@@ -20,6 +21,7 @@ public record Context(
     Handles handles,
     DedupKeys keys,
     Vault vault,
+    Keyring keyring,
     Admins admins,
     WidePolls widePolls,
     AnswerLine answerLine,
@@ -28,6 +30,7 @@ public record Context(
   public static Context of(
       Backend backend,
       Bytes clusterSecret,
+      Keyring keyring,
       @Nullable String publicUrl,
       WidePolls.Allowance watches) {
     return new Context(
@@ -37,9 +40,10 @@ public record Context(
         new Handles(clusterSecret),
         new DedupKeys(clusterSecret),
         new Vault(clusterSecret),
+        keyring,
         new Admins(backend.tenants().adminKeys(), clusterSecret),
         new WidePolls(backend.loop(), backend.queues(), watches),
         new AnswerLine(backend.loop()),
-        new Workspace(backend.loop()));
+        new Workspace(backend.loop(), keyring));
   }
 }

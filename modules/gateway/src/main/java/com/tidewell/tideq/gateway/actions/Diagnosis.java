@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
 import com.tidewell.tideq.api.ClusterStatus;
@@ -163,6 +164,16 @@ final class Diagnosis {
                 "Wait. That takes seconds, once the catalog has a leader."),
             orphans(),
             problem(
+                "A master key that is in use is missing, so its queues' sends and receives fail",
+                "node",
+                nodesWith(Keyring.LACKED_VITAL, 1),
+                "Copy master-keys there. See 'tideq encryption status'."),
+            problem(
+                "Messages could not be decrypted in the last minute",
+                "node",
+                nodesWith(Keyring.UNREADABLE_VITAL, 1),
+                "They stay in their queues. The node's log names the queue, and any key that is missing."),
+            problem(
                 "Down",
                 "node",
                 nodesThat(node -> !node.up() && !hasLostAVote(node.id())),
@@ -298,9 +309,26 @@ final class Diagnosis {
                         "Zones '%s' and '%s' may be one, and a shard may have replicas in both. If so, replace the misnamed nodes with 'tideq join --replaces'."
                             .formatted(zone, other)));
     return Stream.of(
-            upgrade(), twins, crowded("zone", Member::zone), crowded("machine", Member::machine))
+            upgrade(), unevenKeys(), unusedKey(), twins, crowded("zone", Member::zone), crowded("machine", Member::machine))
         .flatMap(each -> each)
         .toList();
+  }
+
+  private Stream<String> unevenKeys() {
+    var keys = MasterKeyActions.heldAnywhere(nodes);
+    return problem(
+        "Without a master key that other nodes have",
+        "node",
+        nodesThat(node -> keys.stream().anyMatch(key -> MasterKeyActions.lacks(node, key))),
+        "Copy master-keys there. See 'tideq encryption status'.");
+  }
+
+  /** That is also how a rotation shows that the catalog has lost. */
+  private Stream<String> unusedKey() {
+    return nodesWith(Keyring.UNUSED_VITAL, 1).isEmpty()
+        ? Stream.empty()
+        : Stream.of(
+            "The newest master key is not in use. See 'tideq encryption status', and run 'tideq encryption use KEY_ID'.");
   }
 
   private Stream<String> upgrade() {

@@ -1,5 +1,8 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.base.Encodable;
+import org.jspecify.annotations.Nullable;
+import com.tidewell.tideq.gateway.encryption.MasterKey;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.Hex;
@@ -16,7 +19,7 @@ import com.tidewell.tideq.gateway.wire.SqsError;
  * One message on its way from its request into a call. It is one of the {@link Workspace}'s tools,
  * and views the parser's bytes. What the answer needs goes into a {@link SendEntry}.
  */
-final class Draft {
+final class Draft implements Encodable {
   static final int QUEUES_DELAY = -1;
 
   private static final String BODY = "MessageBody";
@@ -30,6 +33,12 @@ final class Draft {
 
   final SendKey key = new SendKey();
   long tag;
+
+  /** What it is encrypted under, or null if it stays plain. */
+  @Nullable MasterKey masterKey;
+
+  /** The account that owns its queue. */
+  long owner;
 
   private final Workspace workspace;
   private final Encoder attributes;
@@ -80,6 +89,13 @@ final class Draft {
     if (byContent)
       Hex.write(contentHash, workspace.sha256.finish(body.array(), body.start(), body.length()));
     payload.dedupId.set(contentHash);
+  }
+
+  /** Writes what is stored. */
+  @Override
+  public void encode(Encoder out) {
+    if (masterKey == null) payload.encode(out);
+    else payload.encrypt(out, workspace.cipher, masterKey, owner);
   }
 
   /** Lets go of its request. */

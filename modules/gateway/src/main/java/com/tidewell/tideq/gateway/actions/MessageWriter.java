@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.base.ArrayPool;
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import static com.tidewell.tideq.gateway.wire.MapShape.ATTRIBUTES;
 import static com.tidewell.tideq.gateway.wire.Output.VALUE;
 
@@ -22,6 +24,9 @@ final class MessageWriter {
 
   private final Attributes attributes;
   private final Encoder expandedBody;
+  private final Encoder decrypted;
+  private final Decoder plain = new Decoder();
+  private final PayloadCipher cipher;
   private final Payload payload;
   private final Decoder names = new Decoder();
   private final Slice name = new Slice();
@@ -29,10 +34,12 @@ final class MessageWriter {
   private @Nullable WantedAttributes wanted;
   private boolean mapBegun;
 
-  MessageWriter(Attributes attributes, Encoder expandedBody, Payload payload) {
+  MessageWriter(Attributes attributes, ArrayPool arrays, Payload payload, PayloadCipher cipher) {
     this.payload = payload;
     this.attributes = attributes;
-    this.expandedBody = expandedBody;
+    this.cipher = cipher;
+    expandedBody = new Encoder(arrays);
+    decrypted = new Encoder(arrays);
   }
 
   /**
@@ -42,7 +49,17 @@ final class MessageWriter {
     writeDigits(out, member, 1_000_000_000_000_000_000L + serial, 1);
   }
 
-  /** Writes the body of the cursor's message, and those of its attributes that are asked for. */
+  /** Reads the cursor's message. It throws an SqsException if that cannot be decrypted. */
+  void open(MessagesFrame.Reader message) {
+    var stored = message.payload();
+    if (PayloadCipher.isEncrypted(stored)) {
+      cipher.decrypt(stored, decrypted);
+      stored = plain.borrow(decrypted);
+    }
+    payload.read(stored, expandedBody);
+  }
+
+  /** Writes the body of the message that is open, and those of its attributes that are asked for. */
   void writeContent(
       Output out,
       Exchange exchange,
@@ -50,7 +67,6 @@ final class MessageWriter {
       long subject,
       MessagesFrame.Reader message,
       WantedAttributes asked) {
-    payload.read(message.payload(), expandedBody);
     payload.bodyMd5.write(out, "MD5OfBody");
     if (payload.escapedBody.isEmpty()) out.text("Body", payload.body);
     else out.escapedText("Body", expandedBody);
@@ -60,6 +76,11 @@ final class MessageWriter {
     wanted = asked;
     if (asked.hasSystem()) writeSystemAttributes(out, exchange, fifo, subject, message);
     attributes.write(out, payload.attributes, isWanted);
+    if (decrypted.array().length > MOST_KEPT_BYTES) {
+      payload.clear();
+      plain.forget();
+      decrypted.release();
+    }
   }
 
   private void writeSystemAttributes(

@@ -117,7 +117,7 @@ final class NodeActions {
         .thenApply(kept -> out -> out.numbers("keptNodes", "node", kept));
   }
 
-  private static Set<Integer> goneNodes(Exchange exchange) {
+  static Set<Integer> goneNodes(Exchange exchange) {
     var gone = new HashSet<Integer>();
     for (String text : exchange.params().texts("goneNodes")) {
       var id = Ints.tryParse(text);

@@ -161,13 +161,10 @@ final class Peeking {
           .write(out, "MessageId", part.subject(), message.serial(), message.origin());
       out.text("State", name(message.state()));
       var cursor = new MessagesFrame.Reader().open(frame);
-      if (cursor.next())
-        exchange
-            .context()
-            .workspace()
-            .messageWriter
-            .writeContent(
-                out, exchange, queue.settings().rules().fifo(), part.subject(), cursor, all);
+      if (!cursor.next()) return;
+      var writer = exchange.context().workspace().messageWriter;
+      writer.open(cursor);
+      writer.writeContent(out, exchange, queue.settings().rules().fifo(), part.subject(), cursor, all);
     };
   }
 

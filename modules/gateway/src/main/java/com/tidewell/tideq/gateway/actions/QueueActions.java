@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.settings.QueueEncryption;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -42,6 +43,7 @@ final class QueueActions {
     var version = exchange.context().backend().version();
     var editor =
         new SettingsEditor(name, SettingsEditor.defaults(fifo), version).set(attributes).tag(tags);
+    QueueEncryption.checkKey(attributes, alias -> MasterKeyActions.exists(exchange, alias));
     var result = urlOf(exchange, name);
     return SettingsActions.deadLetterRule(exchange, name, attributes)
         .thenCompose(rule ->

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.wire.SqsException;
+import com.tidewell.tideq.gateway.settings.QueueEncryption;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.Allowance;
@@ -75,6 +77,7 @@ final class Receive extends MessageAction {
   @Override
   void run(QueueRoute route) {
     var exchange = exchange();
+    checkKey(route);
     exchange.noteWait(wholeWaitMillis());
     var call = exchange.invocation();
     attempt = attemptIn(route.subject(0));
@@ -92,6 +95,14 @@ final class Receive extends MessageAction {
     if (hasOrder && route.followsADeletion(exchange.context().backend().directory()))
       askUnlessOvertaken();
     else ask();
+  }
+
+  /** Without the key in use it would claim messages only to hand them back. */
+  private void checkKey(QueueRoute route) {
+    var context = exchange().context();
+    String alias = QueueEncryption.aliasOf(route, context.backend().version());
+    if (alias != null && context.keyring().inUse(alias, context.backend().tenants()) == null)
+      throw Send.noKey(alias);
   }
 
   private boolean isNamed() {
@@ -173,8 +184,23 @@ final class Receive extends MessageAction {
     var message = workspace.messages.open(frame);
     if (message.count() == 0) return;
     var context = exchange().context();
+    Unreadable unreadable = null;
+    int shown = 0;
     out.beginList("Messages");
     while (message.next()) {
+      // It may be of the same group, and must not overtake.
+      if (unreadable != null && route().isFifo()) {
+        unreadable.add(message, Call.Change.UNSEEN);
+        continue;
+      }
+      try {
+        workspace.messageWriter.open(message);
+      } catch (SqsException reason) {
+        if (unreadable == null) unreadable = new Unreadable(reason);
+        unreadable.add(message, Call.Change.UNREADABLE);
+        continue;
+      }
+      shown++;
       out.beginItem("Message");
       context.ids().write(out, "MessageId", subject, message.serial(), message.origin());
       var handle = out.beginText("ReceiptHandle");
@@ -185,6 +211,9 @@ final class Receive extends MessageAction {
       out.endStructure("Message");
     }
     out.endList();
+    if (unreadable == null) return;
+    unreadable.handBack(exchange(), route(), subject);
+    if (shown == 0) throw unreadable.reason();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.settings.QueueEncryption;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Part;
@@ -74,7 +75,8 @@ final class Send extends EntryAction<SendEntry> {
     var payload = draft.payload;
     entry.mayBeResent =
         draft.hasGivenDedupId || dedupsByContent(route) || exchange.invocation().mayBeRepeat();
-    entry.obstacle = entry.sizeBytes > route.maxMessageBytes() ? tooLong(route) : null;
+    var noKey = chooseKey(draft, route);
+    entry.obstacle = entry.sizeBytes > route.maxMessageBytes() ? tooLong(route) : noKey;
     if (entry.obstacle != null
         && (!entry.mayBeResent || entry.sizeBytes > Limits.MAX_MESSAGE_BYTES)) throw entry.obstacle;
     long group = route.isFifo() ? keys.group(payload.groupId) : 0;
@@ -85,6 +87,21 @@ final class Send extends EntryAction<SendEntry> {
     if (payload.dedupId.isEmpty()) setUnnamedKey(entry, route.subject(0));
     else keys.namedSend(route.subject(0), payload, dedupsPerGroup(route), draft.key);
     return route.partFor(draft.key.low());
+  }
+
+  /** Returns why the message cannot be encrypted, if it cannot. */
+  private @Nullable SqsException chooseKey(Draft draft, QueueRoute route) {
+    var context = exchange().context();
+    String alias = QueueEncryption.aliasOf(route, context.backend().version());
+    draft.owner = route.account();
+    draft.masterKey =
+        alias == null ? null : context.keyring().inUse(alias, context.backend().tenants());
+    return alias != null && draft.masterKey == null ? noKey(alias) : null;
+  }
+
+  static SqsException noKey(String alias) {
+    return SqsError.KMS_NOT_FOUND.because(
+        "This node lacks the master key for " + alias + ". Its operator must add it.");
   }
 
   private void setUnnamedKey(SendEntry entry, long firstSubject) {
@@ -170,7 +187,7 @@ final class Send extends EntryAction<SendEntry> {
       if (entry.failure != null) continue;
       var draft = draft(entry);
       var key = draft.key;
-      workspace.sendWriter.add(out, key.high(), key.low(), key.attempt(), draft.tag, draft.payload);
+      workspace.sendWriter.add(out, key.high(), key.low(), key.attempt(), draft.tag, draft);
     }
   }
 
@@ -188,7 +205,7 @@ final class Send extends EntryAction<SendEntry> {
   @Override
   void prepareToCarry(SendEntry entry) {
     var draft = draft(entry);
-    var payload = new Encoder(draft.payload.roomBytes()).value(draft.payload);
+    var payload = new Encoder(draft.payload.roomBytes()).value(draft);
     entry.carried =
         new SendEntry.Carried(
             new Call.Outgoing(draft.key.toRecord(), draft.tag, payload.toBytes()),

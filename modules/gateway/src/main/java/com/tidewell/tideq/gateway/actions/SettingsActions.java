@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.settings.QueueEncryption;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.QueueSettings;
@@ -34,7 +35,7 @@ final class SettingsActions {
               ? WideCalls.count(exchange, queue)
               : exchange.confirmed(queue, Reply.Counts.NONE);
       return counts.thenApply(total -> {
-        var attributes = QueueAttributes.select(names, queue, exchange.region(), total);
+        var attributes = QueueAttributes.select(names, queue, exchange.region(), total, exchange.context().backend().version());
         return out -> out.textMap(MapShape.ATTRIBUTES, attributes);
       });
     };
@@ -44,6 +45,7 @@ final class SettingsActions {
     var name = exchange.ownQueueName();
     var attributes = exchange.params().textMap("Attributes");
     if (attributes.isEmpty()) throw Params.missing("Attributes");
+    QueueEncryption.checkKey(attributes, alias -> MasterKeyActions.exists(exchange, alias));
     return deadLetterRule(exchange, name, attributes)
         .thenCompose(rule ->
             edit(

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.encryption.Keyring;
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.ReceiptsFrame;
 import com.tidewell.tideq.api.SendFrame;
@@ -57,8 +59,8 @@ public final class Workspace {
   final SendFrame.Writer sendWriter = new SendFrame.Writer();
   final ReceiptsFrame.Writer receiptsWriter = new ReceiptsFrame.Writer();
   final MessagesFrame.Reader messages = new MessagesFrame.Reader();
-  final MessageWriter messageWriter =
-      new MessageWriter(attributes, new Encoder(arrays), new Payload(compression));
+  final MessageWriter messageWriter;
+  final PayloadCipher cipher;
 
   private final Output json = Protocol.JSON.newOutput();
   private final Output xml = Protocol.QUERY.newOutput();
@@ -69,7 +71,9 @@ public final class Workspace {
   /** The request that the drafts are of. */
   private long draftsOf;
 
-  Workspace(Loop loop) {
+  Workspace(Loop loop, Keyring keyring) {
+    cipher = new PayloadCipher(keyring);
+    messageWriter = new MessageWriter(attributes, arrays, new Payload(compression), cipher);
     replies = new Replies(loop);
     Arrays.setAll(drafts, _ -> new Draft(this));
   }

@@ -32,11 +32,22 @@ public final class Hmac {
   /** The next call overwrites the result. */
   public byte[] sign(byte[] in, int offset, int length) {
     int copied = Math.min(length, SHORT_BYTES);
-    System.arraycopy(in, offset, inner, BLOCK_BYTES, copied);
-    sha256.update(inner, 0, BLOCK_BYTES + copied);
-    byte[] hash = sha256.finish(in, offset + copied, length - copied);
+    return sign(in, offset, copied, in, offset + copied, length - copied);
+  }
+
+  /** The same for a short text of up to 192 bytes, followed by another. */
+  public byte[] sign(byte[] first, int from, int count, byte[] in, int offset, int length) {
+    System.arraycopy(first, from, inner, BLOCK_BYTES, count);
+    sha256.update(inner, 0, BLOCK_BYTES + count);
+    byte[] hash = sha256.finish(in, offset, length);
     System.arraycopy(hash, 0, outer, BLOCK_BYTES, Digest.SHA256_BYTES);
     return sha256.finish(outer, 0, outer.length);
+  }
+
+  /** Replaces a key of 32 bytes with another. */
+  public void setKey(byte[] key) {
+    for (int i = 0; i < Digest.SHA256_BYTES / Long.BYTES; i++)
+      setKeyWord(i, Words.get(key, i * Long.BYTES));
   }
 
   /** Replaces eight bytes of the key. */

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.message;
 
+import com.tidewell.tideq.gateway.encryption.MasterKey;
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import static com.tidewell.tideq.api.Payloads.COMPRESSED;
 import static com.tidewell.tideq.api.Payloads.COMPRESSED_ESCAPED;
 
@@ -21,7 +23,7 @@ public final class Payload implements Encodable {
   private static final int FIELDS_PER_ATTRIBUTE = 3;
 
   /** Enough for the fixed fields and LZ4's worst case on a small body. */
-  private static final int FIXED_BYTES = 128;
+  private static final int FIXED_BYTES = 128 + PayloadCipher.OVERHEAD_BYTES;
 
   /** Worked out once, at the send, and returned with every receive. */
   public final Md5 bodyMd5 = new Md5();
@@ -62,15 +64,30 @@ public final class Payload implements Encodable {
   /** The body is compressed straight into the output. */
   @Override
   public void encode(Encoder out) {
+    var _ = encodePlain(out);
+  }
+
+  /** The same, and then encrypted where it lies, under that account's key. */
+  public void encrypt(Encoder out, PayloadCipher cipher, MasterKey master, long account) {
+    int header = out.size();
+    cipher.begin(out, master, account);
+    int text = out.size();
+    cipher.finish(out, header, text, encodePlain(out));
+  }
+
+  /** Returns where the body begins. */
+  private int encodePlain(Encoder out) {
     int format = out.size();
     out.u8(PLAIN).value(bodyMd5).number(sentWallMillis).number(sender);
     out.value(groupId).value(dedupId).value(traceHeader);
     if (attributes.isEmpty()) out.number(0);
     else out.raw(attributes.array(), attributes.start(), attributes.length());
+    int bodyStart = out.size();
     boolean escaped = keepsEscapes();
     if (compression.shrink(escaped ? escapedBody : body, body.length(), out))
       out.array()[format] = (byte) (escaped ? COMPRESSED_ESCAPED : COMPRESSED);
     else out.raw(body.array(), body.start(), body.length());
+    return bodyStart;
   }
 
   /** Points at all that is left of the input. A compressed body is expanded into the room. */

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.settings;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Reply;
@@ -34,8 +35,8 @@ public final class QueueAttributes {
           Policy.ATTRIBUTE,
           RedrivePolicy.ATTRIBUTE,
           RedriveAllowPolicy.ATTRIBUTE,
-          "KmsMasterKeyId",
-          "KmsDataKeyReusePeriodSeconds",
+          QueueEncryption.KEY,
+          QueueEncryption.REUSE_PERIOD,
           "FifoQueue",
           SettingsEditor.CONTENT_DEDUP,
           SettingsEditor.DEDUP_SCOPE,
@@ -49,8 +50,9 @@ public final class QueueAttributes {
 
   /** Those that are named and that the queue has. */
   public static SortedMap<String, String> select(
-      List<String> names, Queue queue, String region, Reply.Counts counts) {
+      List<String> names, Queue queue, String region, Reply.Counts counts, ClusterVersion version) {
     var attributes = all(queue, region);
+    QueueEncryption.report(attributes, version);
     COUNTS.forEach((name, count) -> attributes.put(name, Long.toString(count.applyAsLong(counts))));
     for (String name : names) {
       if (!attributes.containsKey(name) && !OPTIONAL.contains(name)) throw unknown(name);
@@ -92,7 +94,6 @@ public final class QueueAttributes {
     all.put("MessageRetentionPeriod", Integer.toString(settings.rules().retentionSeconds()));
     all.put("MaximumMessageSize", Integer.toString(settings.maxMessageBytes()));
     all.put(SettingsEditor.WIDTH, Integer.toString(settings.width()));
-    all.put("SqsManagedSseEnabled", "false");
     if (settings.rules().fifo()) all.put("FifoQueue", "true");
     return all;
   }

@@ -53,6 +53,7 @@ public final class SettingsEditor {
   }
 
   public SettingsEditor set(Map<String, String> attributes) {
+    QueueEncryption.checkOneKind(attributes);
     attributes.forEach(this::set);
     if ("perMessageGroupId".equals(draft.documents.get(THROUGHPUT_LIMIT))
         && "queue".equals(draft.documents.get(DEDUP_SCOPE))) {
@@ -66,6 +67,9 @@ public final class SettingsEditor {
   public @Nullable String firstToDiffer(Map<String, String> attributes) {
     var before = meaning();
     for (var attribute : attributes.entrySet()) {
+      // Version 6 kept no such "false", and a program that gave it then must still find its queue.
+      if (attribute.getKey().equals(QueueEncryption.MANAGED)
+          && !bool(attribute.getKey(), attribute.getValue())) continue;
       set(attribute.getKey(), attribute.getValue());
       if (!meaning().equals(before)) return attribute.getKey();
     }
@@ -121,6 +125,7 @@ public final class SettingsEditor {
           for (String name :
               List.of(Policy.ATTRIBUTE, RedrivePolicy.ATTRIBUTE, RedriveAllowPolicy.ATTRIBUTE))
             copy.documents.computeIfPresent(name, Documents::canonical);
+          copy.documents.remove(QueueEncryption.REUSE_PERIOD, QueueEncryption.DEFAULT_REUSE_PERIOD);
         });
   }
 
@@ -141,9 +146,10 @@ public final class SettingsEditor {
       case CONTENT_DEDUP -> setFifoChoice(name, Ascii.toLowerCase(value), "true", "false");
       case DEDUP_SCOPE -> setFifoChoice(name, value, "queue", "messageGroup");
       case THROUGHPUT_LIMIT -> setFifoChoice(name, value, "perQueue", "perMessageGroupId");
-      case "SqsManagedSseEnabled" -> refuseEncryptionIf(bool(name, value), name);
-      case "KmsMasterKeyId", "KmsDataKeyReusePeriodSeconds" ->
-          refuseEncryptionIf(!value.isEmpty(), name);
+      case QueueEncryption.MANAGED -> setManagedEncryption(bool(name, value));
+      case QueueEncryption.KEY -> setEncryption(name, value);
+      case QueueEncryption.REUSE_PERIOD ->
+          setEncryption(name, value.isEmpty() ? "" : Integer.toString(number(name, value, 60, 86_400)));
       default -> throw QueueAttributes.unknown(name);
     }
   }
@@ -193,10 +199,28 @@ public final class SettingsEditor {
         "Unknown Attribute " + name + ". Only a queue that was created as FIFO has it.");
   }
 
-  private static void refuseEncryptionIf(boolean asked, String name) {
-    if (asked)
-      throw Documents.invalid(
-          name, "Tideq does not encrypt messages at rest, so this cannot be set.");
+  private void setManagedEncryption(boolean on) {
+    if (on) {
+      checkEncrypts(QueueEncryption.MANAGED);
+      draft.documents.remove(QueueEncryption.MANAGED);
+      draft.documents.remove(QueueEncryption.KEY);
+    } else {
+      draft.documents.put(QueueEncryption.MANAGED, "false");
+    }
+  }
+
+  private void setEncryption(String name, String value) {
+    if (value.isEmpty()) {
+      draft.documents.remove(name);
+    } else {
+      checkEncrypts(name);
+      draft.documents.put(name, value);
+    }
+  }
+
+  private void checkEncrypts(String name) {
+    if (!version.isCurrent())
+      throw Documents.invalid(name, "Nothing is encrypted yet. " + ClusterVersion.REMEDY);
   }
 
   private static boolean bool(String name, String value) {

@@ -24,6 +24,8 @@ public enum SqsError {
   THROTTLED_RETRY(503, "RequestThrottled"),
   RESOURCE_NOT_FOUND(404, "ResourceNotFoundException"),
   INVALID_ADDRESS(404, "InvalidAddress"),
+  KMS_NOT_FOUND(400, "KmsNotFound", "KMS.NotFoundException"),
+  KMS_INVALID_STATE(400, "KmsInvalidState", "KMS.InvalidStateException"),
   TENANT_EXISTS(400, "TenantExists"),
   NO_SUCH_TENANT(400, "NoSuchTenant"),
   REJECTED(400, "Rejected"),

@@ -70,6 +70,33 @@ public final class Admin {
     change("SetQuotas", Map.of("name", tenant.name(), "storedMb", mostMb));
   }
 
+  public void awaitMasterKey(String id) {
+    Wait.until(
+        "every node to hold key " + id,
+        () -> masterKey(wire.anyNode(), id).anyMatch(found -> found.path("lackedBy").isEmpty()));
+  }
+
+  /** Asks any node but the one that is out. */
+  public void useMasterKey(String id, int out) {
+    int through = wire.nodes().stream().filter(node -> node != out).findFirst().orElseThrow();
+    var request = Map.of("keyId", id, "goneNodes", List.of(out));
+    Wait.until("the rotation", () -> call(through, "UseMasterKey", request).isPresent());
+  }
+
+  public void awaitMasterKeyInUse(String id) {
+    for (int node : wire.nodes()) {
+      Wait.until(
+          "node " + node + " to use key " + id,
+          () -> masterKey(node, id).anyMatch(found -> found.path("inUse").asBoolean()));
+    }
+  }
+
+  private Stream<JsonNode> masterKey(int node, String id) {
+    return call(node, "ListMasterKeys", Map.of()).stream()
+        .flatMap(answer -> answer.path("keys").valueStream())
+        .filter(found -> found.path("keyId").asString().equals(id));
+  }
+
   public void drain(int node) {
     change("DrainNode", Map.of("id", node));
   }

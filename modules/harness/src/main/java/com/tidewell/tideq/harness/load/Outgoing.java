@@ -1,5 +1,8 @@
 package com.tidewell.tideq.harness.load;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.regex.Pattern;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -11,6 +14,12 @@ import java.util.stream.Collectors;
  * @param hasDedupId without one, only attempts under the same invocation ID are the same message
  */
 public record Outgoing(long key, int bodyChars, boolean hasDedupId, int delaySeconds) {
+  /** What follows the key in every body, with a character for each of its bytes. */
+  public static final String MARK = new String(":é\n".getBytes(UTF_8), ISO_8859_1);
+
+  /** Enough of a body, from its mark on, that random bytes never look like it. */
+  public static final Pattern TRACE = Pattern.compile(MARK + "[ -~]{24}");
+
   static final String ATTRIBUTE = "sender";
 
   /** The key of a body that no client of ours wrote. */

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.harness.rig;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -21,12 +22,14 @@ final class Commands {
   }
 
   /** Waits for the command, and throws with its output if it fails. */
-  static void run(Object... words) throws IOException {
+  @CanIgnoreReturnValue
+  static String run(Object... words) throws IOException {
     List<String> command = Stream.of(words).map(Object::toString).toList();
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException(String.join(" ", command) + " failed:\n" + output);
     }
+    return output;
   }
 }

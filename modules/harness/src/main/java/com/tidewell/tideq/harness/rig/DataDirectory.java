@@ -1,5 +1,8 @@
 package com.tidewell.tideq.harness.rig;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.ArrayList;
+import java.util.regex.Pattern;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.tidewell.tideq.harness.support.Report;
@@ -37,6 +40,23 @@ public final class DataDirectory {
   /** Safe while the node runs. */
   public long sizeMb() {
     return filesIn(dir).stream().mapToLong(file -> file.toFile().length()).sum() >> 20;
+  }
+
+  /** Those whose bytes have the mark, and match the pattern from there. Safe while it runs. */
+  public List<Path> filesWith(String mark, Pattern pattern) throws IOException {
+    var found = new ArrayList<Path>();
+    for (Path file : filesIn(dir)) {
+      try {
+        String bytes = Files.readString(file, ISO_8859_1);
+        int at = bytes.indexOf(mark);
+        if (at >= 0 && pattern.matcher(bytes).find(at)) {
+          found.add(file);
+        }
+      } catch (NoSuchFileException _) {
+        // The node has freed it since it was listed.
+      }
+    }
+    return found;
   }
 
   public void wipe() throws IOException {

@@ -74,6 +74,13 @@ public final class LocalCluster implements Closeable {
     return dir.resolve("cluster.json");
   }
 
+  /** Gives every node a new master key, and returns its ID. */
+  public String addMasterKey() throws IOException {
+    String json =
+        Commands.run(Build.current().launcher(), "--cluster", dir, "encryption", "new-key", "--json");
+    return YAML.readTree(json.substring(json.indexOf('{'))).path("keyId").asString();
+  }
+
   public Network network() {
     return network;
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.harness.scenario;
 
+import com.tidewell.tideq.harness.load.Outgoing;
 import static java.util.Objects.requireNonNull;
 
 import com.tidewell.tideq.client.ClusterFile;
@@ -29,6 +30,9 @@ final class Run implements Closeable {
   private final RandomGenerator random;
   private @Nullable LocalCluster cluster;
   private @Nullable Recording recording;
+
+  /** The last release writes plain bodies. */
+  private boolean encryptsAll;
 
   Run(Options options, Report report) {
     this.options = options;
@@ -72,6 +76,7 @@ final class Run implements Closeable {
   }
 
   Recording start(ClusterSpec spec) throws IOException {
+    encryptsAll = spec.build().equals(Build.current());
     cluster = new LocalCluster(spec, options.dir(), report);
     cluster.startAll();
     recording =
@@ -126,6 +131,15 @@ final class Run implements Closeable {
     cluster().nodes().forEach(NodeProcess::mendDisk);
     cluster().startAll();
     recording().drain();
+  }
+
+  void checkNoBodyIsOnDisk() throws IOException {
+    long plain = 0;
+    for (NodeProcess node : cluster().nodes()) {
+      plain += node.data().filesWith(Outgoing.MARK, Outgoing.TRACE).size();
+    }
+    report.say("%d files hold a plain body", plain);
+    report.expect(plain == 0 || !encryptsAll, "a body is on a disk in plain text");
   }
 
   @Override

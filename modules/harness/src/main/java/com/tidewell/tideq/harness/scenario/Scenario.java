@@ -17,6 +17,7 @@ public enum Scenario {
   HOSTILE_CLIENTS(HostileClients::run),
   ROLLING_KILLS(Failovers::rollingKills),
   ROLLING_UPGRADE(RollingUpgrade::run),
+  KEY_ROTATION(KeyRotation::run),
   LOST_MAJORITY(Failovers::lostMajority),
   CLOCK_JUMPS(Leases::clockJumps),
   RESTORED_CLUSTER(RestoredCluster::run),
@@ -63,6 +64,7 @@ public enum Scenario {
       try {
         script.play(run);
         run.healAndDrain();
+        run.checkNoBodyIsOnDisk();
       } catch (IOException | RuntimeException e) {
         report.fail(e);
       }

@@ -85,6 +85,7 @@ record Founding(
         id,
         secret,
         /* secretFile= */ null,
+        /* masterKeysFile= */ null,
         shards,
         cellSize,
         host.listenAddress(host.clientPort()),

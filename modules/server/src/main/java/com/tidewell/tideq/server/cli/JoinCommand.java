@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.server.MasterKeyFile;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.server.NodeProcess;
 import com.tidewell.tideq.server.UserException;
@@ -81,6 +82,8 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
     var added = admit(founding, host);
     int id = added.path("id").asInt();
     founding.createNode(dir, id, host);
+    new MasterKeyFile(dir.resolve(MasterKeyFile.NAME))
+        .addAllOf(new MasterKeyFile(EncryptionCommand.fileBeside(tideq().clusterFile())));
     var node =
         new ClusterFile.Node(
             id,

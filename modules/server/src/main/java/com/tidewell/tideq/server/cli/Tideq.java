@@ -47,6 +47,7 @@ import tools.jackson.databind.JsonNode;
       KeyCommand.class,
       AdminKeyCommand.class,
       CertificatesCommand.class,
+      EncryptionCommand.class,
       QuotaCommand.class,
       QueueCommand.class,
       SendCommand.class,

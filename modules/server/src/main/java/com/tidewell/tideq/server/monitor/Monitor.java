@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.monitor;
 
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -62,7 +63,7 @@ public final class Monitor implements Pages {
           new ArrayBlockingQueue<>(MAX_WAITING_SCRAPES),
           Thread.ofPlatform().name("metrics").daemon().factory());
 
-  public Monitor(Node node, int shardCount, NodeStorage storage, LoopGroup loops, Admins admins) {
+  public Monitor(Node node, int shardCount, NodeStorage storage, LoopGroup loops, Admins admins, Keyring keyring) {
     this.node = node;
     this.admins = admins;
     shards = Suppliers.memoizeWithExpiration(() -> ShardReading.takeAll(node), FRESH);
@@ -83,7 +84,7 @@ public final class Monitor implements Pages {
     nodeText =
         Suppliers.memoizeWithExpiration(
             () -> metrics.get().render(shards.get(), catalog()), Duration.ofSeconds(1));
-    node.shareVitals(() -> Vitals.of(node, storage, traffic));
+    node.shareVitals(() -> Vitals.of(node, storage, traffic, keyring));
   }
 
   /** Includes a loop's calls in the figures. */

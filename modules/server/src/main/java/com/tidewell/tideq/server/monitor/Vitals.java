@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.monitor;
 
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.gateway.Traffic;
 import com.tidewell.tideq.gateway.actions.Kind;
@@ -18,8 +19,9 @@ import java.util.stream.Stream;
 final class Vitals {
   private Vitals() {}
 
-  static SortedMap<String, Long> of(Node node, NodeStorage storage, List<Traffic> traffic) {
-    var vitals = new TreeMap<String, Long>();
+  static SortedMap<String, Long> of(Node node, NodeStorage storage, List<Traffic> traffic, Keyring keyring) {
+    var backend = node.backend(0);
+    var vitals = new TreeMap<>(keyring.vitals(backend.tenants(), backend.loop().wallMillis()));
     var disk = storage.stats();
     vitals.put("diskUsedBytes", disk.logBytes() + disk.pagesBytes());
     vitals.put("diskRoomBytes", disk.roomBytes());

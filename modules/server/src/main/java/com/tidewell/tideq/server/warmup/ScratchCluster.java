@@ -119,6 +119,7 @@ final class ScratchCluster implements AutoCloseable {
         id,
         secret,
         /* secretFile= */ null,
+        /* masterKeysFile= */ null,
         SHARDS,
         Cells.UNBOUNDED,
         ANY_PORT,

@@ -1,0 +1,110 @@
+package com.tidewell.tideq.gateway.encryption;
+
+import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.auth.Crypto;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The master keys that a node holds, the oldest first. The very first is made from the cluster's
+ * secret, so every node has it. Safe for any thread.
+ */
+public final class Keyring {
+  public static final int MAX_KEYS = 256;
+
+  /** A node has such a vital for each key, with the key's ID and alias behind it. */
+  public static final String HELD_VITAL = "masterKey ";
+
+  /** How many keys that are in use it lacks. */
+  public static final String LACKED_VITAL = "masterKeysLacked";
+
+  /** Set while the newest key of some alias is not the one in use. */
+  public static final String UNUSED_VITAL = "masterKeyUnused";
+
+  /** Set if it has lately met a message that it could not decrypt. */
+  public static final String UNREADABLE_VITAL = "unreadableMessages";
+
+  private static final long LATELY_MILLIS = 60_000;
+
+  private final MasterKey founding;
+  private final AtomicLong unreadableWallMillis = new AtomicLong();
+  private volatile List<MasterKey> keys;
+
+  public Keyring(Bytes clusterSecret) {
+    founding =
+        new MasterKey(
+            MasterKey.DEFAULT_ALIAS, Bytes.wrap(Crypto.derive(clusterSecret, "first master key")));
+    keys = List.of(founding);
+  }
+
+  /** Replaces all but the first. If it throws, it has changed nothing. */
+  public void hold(List<MasterKey> added) {
+    var all = new ArrayList<>(List.of(founding));
+    all.addAll(added);
+    if (added.size() > MAX_KEYS)
+      throw new IllegalArgumentException("it has more than " + MAX_KEYS + " keys");
+    var ids = new HashSet<Integer>();
+    for (var key : all) {
+      if (!ids.add(key.id()))
+        throw new IllegalArgumentException("two keys have the ID " + MasterKey.show(key.id()));
+    }
+    keys = List.copyOf(all);
+  }
+
+  public List<MasterKey> keys() {
+    return keys;
+  }
+
+  public @Nullable MasterKey withId(int id) {
+    var held = keys;
+    for (int i = held.size() - 1; i >= 0; i--) {
+      if (held.get(i).id() == id) return held.get(i);
+    }
+    return null;
+  }
+
+  /** The key for new messages: the one that the catalog names, or else the alias's oldest. */
+  public @Nullable MasterKey inUse(String alias, Tenants catalog) {
+    var chosen = catalog.masterKeyInUse(alias);
+    if (chosen != null) return withId(chosen);
+    var held = keys;
+    for (int i = 0; i < held.size(); i++) {
+      if (held.get(i).alias().equals(alias)) return held.get(i);
+    }
+    return null;
+  }
+
+  /** Returns whether it is the first in a while, and so worth a line in the log. */
+  public boolean noteUnreadable(long wallMillis) {
+    long noted = unreadableWallMillis.get();
+    return wallMillis - noted > LATELY_MILLIS / 2
+        && unreadableWallMillis.compareAndSet(noted, wallMillis);
+  }
+
+  public Map<String, Long> vitals(Tenants catalog, long wallMillis) {
+    var vitals = new TreeMap<String, Long>();
+    var newest = new TreeMap<String, MasterKey>();
+    for (var key : keys) {
+      vitals.put(vitalOf(key), 1L);
+      newest.put(key.alias(), key);
+    }
+    for (var key : newest.values()) {
+      var used = inUse(key.alias(), catalog);
+      if (used != null && used.id() != key.id()) vitals.put(UNUSED_VITAL, 1L);
+    }
+    long lacked = catalog.masterKeysInUse().stream().filter(id -> withId(id) == null).count();
+    if (lacked > 0) vitals.put(LACKED_VITAL, lacked);
+    if (wallMillis - unreadableWallMillis.get() < LATELY_MILLIS) vitals.put(UNREADABLE_VITAL, 1L);
+    return vitals;
+  }
+
+  public static String vitalOf(MasterKey key) {
+    return HELD_VITAL + MasterKey.show(key.id()) + " " + key.alias();
+  }
+}

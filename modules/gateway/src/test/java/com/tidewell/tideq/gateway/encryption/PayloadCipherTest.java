@@ -1,0 +1,122 @@
+package com.tidewell.tideq.gateway.encryption;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.tidewell.tideq.api.Payloads;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.message.Compression;
+import com.tidewell.tideq.gateway.message.Payload;
+import com.tidewell.tideq.gateway.wire.Slice;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class PayloadCipherTest {
+  private static final String STORED = "0400000000bdd2d2fad2ffb9f464c012b9137381eb2bd4fc5fe5a19afb9d03c2bca8e0fdb43dbb5567741bd5583921a07125d6b80ff54bb56ab7522546c99b5e23fdd00e3e3499145f969c34";
+
+  private final Keyring keyring = new Keyring(Bytes.utf8("a secret for tests"));
+
+  @Test
+  void whatThisReleaseStoresStaysReadable() {
+    assertThat(HexFormat.of().formatHex(encrypt(cipher(new JdkGcm()), payload("a body")).toArray())).isEqualTo(STORED);
+    assertThat(decrypt(Bytes.wrap(HexFormat.of().parseHex(STORED)))).isEqualTo(payload("a body").toBytes());
+  }
+
+  @Test
+  void bothLibrariesGiveTheSameBytes() {
+    assumeTrue(OpenSslGcm.isAvailable());
+    var random = new SplittableRandom(1);
+    for (int length : List.of(1, 8100, 8192, 16_384, 1 << 20)) {
+      var noise = new byte[length];
+      random.nextBytes(noise);
+      var payload = payload("");
+      payload.body.set(noise, 0, length);
+
+      var stored = encrypt(cipher(new OpenSslGcm()), payload);
+
+      assertThat(stored).isEqualTo(encrypt(cipher(new JdkGcm()), payload));
+      assertThat(decrypt(stored)).isEqualTo(payload.toBytes());
+    }
+  }
+
+  @Test
+  void aChangeOfAnyBitAndAnyCutAreRefused() {
+    var stored = encrypt(cipher(new JdkGcm()), payload("a body"));
+    for (var aes : List.of(new JdkGcm(), AesGcm.fastest())) {
+      var cipher = cipher(aes);
+      for (int bit = 0; bit < Byte.SIZE * stored.length(); bit++) {
+        byte[] changed = stored.toArray();
+        changed[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+        for (var bad : List.of(Bytes.wrap(changed), stored.slice(0, bit / Byte.SIZE)))
+          assertThatThrownBy(() -> cipher.decrypt(new Decoder(bad), new Encoder(0)))
+              .isInstanceOf(SqsException.class);
+      }
+      cipher.decrypt(new Decoder(stored), new Encoder(0));
+    }
+  }
+
+  @Test
+  void aMachineThatIsRestoredWithItsMemoryUsesAnotherKeyForAnotherMessage() {
+    var before = encrypt(cipher(new JdkGcm()), payload("one order"));
+    var after = encrypt(cipher(new JdkGcm()), payload("two order"));
+
+    assertThat(salt(after)).isNotEqualTo(salt(before));
+  }
+
+  @Test
+  void equalMessagesGetOtherKeysInOneRunAndInTwo() {
+    var cipher = new PayloadCipher(keyring);
+    var payload = payload("an order");
+
+    assertThat(List.of(cipher, cipher, new PayloadCipher(keyring)))
+        .map(each -> salt(encrypt(each, payload)))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void itIsCompressedFirstAndAShardCanTellHowLargeItBecomes() {
+    var payload = payload("picked up, ".repeat(1000));
+
+    var stored = encrypt(cipher(new JdkGcm()), payload);
+
+    assertThat(stored.length()).isLessThan(300);
+    assertThat(Payloads.allowanceFor(stored) - Payloads.allowanceFor(payload.toBytes()))
+        .isBetween(0, PayloadCipher.OVERHEAD_BYTES);
+  }
+
+  /** Each is in the same state, like a machine and its restored copy. */
+  private PayloadCipher cipher(AesGcm aes) {
+    return new PayloadCipher(keyring, aes, new byte[16]);
+  }
+
+  private Bytes encrypt(PayloadCipher cipher, Payload payload) {
+    var out = new Encoder(0);
+    payload.encrypt(out, cipher, keyring.keys().getFirst(), 111122223333L);
+    return out.toBytes();
+  }
+
+  private Bytes decrypt(Bytes stored) {
+    var plain = new Encoder(0);
+    new PayloadCipher(keyring).decrypt(new Decoder(stored), plain);
+    return plain.toBytes();
+  }
+
+  private static Bytes salt(Bytes stored) {
+    return stored.slice(5, 16);
+  }
+
+  /** All have one digest, so only the checksum tells their bodies apart. */
+  private static Payload payload(String body) {
+    var payload = new Payload(new Compression());
+    payload.bodyMd5.set(new byte[16]);
+    var text = Slice.utf8(body);
+    payload.body.set(text.array(), text.start(), text.length());
+    return payload;
+  }
+}

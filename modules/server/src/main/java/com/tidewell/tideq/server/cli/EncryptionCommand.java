@@ -1,0 +1,129 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.server.YamlFiles;
+import com.tidewell.tideq.client.ClusterFile;
+import tools.jackson.databind.json.JsonMapper;
+import com.tidewell.tideq.gateway.encryption.MasterKey;
+import com.tidewell.tideq.server.MasterKeyFile;
+import com.tidewell.tideq.server.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "encryption", description = "Manage the master keys that messages are stored under.")
+final class EncryptionCommand extends Subcommand {
+  /** A node takes up an edited file within three seconds. */
+  private static final int LOOKS = 10;
+
+  private static final long LOOK_MILLIS = 500;
+
+  static Path fileBeside(Path clusterFile) {
+    return clusterFile.resolveSibling(MasterKeyFile.NAME);
+  }
+
+  @Command(description = "List the master keys, and the nodes that lack them.")
+  void status(@Mixin Output output) {
+    output.print(list(), EncryptionCommand::describe);
+  }
+
+  @Command(
+      name = "new-key",
+      description =
+          "Add a key to master-keys, beside the cluster file and for the nodes whose directories are here.")
+  void newKey(
+      @Option(
+              names = "--alias",
+              paramLabel = "ALIAS",
+              defaultValue = MasterKey.DEFAULT_ALIAS,
+              description = "What queues name as their KmsMasterKeyId (${DEFAULT-VALUE}).")
+          String alias,
+      @Mixin Output output)
+      throws IOException {
+    var nodes = tideq().cluster().nodes();
+    var path = fileBeside(tideq().clusterFile());
+    var file = new MasterKeyFile(path);
+    String id;
+    try (var _ = new ClusterFileLock(tideq().clusterFile())) {
+      id = MasterKey.show(file.addNew(alias).id());
+      for (var dir : dirsHere(nodes)) new MasterKeyFile(dir.resolve(MasterKeyFile.NAME)).addAllOf(file);
+    }
+    output.print(
+        JsonMapper.shared().valueToTree(Map.of("keyId", id, "alias", alias, "file", path.toString())),
+        _ ->
+            "Added the key %s to %s. Back that file up, and see that every node has it. Then run:%n  tideq encryption use %s"
+                .formatted(id, path, id));
+  }
+
+  @Command(description = "Encrypt new messages under that key, once every node has it.")
+  void use(
+      @Parameters(paramLabel = "KEY_ID") String keyId,
+      @Option(
+              names = "--gone",
+              split = ",",
+              paramLabel = "ID",
+              description = "Nodes that are down. Give them the key before they return.")
+          @Nullable List<Integer> gone,
+      @Mixin Output output)
+      throws InterruptedException {
+    for (int look = 0; look < LOOKS && !isEverywhere(keyId); look++) Thread.sleep(LOOK_MILLIS);
+    output.print(
+        tideq()
+            .admin(
+                "UseMasterKey",
+                Map.of("keyId", keyId, "goneNodes", Objects.requireNonNullElse(gone, List.of()))),
+        answer ->
+            "%s now stands for the key %s. Keep its earlier keys while messages need them."
+                .formatted(answer.path("alias").asString(), keyId));
+  }
+
+  /** A node whose settings put its keys elsewhere gets none in its directory. */
+  private static List<Path> dirsHere(List<ClusterFile.Node> nodes) throws IOException {
+    var dirs = new ArrayList<Path>();
+    for (var node : nodes) {
+      if (node.dir() == null) continue;
+      var dir = Path.of(node.dir());
+      if (Files.exists(NodeConfig.file(dir))
+          && YamlFiles.read(NodeConfig.file(dir), NodeConfig.class).masterKeysFile() == null)
+        dirs.add(dir);
+    }
+    return dirs;
+  }
+
+  private JsonNode list() {
+    return tideq().admin("ListMasterKeys", Map.of());
+  }
+
+  private boolean isEverywhere(String keyId) {
+    return list()
+        .path("keys")
+        .valueStream()
+        .anyMatch(key -> key.path("keyId").asString().equals(keyId) && key.path("lackedBy").isEmpty());
+  }
+
+  private static String describe(JsonNode answer) {
+    var table = new Table("KEY", "ALIAS", "USE", "LACKED BY NODES");
+    for (var key : answer.path("keys")) {
+      table.row(
+          key.path("keyId").asString(),
+          key.path("alias").asString(),
+          key.path("inUse").asBoolean() ? "encrypts" : "only decrypts",
+          key.path("lackedBy").isEmpty() ? "-" : Table.joined(key.path("lackedBy")));
+    }
+    var lines = new ArrayList<>(List.of(table.toString()));
+    if (!answer.path("silentNodes").isEmpty())
+      lines.add("These nodes did not answer: " + Table.joined(answer.path("silentNodes")));
+    if (!answer.path("encrypts").asBoolean())
+      lines.add("Nothing is encrypted until 'tideq upgrade finalize'.");
+    return String.join(System.lineSeparator(), lines);
+  }
+}
