@@ -36,7 +36,7 @@ final class Audit {
 
   /** The queue attributes that decide how long messages last, and who can reach them. */
   static final List<String> ATTRIBUTES =
-      List.of("MessageRetentionPeriod", POLICY, "RedrivePolicy", "RedriveAllowPolicy");
+      List.of("MessageRetentionPeriod", POLICY, "RedrivePolicy", "RedriveAllowPolicy", "SqsManagedSseEnabled", "KmsMasterKeyId");
 
   private static final Logger LOG = LoggerFactory.getLogger("audit");
   private static final int MAX_TEXT_CHARACTERS = 300;
@@ -61,6 +61,7 @@ final class Audit {
           "tenant",
           "accountId",
           "accessKey",
+          "keyId",
           "prefix",
           "graceSeconds",
           "requestsPerSecond",

@@ -1,0 +1,131 @@
+package com.tidewell.tideq.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Payloads;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EncryptedQueueTest {
+  private static final String URL = "'QueueUrl':'http://node.test/111122223333/";
+
+  private TestNode node = new TestNode();
+
+  @Test
+  void beforeTheUpgradeIsFinalizedNothingIsEncryptedAndAskingIsRefused() {
+    node = TestNode.unfinalized();
+    create("jobs", "");
+    send("jobs", "a");
+
+    assertThat(encrypted()).containsExactly(false);
+    assertThat(attributes()).contains("\"SqsManagedSseEnabled\":\"false\"");
+    for (String asked : List.of("'SqsManagedSseEnabled':'true'", "'KmsMasterKeyId':'alias/aws/sqs'"))
+      assertThat(set(asked).body()).contains("tideq upgrade finalize");
+  }
+
+  @Test
+  void aChangeOfSettingsHoldsForNewMessagesAndAllStayReadable() {
+    create("jobs", "");
+    send("jobs", "a");
+    set("'SqsManagedSseEnabled':'false'");
+    send("jobs", "b");
+    set("'KmsMasterKeyId':'alias/aws/sqs'");
+    send("jobs", "c");
+    assertThat(attributes())
+        .contains("\"SqsManagedSseEnabled\":\"false\"", "\"KmsDataKeyReusePeriodSeconds\":\"300\"");
+    set("'SqsManagedSseEnabled':'true'");
+    assertThat(attributes()).contains("\"SqsManagedSseEnabled\":\"true\"").doesNotContain("Kms");
+
+    assertThat(encrypted()).containsExactly(true, false, true);
+    assertThat(bodies(receive("jobs"))).containsExactly("a", "b", "c");
+    assertThat(set("'SqsManagedSseEnabled':'true','KmsMasterKeyId':'alias/aws/sqs'").code())
+        .isEqualTo("InvalidAttributeValue");
+  }
+
+  @Test
+  void aProgramThatAskedTheLastReleaseForNoEncryptionStillFindsItsQueue() {
+    create("jobs", "");
+
+    assertThat(create("jobs", "'SqsManagedSseEnabled':'false'").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aChangedMessageIsHandedBackAndTheOthersAreServed() {
+    create("jobs", "");
+    List.of("a", "b", "c").forEach(body -> send("jobs", body));
+    tamperWith(1);
+
+    assertThat(bodies(receive("jobs"))).containsExactly("a", "c");
+    assertThat(handedBack()).containsExactly("2: " + Call.Change.UNREADABLE);
+  }
+
+  @Test
+  void inAFifoQueueNothingOvertakesIt() {
+    create("jobs.fifo", "'FifoQueue':'true'");
+    List.of("a", "b", "c").forEach(body -> send("jobs.fifo", body));
+    tamperWith(1);
+
+    assertThat(bodies(receive("jobs.fifo"))).containsExactly("a");
+    assertThat(handedBack())
+        .containsExactly("2: " + Call.Change.UNREADABLE, "3: " + Call.Change.UNSEEN);
+  }
+
+  @Test
+  void aReceiveThatCanShowNothingSaysWhy() {
+    create("jobs", "");
+    String id = send("jobs", "a").text("/MessageId");
+    tamperWith(0);
+
+    assertThat(receive("jobs").code()).isEqualTo("KMS.InvalidStateException");
+    assertThat(node.call("GetMessage", "{" + URL + "jobs','MessageId':'" + id + "'}").code())
+        .isEqualTo("KMS.InvalidStateException");
+    assertThat(handedBack()).containsExactly("1: " + Call.Change.UNREADABLE);
+  }
+
+  private void tamperWith(int index) {
+    var payload = node.shards.stored().get(index).payload();
+    payload.array()[payload.offset() + payload.length() - 17] ^= 1;
+  }
+
+  private List<String> handedBack() {
+    node.loop.runFor(1);
+    return node.shards.callsOf(Call.ChangeVisibility.class).stream()
+        .flatMap(call -> call.changes().stream())
+        .map(change -> change.receipt().sequence() + ": " + change.visibilitySeconds())
+        .toList();
+  }
+
+  private List<Boolean> encrypted() {
+    return node.shards.stored().stream()
+        .map(message -> message.payload().toArray()[0] == Payloads.ENCRYPTED)
+        .toList();
+  }
+
+  private static List<String> bodies(Answer answer) {
+    return answer.json().findValuesAsString("Body");
+  }
+
+  private Answer create(String name, String attributes) {
+    return node.call("CreateQueue", "{'QueueName':'" + name + "','Attributes':{" + attributes + "}}");
+  }
+
+  private Answer set(String attributes) {
+    return node.call("SetQueueAttributes", "{" + URL + "jobs','Attributes':{" + attributes + "}}");
+  }
+
+  private String attributes() {
+    return node.call("GetQueueAttributes", "{" + URL + "jobs','AttributeNames':['All']}").body();
+  }
+
+  private Answer send(String name, String body) {
+    return node.call(
+        "SendMessage",
+        "{%s%s','MessageBody':'%s','MessageGroupId':'g','MessageDeduplicationId':'%s'}"
+            .formatted(URL, name, body, body));
+  }
+
+  private Answer receive(String name) {
+    return node.call("ReceiveMessage", "{" + URL + name + "','MaxNumberOfMessages':10}");
+  }
+}
