@@ -130,6 +130,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 - [Hosts that differ from ours](real-hosts.md)
 - [Containers, and a node for tests](containers.md)
+- [Encryption at rest](encryption-at-rest.md)
 - [Securing the two ports](securing-links.md)
 - [Reading settings files](reading-settings.md)
 - [Rotating the cluster's own credentials](rotating-credentials.md)

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,7 +60,7 @@ class EscapedBodyTest {
 
     var payload = node.shards.stored().getFirst().payload();
 
-    assertThat(payload.toArray()[0]).isEqualTo((byte) Payloads.COMPRESSED_ESCAPED);
+    assertThat(TestNode.decrypted(payload).toArray()[0]).isEqualTo((byte) Payloads.COMPRESSED_ESCAPED);
     assertThat(Payloads.allowanceFor(payload))
         .isGreaterThan(Allowance.bytesFor(ESCAPED.repeat(40).getBytes(UTF_8).length));
   }
@@ -68,7 +69,7 @@ class EscapedBodyTest {
   void aBodyThatIsMostlyEscapesIsStoredWithout() {
     node.exchange(send("\\u0041".repeat(1_000)));
 
-    assertThat(node.shards.stored().getFirst().payload().toArray()[0])
+    assertThat(TestNode.decrypted(node.shards.stored().getFirst().payload()).toArray()[0])
         .isEqualTo((byte) Payloads.COMPRESSED);
   }
 
@@ -82,7 +83,13 @@ class EscapedBodyTest {
 
     var sends = node.shards.callsOf(Call.Send.class);
     assertThat(sends).hasSize(3);
-    assertThat(sends.getLast()).isEqualTo(sends.getFirst());
+    assertThat(decrypted(sends.getLast())).isEqualTo(decrypted(sends.getFirst()));
+  }
+
+  private static List<Call.Outgoing> decrypted(Call.Send send) {
+    return send.messages().stream()
+        .map(each -> new Call.Outgoing(each.key(), each.tag(), TestNode.decrypted(each.payload())))
+        .toList();
   }
 
   private String send(String escaped) {

@@ -1,5 +1,9 @@
 package com.tidewell.tideq.gateway;
 
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
+import com.tidewell.tideq.gateway.encryption.Keyring;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -52,6 +56,12 @@ final class TestNode {
 
   TestNode(Gateway gateway) {
     this(gateway, ClusterVersion.CURRENT);
+  }
+
+  static Bytes decrypted(Bytes payload) {
+    var plain = new Encoder(0);
+    new PayloadCipher(new Keyring(SECRET)).decrypt(new Decoder(payload), plain);
+    return plain.toBytes();
   }
 
   static TestNode unfinalized() {

@@ -15,8 +15,8 @@ class UndoneReceiveTest {
 
   @Test
   void itNeverMakesADeadLetterEvenAcrossFailovers() {
-    var queue = shards.queue(TestQueue.STANDARD);
-    var dead = shards.queue(TestQueue.STANDARD);
+    var queue = shards.queue(SimulatedShards.STANDARD);
+    var dead = shards.queue(SimulatedShards.STANDARD);
     queue.deadLetterTo(dead.part, 1);
     queue.send("a");
 
@@ -34,7 +34,7 @@ class UndoneReceiveTest {
 
   @Test
   void aRepeatUndoesNoOtherReceive() {
-    var queue = shards.queue(TestQueue.STANDARD);
+    var queue = shards.queue(SimulatedShards.STANDARD);
     queue.send("a");
     var _ = queue.receiveOne(0);
     var second = queue.receiveOne(600);
@@ -48,7 +48,7 @@ class UndoneReceiveTest {
 
   @Test
   void aFifoGroupWaitsForItsUnreadableMessage() {
-    var queue = shards.queue(TestQueue.FIFO);
+    var queue = shards.queue(SimulatedShards.FIFO);
     queue.sendToGroup(1, List.of("a", "b"));
     var both = queue.receive(10, 600);
 

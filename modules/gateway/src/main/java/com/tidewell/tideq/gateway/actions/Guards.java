@@ -34,6 +34,7 @@ final class Guards {
           "CanStopNode",
           "ListOrphans",
           "ListAdminKeys",
+          "ListMasterKeys",
           "ListTenants",
           "DescribeTenant");
 

@@ -27,6 +27,10 @@ record Answer<T>(
     return Invariant.present(value, "the answer's value");
   }
 
+  Answer<T> unseen() {
+    return new Answer<>(node, startNanos, datedNanos, endNanos, null, null);
+  }
+
   /** This as the end of a call that took several attempts. */
   Answer<T> since(long firstStartNanos) {
     return new Answer<>(node, firstStartNanos, datedNanos, endNanos, value, refusal);

@@ -73,6 +73,10 @@ final class Workers {
             queue,
             new Call.Receive(most, visibilitySeconds, waitMillis, attempt, false),
             first -> {
+              if (first.ok() && (attempt >>> 1) % 32 == 0) {
+                handBack(queue, visibilitySeconds, first);
+                return;
+              }
               take.accept(first);
               if (first.ok() || dice.oneIn(3)) return;
               var again = new Call.Receive(most, visibilitySeconds, waitMillis, attempt, true);
@@ -80,6 +84,17 @@ final class Workers {
                   .wire()
                   .call(queue, again, second -> take.accept(second.since(first.startNanos())));
             });
+  }
+
+  /** As a gateway does that cannot decrypt. To the client, the receive has failed. */
+  private void handBack(TestQueue queue, int visibilitySeconds, Answer<Reply.Messages> answer) {
+    client.history().received(queue, visibilitySeconds, answer.unseen());
+    var changes = new ArrayList<Call.Change>();
+    for (var message : answer.get().messages()) {
+      int way = changes.isEmpty() ? Call.Change.UNREADABLE : Call.Change.UNSEEN;
+      changes.add(new Call.Change(new Job(queue, message).receipt(), way));
+    }
+    if (!changes.isEmpty()) client.wire().call(queue, new Call.ChangeVisibility(changes), _ -> {});
   }
 
   private void handle(List<Job> jobs) {
