@@ -106,8 +106,15 @@ class EncryptionTest {
       var dead = tenant.createQueue("dead");
       var url =
           tenant.createQueue(
-              "pay", "KmsMasterKeyId", "alias/pay", "RedrivePolicy", tenant.redrivePolicy("dead", 1));
-      var first = tenant.sqs(2).sendMessage(r -> r.queueUrl(url).messageBody("old").messageDeduplicationId("1"));
+              "pay",
+              "KmsMasterKeyId",
+              "alias/pay",
+              "RedrivePolicy",
+              tenant.redrivePolicy("dead", 1));
+      var first =
+          tenant
+              .sqs(2)
+              .sendMessage(r -> r.queueUrl(url).messageBody("old").messageDeduplicationId("1"));
       var file = cluster.nodeDir(2).resolve("master-keys");
       String oldKey = Files.readString(file);
       rotate("alias/pay");
@@ -115,12 +122,17 @@ class EncryptionTest {
 
       hold(file, both.substring(oldKey.length()), 1);
       assertRefused(NO_KEY, () -> tenant.sqs(2).receiveMessage(r -> r.queueUrl(url)));
-      assertRefused(NO_KEY, () -> tenant.sqs(2).receiveMessage(r -> r.queueUrl(url).waitTimeSeconds(20)));
+      assertRefused(
+          NO_KEY, () -> tenant.sqs(2).receiveMessage(r -> r.queueUrl(url).waitTimeSeconds(20)));
       assertThat(problems()).contains("could not be decrypted");
       hold(file, "", 2);
       assertRefused(NO_KEY, () -> tenant.sqs(2).receiveMessage(r -> r.queueUrl(url)));
-      assertRefused(NO_KEY, () -> tenant.sqs(2).sendMessage(r -> r.queueUrl(url).messageBody("new")));
-      var resent = tenant.sqs(2).sendMessage(r -> r.queueUrl(url).messageBody("old").messageDeduplicationId("1"));
+      assertRefused(
+          NO_KEY, () -> tenant.sqs(2).sendMessage(r -> r.queueUrl(url).messageBody("new")));
+      var resent =
+          tenant
+              .sqs(2)
+              .sendMessage(r -> r.queueUrl(url).messageBody("old").messageDeduplicationId("1"));
       assertThat(resent.messageId()).isEqualTo(first.messageId());
       assertThat(problems()).contains("A master key that is in use is missing");
       hold(file, both, 0);
@@ -143,7 +155,10 @@ class EncryptionTest {
     DevCluster.await(
         "the node has taken up its file",
         () ->
-            cluster.admin("ListMasterKeys", Map.of()).path("keys").valueStream()
+            cluster
+                    .admin("ListMasterKeys", Map.of())
+                    .path("keys")
+                    .valueStream()
                     .filter(key -> !key.path("lackedBy").isEmpty())
                     .count()
                 == lacked);
@@ -158,18 +173,21 @@ class EncryptionTest {
     var attribute =
         MessageAttributeValue.builder().dataType("String").stringValue(word + " attribute").build();
     var sent =
-        tenant.sqs().sendMessage(r ->
-            r.queueUrl(url)
-                .messageBody(word + " body")
-                .messageGroupId(word + "-group")
-                .messageDeduplicationId(word + "-order")
-                .messageAttributes(Map.of("iban", attribute)));
+        tenant
+            .sqs()
+            .sendMessage(r ->
+                r.queueUrl(url)
+                    .messageBody(word + " body")
+                    .messageGroupId(word + "-group")
+                    .messageDeduplicationId(word + "-order")
+                    .messageAttributes(Map.of("iban", attribute)));
     var digest = new String(HashCode.fromString(sent.md5OfMessageBody()).asBytes(), ISO_8859_1);
     return List.of(word + " body", word + " attribute", word + "-group", word + "-order", digest);
   }
 
   private static boolean isOnDisk(String text) {
-    return cluster.ids().stream().anyMatch(node -> holds(cluster.nodeDir(node).resolve("data"), text));
+    return cluster.ids().stream()
+        .anyMatch(node -> holds(cluster.nodeDir(node).resolve("data"), text));
   }
 
   private static boolean holds(Path path, String text) {

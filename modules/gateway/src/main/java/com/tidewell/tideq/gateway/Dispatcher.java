@@ -61,7 +61,9 @@ final class Dispatcher implements HttpService {
     failures = new Failures(backend.loop(), traffic);
     this.backend = backend;
     routes = new RoutePrefetcher(backend.directory(), RUN);
-    context = Context.of(backend, settings.clusterSecret(), settings.keyring(), settings.publicUrl(), budget);
+    context =
+        Context.of(
+            backend, settings.clusterSecret(), settings.keyring(), settings.publicUrl(), budget);
     callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
     gate = new QuotaGate(backend.loop(), callers, backend.calls());
   }

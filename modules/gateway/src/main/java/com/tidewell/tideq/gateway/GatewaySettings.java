@@ -1,7 +1,7 @@
 package com.tidewell.tideq.gateway;
 
-import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,13 @@ public record GatewaySettings(
   /** Gives connections twice as much as calls, and has only the first master key. */
   GatewaySettings(
       Bytes clusterSecret, @Nullable String publicUrl, long maxHeldBytes, int maxConnections) {
-    this(clusterSecret, new Keyring(clusterSecret), publicUrl, maxHeldBytes, 2 * maxHeldBytes, maxConnections);
+    this(
+        clusterSecret,
+        new Keyring(clusterSecret),
+        publicUrl,
+        maxHeldBytes,
+        2 * maxHeldBytes,
+        maxConnections);
   }
 
   @Override

@@ -20,7 +20,8 @@ class EncryptedQueueTest {
 
     assertThat(encrypted()).containsExactly(false);
     assertThat(attributes()).contains("\"SqsManagedSseEnabled\":\"false\"");
-    for (String asked : List.of("'SqsManagedSseEnabled':'true'", "'KmsMasterKeyId':'alias/aws/sqs'"))
+    for (String asked :
+        List.of("'SqsManagedSseEnabled':'true'", "'KmsMasterKeyId':'alias/aws/sqs'"))
       assertThat(set(asked).body()).contains("tideq upgrade finalize");
   }
 
@@ -107,7 +108,8 @@ class EncryptedQueueTest {
   }
 
   private Answer create(String name, String attributes) {
-    return node.call("CreateQueue", "{'QueueName':'" + name + "','Attributes':{" + attributes + "}}");
+    return node.call(
+        "CreateQueue", "{'QueueName':'" + name + "','Attributes':{" + attributes + "}}");
   }
 
   private Answer set(String attributes) {

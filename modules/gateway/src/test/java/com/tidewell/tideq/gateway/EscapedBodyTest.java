@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import java.io.ByteArrayInputStream;
+import java.util.List;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,8 @@ class EscapedBodyTest {
 
     var payload = node.shards.stored().getFirst().payload();
 
-    assertThat(TestNode.decrypted(payload).toArray()[0]).isEqualTo((byte) Payloads.COMPRESSED_ESCAPED);
+    assertThat(TestNode.decrypted(payload).toArray()[0])
+        .isEqualTo((byte) Payloads.COMPRESSED_ESCAPED);
     assertThat(Payloads.allowanceFor(payload))
         .isGreaterThan(Allowance.bytesFor(ESCAPED.repeat(40).getBytes(UTF_8).length));
   }

@@ -77,7 +77,8 @@ class StoredFormsTest {
     switch (call) {
       case Call.Send send -> {
         for (var message : send.messages()) {
-          String payload = HexFormat.of().formatHex(TestNode.decrypted(message.payload()).toArray());
+          String payload =
+              HexFormat.of().formatHex(TestNode.decrypted(message.payload()).toArray());
           lines.add(message.key() + " tag " + message.tag() + " payload " + payload);
         }
       }

@@ -1,9 +1,5 @@
 package com.tidewell.tideq.gateway;
 
-import com.tidewell.tideq.gateway.encryption.PayloadCipher;
-import com.tidewell.tideq.gateway.encryption.Keyring;
-import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.base.Encoder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,6 +8,10 @@ import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.encryption.Keyring;
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.AttemptStamp;
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Proposal;

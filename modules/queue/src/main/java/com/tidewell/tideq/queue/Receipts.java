@@ -41,7 +41,9 @@ final class Receipts extends Operation implements Encodable {
     for (var reader = work.receiptsReader.open(head, call); reader.next(call); ) {
       int asked = reader.visibilitySeconds();
       int seconds =
-          deletes ? ReceiptUse.DELETE : Call.Change.undoesAReceive(asked) ? asked : Math.max(0, asked);
+          deletes
+              ? ReceiptUse.DELETE
+              : Call.Change.undoesAReceive(asked) ? asked : Math.max(0, asked);
       var use = work.receiptUses.take().set(this, reader.sequence(), reader.claim(), seconds);
       if (last == null) first = use;
       else last.next = use;

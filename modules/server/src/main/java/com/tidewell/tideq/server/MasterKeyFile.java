@@ -103,7 +103,9 @@ public final class MasterKeyFile {
       if (lines.get(i).isEmpty() || lines.get(i).startsWith("#")) continue;
       String[] words = lines.get(i).split("\\s+", -1);
       UserException.require(
-          words.length == 2 && MasterKey.isAlias(words[0]) && words[1].matches(NodeConfig.SECRET_FORM),
+          words.length == 2
+              && MasterKey.isAlias(words[0])
+              && words[1].matches(NodeConfig.SECRET_FORM),
           "%s: line %d must be an alias and 32 bytes in Base64".formatted(file, i + 1));
       keys.add(keyOf(words[0], words[1]));
     }

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.server;
 
-import java.util.Objects;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.base.disk.Disk;
@@ -11,6 +10,7 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

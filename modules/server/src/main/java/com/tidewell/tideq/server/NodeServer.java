@@ -1,6 +1,5 @@
 package com.tidewell.tideq.server;
 
-import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.NodeMemory.Share;
@@ -12,6 +11,7 @@ import com.tidewell.tideq.cluster.hosting.ShardSizes;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.gateway.GatewaySettings;
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.server.monitor.Monitor;
 import com.tidewell.tideq.storage.FounderAddresses;
@@ -126,7 +126,8 @@ public final class NodeServer implements AutoCloseable {
             config.shards(),
             storage,
             loopGroup,
-            new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()), keyring);
+            new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()),
+            keyring);
     gateway =
         new Gateway(
             new GatewaySettings(

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.directory;
 
-import java.util.Objects;
 import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Queue;
@@ -17,6 +16,7 @@ import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;

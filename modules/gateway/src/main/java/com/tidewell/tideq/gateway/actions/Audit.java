@@ -36,7 +36,13 @@ final class Audit {
 
   /** The queue attributes that decide how long messages last, and who can reach them. */
   static final List<String> ATTRIBUTES =
-      List.of("MessageRetentionPeriod", POLICY, "RedrivePolicy", "RedriveAllowPolicy", "SqsManagedSseEnabled", "KmsMasterKeyId");
+      List.of(
+          "MessageRetentionPeriod",
+          POLICY,
+          "RedrivePolicy",
+          "RedriveAllowPolicy",
+          "SqsManagedSseEnabled",
+          "KmsMasterKeyId");
 
   private static final Logger LOG = LoggerFactory.getLogger("audit");
   private static final int MAX_TEXT_CHARACTERS = 300;

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.google.common.base.CharMatcher;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.http.AnswerLine;
 import com.tidewell.tideq.gateway.message.DedupKeys;
 import com.tidewell.tideq.gateway.message.Handles;

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
 import com.tidewell.tideq.api.ClusterStatus;
@@ -11,6 +10,7 @@ import com.tidewell.tideq.api.ClusterStatus.ShardStatus;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -309,7 +309,12 @@ final class Diagnosis {
                         "Zones '%s' and '%s' may be one, and a shard may have replicas in both. If so, replace the misnamed nodes with 'tideq join --replaces'."
                             .formatted(zone, other)));
     return Stream.of(
-            upgrade(), unevenKeys(), unusedKey(), twins, crowded("zone", Member::zone), crowded("machine", Member::machine))
+            upgrade(),
+            unevenKeys(),
+            unusedKey(),
+            twins,
+            crowded("zone", Member::zone),
+            crowded("machine", Member::machine))
         .flatMap(each -> each)
         .toList();
   }

@@ -1,9 +1,8 @@
 package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.base.Encodable;
-import org.jspecify.annotations.Nullable;
-import com.tidewell.tideq.gateway.encryption.MasterKey;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.encryption.MasterKey;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.Hex;
 import com.tidewell.tideq.gateway.http.RequestHead;
@@ -14,6 +13,7 @@ import com.tidewell.tideq.gateway.message.SendKey;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One message on its way from its request into a call. It is one of the {@link Workspace}'s tools,

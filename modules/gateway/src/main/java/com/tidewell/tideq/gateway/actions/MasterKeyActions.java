@@ -19,30 +19,38 @@ final class MasterKeyActions {
 
   static CompletableFuture<Result> list(Exchange exchange) {
     var tenants = exchange.context().backend().tenants();
-    return exchange.admin().status().thenApply(status -> {
-      var vitals = new LinkedHashSet<String>();
-      var keyring = exchange.context().keyring();
-      keyring.keys().forEach(key -> vitals.add(Keyring.vitalOf(key)));
-      vitals.addAll(heldAnywhere(status.nodes()));
-      var keys = vitals.stream().<Result>map(vital -> out -> {
-        String[] words = vital.split(" ", -1);
-        var chosen = tenants.masterKeyInUse(words[2]);
-        var oldest = keyring.inUse(words[2], tenants);
-        out.text("keyId", words[1]);
-        out.text("alias", words[2]);
-        out.bool(
-            "inUse",
-            chosen != null
-                ? MasterKey.show(chosen).equals(words[1])
-                : oldest != null && Keyring.vitalOf(oldest).equals(vital));
-        out.numbers("lackedBy", "node", nodesThat(status, node -> lacks(node, vital)));
-      }).toList();
-      return out -> {
-        out.bool("encrypts", exchange.context().backend().version().isCurrent());
-        out.structures("keys", "key", keys);
-        out.numbers("silentNodes", "node", nodesThat(status, node -> !node.up()));
-      };
-    });
+    return exchange
+        .admin()
+        .status()
+        .thenApply(status -> {
+          var vitals = new LinkedHashSet<String>();
+          var keyring = exchange.context().keyring();
+          keyring.keys().forEach(key -> vitals.add(Keyring.vitalOf(key)));
+          vitals.addAll(heldAnywhere(status.nodes()));
+          var keys =
+              vitals.stream()
+                  .<Result>map(vital ->
+                      out -> {
+                        String[] words = vital.split(" ", -1);
+                        var chosen = tenants.masterKeyInUse(words[2]);
+                        var oldest = keyring.inUse(words[2], tenants);
+                        out.text("keyId", words[1]);
+                        out.text("alias", words[2]);
+                        out.bool(
+                            "inUse",
+                            chosen != null
+                                ? MasterKey.show(chosen).equals(words[1])
+                                : oldest != null && Keyring.vitalOf(oldest).equals(vital));
+                        out.numbers(
+                            "lackedBy", "node", nodesThat(status, node -> lacks(node, vital)));
+                      })
+                  .toList();
+          return out -> {
+            out.bool("encrypts", exchange.context().backend().version().isCurrent());
+            out.structures("keys", "key", keys);
+            out.numbers("silentNodes", "node", nodesThat(status, node -> !node.up()));
+          };
+        });
   }
 
   /** Refused unless every node could read what the key encrypts. */
@@ -67,10 +75,11 @@ final class MasterKeyActions {
           checkHeld(status, key, gone);
           return backend.tenants().useMasterKey(key.alias(), key.id(), exchange.stamp(id, ""));
         })
-        .thenApply(_ -> out -> {
-          out.text("keyId", id);
-          out.text("alias", key.alias());
-        });
+        .thenApply(_ ->
+            out -> {
+              out.text("keyId", id);
+              out.text("alias", key.alias());
+            });
   }
 
   /** Whether a queue may name it. */

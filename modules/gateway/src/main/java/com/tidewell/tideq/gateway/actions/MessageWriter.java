@@ -1,14 +1,14 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.base.ArrayPool;
-import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import static com.tidewell.tideq.gateway.wire.MapShape.ATTRIBUTES;
 import static com.tidewell.tideq.gateway.wire.Output.VALUE;
 
 import com.tidewell.tideq.api.MessagesFrame;
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -59,7 +59,9 @@ final class MessageWriter {
     payload.read(stored, expandedBody);
   }
 
-  /** Writes the body of the message that is open, and those of its attributes that are asked for. */
+  /**
+   * Writes the body of the message that is open, and those of its attributes that are asked for.
+   */
   void writeContent(
       Output out,
       Exchange exchange,

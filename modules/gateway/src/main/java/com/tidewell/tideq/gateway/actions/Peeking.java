@@ -164,7 +164,8 @@ final class Peeking {
       if (!cursor.next()) return;
       var writer = exchange.context().workspace().messageWriter;
       writer.open(cursor);
-      writer.writeContent(out, exchange, queue.settings().rules().fifo(), part.subject(), cursor, all);
+      writer.writeContent(
+          out, exchange, queue.settings().rules().fifo(), part.subject(), cursor, all);
     };
   }
 

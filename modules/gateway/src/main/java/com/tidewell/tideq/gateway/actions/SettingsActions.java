@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.settings.QueueEncryption;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.QueueSettings;
@@ -10,6 +9,7 @@ import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueAttributes;
+import com.tidewell.tideq.gateway.settings.QueueEncryption;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.settings.RedrivePolicy;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
@@ -35,7 +35,9 @@ final class SettingsActions {
               ? WideCalls.count(exchange, queue)
               : exchange.confirmed(queue, Reply.Counts.NONE);
       return counts.thenApply(total -> {
-        var attributes = QueueAttributes.select(names, queue, exchange.region(), total, exchange.context().backend().version());
+        var attributes =
+            QueueAttributes.select(
+                names, queue, exchange.region(), total, exchange.context().backend().version());
         return out -> out.textMap(MapShape.ATTRIBUTES, attributes);
       });
     };

@@ -41,7 +41,11 @@ final class Unreadable {
         .backend()
         .loop()
         .execute(() -> {
-          var _ = context.backend().queues().call(queue, queue.parts().get(route.partWith(subject)), call);
+          var _ =
+              context
+                  .backend()
+                  .queues()
+                  .call(queue, queue.parts().get(route.partWith(subject)), call);
         });
   }
 }

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.encryption.Keyring;
-import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.ReceiptsFrame;
 import com.tidewell.tideq.api.SendFrame;
@@ -11,6 +9,8 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.auth.Digest;
+import com.tidewell.tideq.gateway.encryption.Keyring;
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.gateway.http.SlotPool;
 import com.tidewell.tideq.gateway.message.AttributeReader;
 import com.tidewell.tideq.gateway.message.Attributes;

@@ -41,10 +41,19 @@ final class OpenSslGcm implements AesGcm {
     static final MethodHandle NEW = bind("EVP_CIPHER_CTX_new", JAVA_LONG);
     static final MethodHandle FREE = bind("EVP_CIPHER_CTX_free", null, JAVA_LONG);
     static final MethodHandle INIT =
-        bind("EVP_CipherInit_ex", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        bind(
+            "EVP_CipherInit_ex",
+            JAVA_INT,
+            JAVA_LONG,
+            JAVA_LONG,
+            JAVA_LONG,
+            JAVA_LONG,
+            JAVA_LONG,
+            JAVA_INT);
     static final MethodHandle UPDATE =
         bind("EVP_CipherUpdate", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT);
-    static final MethodHandle FINAL = bind("EVP_CipherFinal_ex", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+    static final MethodHandle FINAL =
+        bind("EVP_CipherFinal_ex", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG);
     static final MethodHandle CONTROL =
         bind("EVP_CIPHER_CTX_ctrl", JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG);
     static final Cleaner CLEANER = Cleaner.create();

@@ -33,7 +33,8 @@ public final class PayloadCipher {
   private static final int FOR_KEY = 1;
 
   /** The most that encryption adds to a payload. */
-  public static final int OVERHEAD_BYTES = SALT + SALT_BYTES + Integer.BYTES + 10 + AesGcm.TAG_BYTES;
+  public static final int OVERHEAD_BYTES =
+      SALT + SALT_BYTES + Integer.BYTES + 10 + AesGcm.TAG_BYTES;
 
   private final Keyring keyring;
   private final AesGcm aes;

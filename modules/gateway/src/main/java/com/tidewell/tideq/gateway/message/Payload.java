@@ -1,7 +1,5 @@
 package com.tidewell.tideq.gateway.message;
 
-import com.tidewell.tideq.gateway.encryption.MasterKey;
-import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import static com.tidewell.tideq.api.Payloads.COMPRESSED;
 import static com.tidewell.tideq.api.Payloads.COMPRESSED_ESCAPED;
 
@@ -9,6 +7,8 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.gateway.encryption.MasterKey;
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.wire.Slice;
 

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.gateway.settings;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;

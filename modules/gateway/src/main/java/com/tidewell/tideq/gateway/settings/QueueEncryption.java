@@ -37,7 +37,8 @@ public final class QueueEncryption {
   }
 
   static void checkOneKind(Map<String, String> attributes) {
-    if (Boolean.parseBoolean(attributes.get(MANAGED)) && !attributes.getOrDefault(KEY, "").isEmpty())
+    if (Boolean.parseBoolean(attributes.get(MANAGED))
+        && !attributes.getOrDefault(KEY, "").isEmpty())
       throw Documents.invalid(MANAGED, "A queue has either this or a " + KEY + ", and not both.");
   }
 

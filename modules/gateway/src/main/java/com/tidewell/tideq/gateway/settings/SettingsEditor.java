@@ -149,7 +149,8 @@ public final class SettingsEditor {
       case QueueEncryption.MANAGED -> setManagedEncryption(bool(name, value));
       case QueueEncryption.KEY -> setEncryption(name, value);
       case QueueEncryption.REUSE_PERIOD ->
-          setEncryption(name, value.isEmpty() ? "" : Integer.toString(number(name, value, 60, 86_400)));
+          setEncryption(
+              name, value.isEmpty() ? "" : Integer.toString(number(name, value, 60, 86_400)));
       default -> throw QueueAttributes.unknown(name);
     }
   }

@@ -18,14 +18,17 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class PayloadCipherTest {
-  private static final String STORED = "0400000000bdd2d2fad2ffb9f464c012b9137381eb2bd4fc5fe5a19afb9d03c2bca8e0fdb43dbb5567741bd5583921a07125d6b80ff54bb56ab7522546c99b5e23fdd00e3e3499145f969c34";
+  private static final String STORED =
+      "0400000000bdd2d2fad2ffb9f464c012b9137381eb2bd4fc5fe5a19afb9d03c2bca8e0fdb43dbb5567741bd5583921a07125d6b80ff54bb56ab7522546c99b5e23fdd00e3e3499145f969c34";
 
   private final Keyring keyring = new Keyring(Bytes.utf8("a secret for tests"));
 
   @Test
   void whatThisReleaseStoresStaysReadable() {
-    assertThat(HexFormat.of().formatHex(encrypt(cipher(new JdkGcm()), payload("a body")).toArray())).isEqualTo(STORED);
-    assertThat(decrypt(Bytes.wrap(HexFormat.of().parseHex(STORED)))).isEqualTo(payload("a body").toBytes());
+    assertThat(HexFormat.of().formatHex(encrypt(cipher(new JdkGcm()), payload("a body")).toArray()))
+        .isEqualTo(STORED);
+    assertThat(decrypt(Bytes.wrap(HexFormat.of().parseHex(STORED))))
+        .isEqualTo(payload("a body").toBytes());
   }
 
   @Test

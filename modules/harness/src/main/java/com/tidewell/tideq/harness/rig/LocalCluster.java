@@ -77,7 +77,8 @@ public final class LocalCluster implements Closeable {
   /** Gives every node a new master key, and returns its ID. */
   public String addMasterKey() throws IOException {
     String json =
-        Commands.run(Build.current().launcher(), "--cluster", dir, "encryption", "new-key", "--json");
+        Commands.run(
+            Build.current().launcher(), "--cluster", dir, "encryption", "new-key", "--json");
     return YAML.readTree(json.substring(json.indexOf('{'))).path("keyId").asString();
   }
 

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.harness.scenario;
 
-import com.tidewell.tideq.harness.load.Outgoing;
 import static java.util.Objects.requireNonNull;
 
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.harness.check.Isolation;
+import com.tidewell.tideq.harness.load.Outgoing;
 import com.tidewell.tideq.harness.load.Recording;
 import com.tidewell.tideq.harness.load.Status;
 import com.tidewell.tideq.harness.rig.Build;

@@ -1,11 +1,10 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.server.YamlFiles;
 import com.tidewell.tideq.client.ClusterFile;
-import tools.jackson.databind.json.JsonMapper;
 import com.tidewell.tideq.gateway.encryption.MasterKey;
 import com.tidewell.tideq.server.MasterKeyFile;
 import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +18,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
-@Command(name = "encryption", description = "Manage the master keys that messages are stored under.")
+@Command(
+    name = "encryption",
+    description = "Manage the master keys that messages are stored under.")
 final class EncryptionCommand extends Subcommand {
   /** A node takes up an edited file within three seconds. */
   private static final int LOOKS = 10;
@@ -55,10 +57,12 @@ final class EncryptionCommand extends Subcommand {
     String id;
     try (var _ = new ClusterFileLock(tideq().clusterFile())) {
       id = MasterKey.show(file.addNew(alias).id());
-      for (var dir : dirsHere(nodes)) new MasterKeyFile(dir.resolve(MasterKeyFile.NAME)).addAllOf(file);
+      for (var dir : dirsHere(nodes))
+        new MasterKeyFile(dir.resolve(MasterKeyFile.NAME)).addAllOf(file);
     }
     output.print(
-        JsonMapper.shared().valueToTree(Map.of("keyId", id, "alias", alias, "file", path.toString())),
+        JsonMapper.shared()
+            .valueToTree(Map.of("keyId", id, "alias", alias, "file", path.toString())),
         _ ->
             "Added the key %s to %s. Back that file up, and see that every node has it. Then run:%n  tideq encryption use %s"
                 .formatted(id, path, id));
@@ -107,7 +111,8 @@ final class EncryptionCommand extends Subcommand {
     return list()
         .path("keys")
         .valueStream()
-        .anyMatch(key -> key.path("keyId").asString().equals(keyId) && key.path("lackedBy").isEmpty());
+        .anyMatch(
+            key -> key.path("keyId").asString().equals(keyId) && key.path("lackedBy").isEmpty());
   }
 
   private static String describe(JsonNode answer) {

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.server.MasterKeyFile;
 import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.server.MasterKeyFile;
 import com.tidewell.tideq.server.NodeProcess;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;

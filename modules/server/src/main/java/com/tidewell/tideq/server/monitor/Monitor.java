@@ -1,6 +1,5 @@
 package com.tidewell.tideq.server.monitor;
 
-import com.tidewell.tideq.gateway.encryption.Keyring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -10,6 +9,7 @@ import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.gateway.Pages;
 import com.tidewell.tideq.gateway.Traffic;
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.Response;
@@ -63,7 +63,13 @@ public final class Monitor implements Pages {
           new ArrayBlockingQueue<>(MAX_WAITING_SCRAPES),
           Thread.ofPlatform().name("metrics").daemon().factory());
 
-  public Monitor(Node node, int shardCount, NodeStorage storage, LoopGroup loops, Admins admins, Keyring keyring) {
+  public Monitor(
+      Node node,
+      int shardCount,
+      NodeStorage storage,
+      LoopGroup loops,
+      Admins admins,
+      Keyring keyring) {
     this.node = node;
     this.admins = admins;
     shards = Suppliers.memoizeWithExpiration(() -> ShardReading.takeAll(node), FRESH);

@@ -1,9 +1,9 @@
 package com.tidewell.tideq.server.monitor;
 
-import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.gateway.Traffic;
 import com.tidewell.tideq.gateway.actions.Kind;
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.storage.NodeStorage;
 import java.util.Arrays;
@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 final class Vitals {
   private Vitals() {}
 
-  static SortedMap<String, Long> of(Node node, NodeStorage storage, List<Traffic> traffic, Keyring keyring) {
+  static SortedMap<String, Long> of(
+      Node node, NodeStorage storage, List<Traffic> traffic, Keyring keyring) {
     var backend = node.backend(0);
     var vitals = new TreeMap<>(keyring.vitals(backend.tenants(), backend.loop().wallMillis()));
     var disk = storage.stats();
