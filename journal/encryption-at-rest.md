@@ -1,1 +1,65 @@
-x
+# Encryption at rest
+
+`grep` found message bodies in `data/`, and the usual Terraform module failed on `SqsManagedSseEnabled=true`. [The manual](../docs/encryption.md) has the result.
+The demands were no allocation on the data path, at most 3% on the main job, no repeated nonce after any restore, and no message made unreadable by a lost catalog.
+
+## Where keys live
+
+| Option | For | Against |
+|---|---|---|
+| Random tenants' keys in the catalog, wrapped by the master key | A rotation rewraps them, and the old master key can go at once. | A catalog's loss takes keys with it, and a restored copy is wrapped by a retired key. After a leak, rewrapping protects nothing. |
+| A wrapped key in each payload | Needs no catalog. | 40 bytes more, an unwrapping or a cache, and the old master key must stay anyway. |
+| **Tenants' keys derived from the master key** | Nothing is stored, cached or lost. A rotation really changes the keys. | An old master key must stay while its messages live, and one tenant's key cannot be destroyed alone. |
+
+The first master key derives from the cluster's secret, so an upgraded cluster needs no step that could miss a node. The catalog holds only which key is in use.
+
+## Nonces
+
+Random nonces of 96 bits allow 2^32 messages a key, which a busy tenant passes in a day. A counter under a key for each run repeats when a machine is restored with its memory, and so does any generator in the process.
+So each message has its own key, from a salt that is a keyed hash of the run, a counter, the payload's head and its CRC32C. The head has the body's MD5, which the send has worked out anyway.
+Hashing the whole body again was not tried. A repeat for two texts takes a restored memory, the same count, millisecond and tenant, and a collision in both MD5 and CRC32C.
+
+## The cipher
+
+Microseconds to encrypt and decrypt one text: three rounds on a shared EPYC that other builds kept busy. 60,000 queues were drawn evenly, over 3,000 tenants.
+
+| Library | 200 B | 1,500 B | 4,096 B | Bytes allocated |
+|---|--:|--:|--:|--:|
+| JDK, a cached cipher for each tenant | 2.1 to 2.3 | 2.9 to 3.4 | 3.1 to 3.2 | 1,856 to 1,984 |
+| JDK, a new key for each text | 2.5 to 3.4 | 1.9 to 2.2 | 2.0 to 2.4 | 2,552 to 2,680 |
+| Bouncy Castle, which is shipped | 7.6 to 7.7 | 64 to 65 | 109 to 127 | 2,896 |
+| The machine's OpenSSL 3.0, a new key for each text | 1.2 | 3.2 to 3.3 | 4.2 to 5.6 | 0 |
+
+The BoringSSL in Netty's library exports no cipher. The guess that key schedules need a cache was wrong: 3,000 cached ciphers were no faster than new keys.
+The JDK is faster than OpenSSL 3.0 on large texts, but no use of its API avoids the garbage, which at 80,000 messages a second would be over 200 MB a second.
+So OpenSSL is used where it exists, and the JDK elsewhere. A text is copied through a native buffer of 8 KB, since a segment over an array is an object.
+
+The whole of `PayloadCipher`, with its five HMACs, in thread CPU time at a load average of over 100:
+
+| | 200 B | 1,500 B | 4,096 B | Bytes allocated |
+|---|--:|--:|--:|--:|
+| OpenSSL | 2.6 to 3.3 | 3.3 to 3.9 | 5.1 to 6.1 | 0 |
+| JDK | 3.6 to 4.2 | 4.3 to 4.4 | 4.0 to 4.4 | 2,688 to 2,928 |
+
+The main job stores about 2,300 bytes, so it should pay about 4 µs a message. That is an estimate from these figures, and no timing of the main job.
+
+## A receive that cannot decrypt
+
+The shard claims before the gateway decrypts. The gateway therefore hands the claim back, with one of two negative timeouts, and the shard lowers the count under a new claim.
+One mechanism thus covers a missing key and a changed payload. A node that lacks the key in use refuses before it claims.
+
+It leaves a race: with a visibility timeout of 0, other receives come before the claim is back. Three workers on a node without the key made dead letters of five messages in five.
+To close it for missing keys, a receive would carry its node's key IDs, and the shard would claim only those. That was not built.
+
+## What the first version got wrong
+
+A second tester found these on a real cluster.
+
+| Guess | What happened | Now |
+|---|---|---|
+| An alias that the catalog does not name can stand for its oldest key in the node's file. | One node had a mistyped line, and acknowledged sends under a key that nobody else had. Copying the right file there lost 5 messages of 8. | Only the catalog names a key, and only once the nodes have it. |
+| Whoever holds a receipt may undo its receive. | A replay on a node without the key undid the lease of a worker that had the message. | The shard ignores it once the claim has been written again. |
+| Every change of the file can wait for a second look. | A node that was paused over a rotation refused 48 calls. | A text that only adds keys is taken at once. |
+
+The simulator's workers now hand messages back too. As first written, that failed 35 seeds of 60. It reported failed receives in spells where every call must succeed,
+and the checker knows a voided receipt by a gap in the receive counts, which an undone receive does not leave. So they do it only amid faults, and only for first deliveries.

@@ -102,7 +102,13 @@ class EncryptionTest {
   @Test
   void aMissingKeyGivesAClearErrorAndUsesUpNoReceive() throws Exception {
     try (var tenant = new Tenant(cluster)) {
-      rotate("alias/pay");
+      var added = cluster.tideq("encryption", "new-key", "--alias", "alias/pay");
+      DevCluster.await(
+          "the nodes hold the key",
+          () -> cluster.admin("ListMasterKeys", Map.of()).toString().contains("alias/pay"));
+      assertRefused(
+          "InvalidAttributeValue", () -> tenant.createQueue("pay", "KmsMasterKeyId", "alias/pay"));
+      cluster.tideq("encryption", "use", added.path("keyId").asString());
       var dead = tenant.createQueue("dead");
       var url =
           tenant.createQueue(

@@ -63,7 +63,9 @@ final class ReceiptUse implements WriteListener {
       return visibilitySeconds == DELETE ? Verdict.OK : Verdict.ALREADY_DELETED;
     if (!record.isLeased() || sequence <= view.floor()) return Verdict.STALE_RECEIPT;
     if (record.claim() != claim) return Verdict.STALE_RECEIPT;
-    if (Call.Change.undoesAReceive(visibilitySeconds)) return Verdict.OK;
+    // A claim that was written again has been replayed, perhaps to a worker that now holds it.
+    if (Call.Change.undoesAReceive(visibilitySeconds))
+      return record.revision() == claim ? Verdict.OK : Verdict.STALE_RECEIPT;
     if (visibilitySeconds != DELETE && mayBeOvertaken(record, nowMillis)) return Verdict.OVERTAKEN;
     if (view.isFifo() && record.untilMillis() <= nowMillis) return Verdict.LAPSED;
     boolean tooLong = visibilitySeconds > 0 && untilMillis(nowMillis) > record.latestUntilMillis();

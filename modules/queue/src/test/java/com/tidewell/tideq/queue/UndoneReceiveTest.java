@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Call.Change;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.queue.TestQueue.Tally;
@@ -44,6 +45,20 @@ class UndoneReceiveTest {
 
     shards.simulation.runFor(100);
     assertThat(queue.receiveOne(600).receiveCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aClaimThatWasReplayedKeepsItsLease() {
+    var queue = shards.queue(SimulatedShards.FIFO);
+    queue.sendToGroup(1, List.of("a"));
+    var first = queue.call(new Call.Receive(1, 600, 0, 77, false)).messages().getFirst();
+    var again = queue.call(new Call.Receive(1, 600, 0, 77, true)).messages().getFirst();
+
+    assertThat(queue.changeVisibility(again, Change.UNREADABLE)).isEqualTo(Verdict.STALE_RECEIPT);
+
+    shards.simulation.runFor(6_000);
+    assertThat(queue.receive(10, 600)).isEmpty();
+    assertThat(queue.delete(first)).isEqualTo(Verdict.OK);
   }
 
   @Test

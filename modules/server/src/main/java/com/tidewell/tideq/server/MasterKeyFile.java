@@ -69,11 +69,11 @@ public final class MasterKeyFile {
             .scheduleWithFixedDelay(() -> look(keyring), 1, 1, TimeUnit.SECONDS);
   }
 
-  /** A text must be seen twice, since a file that is being overwritten may lack keys. */
+  /** A text that may drop keys must be seen twice, since the file may be half written. */
   void look(Keyring keyring) {
     try {
       String text = read();
-      boolean settled = text.equals(lastSeen);
+      boolean settled = text.startsWith(inUse) || text.equals(lastSeen);
       lastSeen = text;
       if (settled && !text.equals(inUse)) {
         take(text, keyring);

@@ -33,14 +33,14 @@ final class MasterKeyActions {
                       out -> {
                         String[] words = vital.split(" ", -1);
                         var chosen = tenants.masterKeyInUse(words[2]);
-                        var oldest = keyring.inUse(words[2], tenants);
+                        var first = keyring.inUse(words[2], tenants);
                         out.text("keyId", words[1]);
                         out.text("alias", words[2]);
                         out.bool(
                             "inUse",
                             chosen != null
                                 ? MasterKey.show(chosen).equals(words[1])
-                                : oldest != null && Keyring.vitalOf(oldest).equals(vital));
+                                : first != null && Keyring.vitalOf(first).equals(vital));
                         out.numbers(
                             "lackedBy", "node", nodesThat(status, node -> lacks(node, vital)));
                       })
@@ -84,9 +84,8 @@ final class MasterKeyActions {
 
   /** Whether a queue may name it. */
   static boolean exists(Exchange exchange, String alias) {
-    var context = exchange.context();
-    var tenants = context.backend().tenants();
-    return tenants.masterKeyInUse(alias) != null || context.keyring().inUse(alias, tenants) != null;
+    return alias.equals(MasterKey.DEFAULT_ALIAS)
+        || exchange.context().backend().tenants().masterKeyInUse(alias) != null;
   }
 
   /** The vitals of those keys. */

@@ -101,7 +101,7 @@ final class Receive extends MessageAction {
   private void checkKey(QueueRoute route) {
     var context = exchange().context();
     String alias = QueueEncryption.aliasOf(route, context.backend().version());
-    if (alias != null && context.keyring().inUse(alias, context.backend().tenants()) == null)
+    if (alias != null && context.keyring().lacks(alias, context.backend().tenants()))
       throw Send.noKey(alias);
   }
 

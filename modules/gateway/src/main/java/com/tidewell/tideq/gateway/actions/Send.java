@@ -101,7 +101,7 @@ final class Send extends EntryAction<SendEntry> {
 
   static SqsException noKey(String alias) {
     return SqsError.KMS_NOT_FOUND.because(
-        "This node lacks the master key for " + alias + ". Its operator must add it.");
+        "This node has no master key in use for " + alias + ". Its operator must add one.");
   }
 
   private void setUnnamedKey(SendEntry entry, long firstSubject) {

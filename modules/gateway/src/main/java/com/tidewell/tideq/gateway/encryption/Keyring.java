@@ -69,15 +69,20 @@ public final class Keyring {
     return null;
   }
 
-  /** The key for new messages: the one that the catalog names, or else the alias's oldest. */
+  /**
+   * The key for new messages, which only the catalog can name. A line of this node's file may be
+   * one that no other node has, and what it encrypted would be lost with it.
+   */
   public @Nullable MasterKey inUse(String alias, Tenants catalog) {
     var chosen = catalog.masterKeyInUse(alias);
     if (chosen != null) return withId(chosen);
-    var held = keys;
-    for (int i = 0; i < held.size(); i++) {
-      if (held.get(i).alias().equals(alias)) return held.get(i);
-    }
-    return null;
+    return alias.equals(MasterKey.DEFAULT_ALIAS) ? founding : null;
+  }
+
+  /** Whether the catalog names a key for it which this node does not hold. */
+  public boolean lacks(String alias, Tenants catalog) {
+    var chosen = catalog.masterKeyInUse(alias);
+    return chosen != null && withId(chosen) == null;
   }
 
   /** Returns whether it is the first in a while, and so worth a line in the log. */
@@ -96,7 +101,8 @@ public final class Keyring {
     }
     for (var key : newest.values()) {
       var used = inUse(key.alias(), catalog);
-      if (used != null && used.id() != key.id()) vitals.put(UNUSED_VITAL, 1L);
+      boolean unused = used == null ? !lacks(key.alias(), catalog) : used.id() != key.id();
+      if (unused) vitals.put(UNUSED_VITAL, 1L);
     }
     long lacked = catalog.masterKeysInUse().stream().filter(id -> withId(id) == null).count();
     if (lacked > 0) vitals.put(LACKED_VITAL, lacked);

@@ -33,7 +33,7 @@ public final class QueueEncryption {
     String alias = attributes.getOrDefault(KEY, "");
     if (alias.isEmpty() || exists.test(alias)) return;
     throw Documents.invalid(
-        KEY, "It must be alias/aws/sqs, or the alias of a key that the operator has added.");
+        KEY, "It must be alias/aws/sqs, or the alias of a key that the operator has put to use.");
   }
 
   static void checkOneKind(Map<String, String> attributes) {

@@ -121,7 +121,9 @@ final class EncryptionCommand extends Subcommand {
       table.row(
           key.path("keyId").asString(),
           key.path("alias").asString(),
-          key.path("inUse").asBoolean() ? "encrypts" : "only decrypts",
+          key.path("inUse").asBoolean() && answer.path("encrypts").asBoolean()
+              ? "encrypts"
+              : "only decrypts",
           key.path("lackedBy").isEmpty() ? "-" : Table.joined(key.path("lackedBy")));
     }
     var lines = new ArrayList<>(List.of(table.toString()));
