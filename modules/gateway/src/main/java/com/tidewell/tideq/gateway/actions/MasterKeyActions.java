@@ -5,10 +5,12 @@ import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.encryption.MasterKey;
+import com.tidewell.tideq.gateway.settings.QueueEncryption;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -82,10 +84,19 @@ final class MasterKeyActions {
             });
   }
 
-  /** Whether a queue may name it. */
-  static boolean exists(Exchange exchange, String alias) {
-    return alias.equals(MasterKey.DEFAULT_ALIAS)
-        || exchange.context().backend().tenants().masterKeyInUse(alias) != null;
+  /** Fails if the attributes name an alias that does not exist, which only a quorum can say. */
+  static CompletableFuture<?> checkAlias(Exchange exchange, Map<String, String> attributes) {
+    var backend = exchange.context().backend();
+    var tenants = backend.tenants();
+    String alias = QueueEncryption.operatorsAliasIn(attributes);
+    // Before the upgrade is finalized, the attribute is refused whatever it names.
+    if (alias == null || !backend.version().isCurrent() || tenants.masterKeyInUse(alias) != null)
+      return CompletableFuture.completedFuture(true);
+    return tenants
+        .awaitCurrent(exchange.pinnedBytes())
+        .thenRun(() -> {
+          if (tenants.masterKeyInUse(alias) == null) throw QueueEncryption.noSuchAlias();
+        });
   }
 
   /** The vitals of those keys. */

@@ -10,7 +10,6 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.settings.Permission;
-import com.tidewell.tideq.gateway.settings.QueueEncryption;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
 import com.tidewell.tideq.gateway.wire.Params;
@@ -43,9 +42,9 @@ final class QueueActions {
     var version = exchange.context().backend().version();
     var editor =
         new SettingsEditor(name, SettingsEditor.defaults(fifo), version).set(attributes).tag(tags);
-    QueueEncryption.checkKey(attributes, alias -> MasterKeyActions.exists(exchange, alias));
     var result = urlOf(exchange, name);
     return SettingsActions.deadLetterRule(exchange, name, attributes)
+        .thenCompose(rule -> MasterKeyActions.checkAlias(exchange, attributes).thenApply(_ -> rule))
         .thenCompose(rule ->
             exchange
                 .directory()

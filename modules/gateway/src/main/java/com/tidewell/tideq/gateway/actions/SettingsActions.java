@@ -9,7 +9,6 @@ import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueAttributes;
-import com.tidewell.tideq.gateway.settings.QueueEncryption;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.settings.RedrivePolicy;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
@@ -47,8 +46,8 @@ final class SettingsActions {
     var name = exchange.ownQueueName();
     var attributes = exchange.params().textMap("Attributes");
     if (attributes.isEmpty()) throw Params.missing("Attributes");
-    QueueEncryption.checkKey(attributes, alias -> MasterKeyActions.exists(exchange, alias));
     return deadLetterRule(exchange, name, attributes)
+        .thenCompose(rule -> MasterKeyActions.checkAlias(exchange, attributes).thenApply(_ -> rule))
         .thenCompose(rule ->
             edit(
                 exchange,

@@ -3,8 +3,8 @@ package com.tidewell.tideq.gateway.settings;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.encryption.MasterKey;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The attributes that say how a queue is encrypted. One that keeps none has the default key. */
@@ -28,11 +28,14 @@ public final class QueueEncryption {
     return documents.containsKey(MANAGED) ? null : MasterKey.DEFAULT_ALIAS;
   }
 
-  /** Refuses attributes that name a key which does not exist. */
-  public static void checkKey(Map<String, String> attributes, Predicate<String> exists) {
+  /** The alias that these attributes set, unless that is none or the default. */
+  public static @Nullable String operatorsAliasIn(Map<String, String> attributes) {
     String alias = attributes.getOrDefault(KEY, "");
-    if (alias.isEmpty() || exists.test(alias)) return;
-    throw Documents.invalid(
+    return alias.isEmpty() || alias.equals(MasterKey.DEFAULT_ALIAS) ? null : alias;
+  }
+
+  public static SqsException noSuchAlias() {
+    return Documents.invalid(
         KEY, "It must be alias/aws/sqs, or the alias of a key that the operator has put to use.");
   }
 
