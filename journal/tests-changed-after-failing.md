@@ -420,4 +420,5 @@ They failed once payloads were [encrypted by default](encryption-at-rest.md). No
 | Change | Why | Now |
 |---|---|---|
 | `StoredFormsTest`, and three tests of `EscapedBodyTest` | They compared a payload's bytes, which now differ for each encryption. | They decrypt it first, and demand the same bytes as before. `PayloadCipherTest` pins the encrypted form. |
+| `LostBodyTest` | It finds the bytes to damage by the body's text. | Its queue has encryption off. |
 | `LimitsTest`, `QueuesTest` | They demanded that encryption be refused, and reported as off. | It is accepted and reported as on. An unknown key is refused. |

@@ -20,7 +20,8 @@ class LostBodyTest {
   void deletingLostMessagesTakesThatOneAndNoOther() throws Exception {
     try (var cluster = DevCluster.start(3, "--shards", "1");
         var owner = new Tenant(cluster)) {
-      String url = owner.createQueue("jobs");
+      // The damage is aimed by the body's text.
+      String url = owner.createQueue("jobs", "SqsManagedSseEnabled", "false");
       for (String body : List.of("before", DOOMED, "after")) owner.send(url, body);
       cluster.run("shard", "verify", "0").succeeds();
 
