@@ -63,3 +63,37 @@ A second tester found these on a real cluster.
 
 The simulator's workers now hand messages back too. As first written, that failed 35 seeds of 60. It reported failed receives in spells where every call must succeed,
 and the checker knows a voided receipt by a gap in the receive counts, which an undone receive does not leave. So they do it only amid faults, and only for first deliveries.
+
+## An independent check
+
+Someone who had not written the code followed the manual on real processes, with a separate ledger of bodies, attributes and digests, and read the change for its cryptography.
+
+| Tried | Result |
+|---|---|
+| Bodies of 1 byte to 1 MiB, random and compressible, in batches, FIFO, as dead letters, redriven to and from a plain queue, and under a grant | All read back. None of 1,509 patterns (bodies, attributes, digests, group and dedup IDs) was in a `data/` or a log. The same search found a plain queue's. |
+| Four rotations under load, while nodes were killed, paused, wiped and joined, and all killed at once | In five runs 27,200 sends were acknowledged. None was lost or wrong, and FIFO order held. Over 40,000 patterns a run were on no disk. |
+| A key that is missing, wrong by one character, or cut short | Clear errors. After the fixes below all was readable once it was back, with receive counts of 1 and in order. |
+| 9,000 equal bodies through three nodes, across two restores of one cold copy | 9,000 different salts on disk. |
+| A cold restore, the loss of the catalog and both shards, orphans, and a backup into the same and a new cluster | Every surviving message was readable. A forgotten rotation was reported. |
+| An upgrade from 0.2.0 with messages waiting, a node going back, and a node down as it was finalized | All readable and in order, and nothing sent after finalizing was plain. |
+| 15 combinations of the attributes at creation, and 7 changes | What a queue reports matched its disk, or the call was refused. |
+| One node on the JDK's cipher, and the others on OpenSSL | Each read the other's messages. |
+| Master keys, the cluster's secret and a tenant's secret, looked for in `data/` and the logs | Not found. |
+
+It found three faults, each of which was mended and tried again:
+
+1. **Acknowledged messages were lost.** Before its first `use`, an alias stood for each node's own oldest key. A node with one wrong character in its file encrypted under a key that nobody else had,
+   and the manual's remedy, to copy the right file there, destroyed that key: 5 of 8 messages. Now only the catalog names a key.
+2. **A lease was broken.** A node that lacked a key undid a claim which it had only replayed, so a second worker got the messages 6 s into a lease of 30 s.
+   Now a replayed claim is not undone. With one attempt sent to two nodes at once, none of 524 leases broke.
+3. A node that had been paused through a rotation refused 48 calls with `KmsNotFound`, though its file had the key, since it read a file twice before believing it. It now takes added keys at once, and later runs had no such error.
+
+What remains:
+
+- With a visibility timeout of 0 and `maxReceiveCount` 2, three pollers on a node that lacked the key made dead letters of 5 of 5 messages. They can be redriven.
+- A worker that waited 1 s after each error did not reach 5 readable messages behind 200 unreadable ones in 30 s.
+- In a new cluster that is restored from a backup without `master-keys`, a queue that names an alias refuses sends, and `tideq status` does not say so.
+- A payload's key is bound to the account in its header, which is not compared with its queue's. So someone who can write to `data/` can move a message to another tenant.
+
+By reading: each message has its own key, from a random number for each loop's start, a 64-bit counter, and the message's checksum, digest, time and attributes.
+A machine that is restored with its memory would need two bodies that agree in both MD5 and CRC32C, at one count and one millisecond, to repeat a key. That restore was not run, and nor were an altered ciphertext or Kubernetes.

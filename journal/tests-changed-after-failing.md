@@ -413,6 +413,7 @@ The test joins a second node to a cluster of one, stops the first, and restarts 
 So the test raced the planner. 0.2.0 behaves the same: with the stop held back until then, its node 1 was not ready after 25 s. The test now waits for that node to answer, and its assertions are unchanged.
 
 In the same run `StockClientsFailoverTest` found that the lead had moved before it could kill the leader. That is its set-up, and a starved leader is meant to hand over. It was left as it is.
+
 ## Tests that read a stored payload
 
 They failed once payloads were [encrypted by default](encryption-at-rest.md). Nobody but their author has judged the changes yet.
