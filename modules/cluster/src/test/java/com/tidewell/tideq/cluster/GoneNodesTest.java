@@ -43,6 +43,25 @@ class GoneNodesTest {
     assertThat(cluster.drain(4, cluster.lookUp(2, old.name()))).containsExactly("before");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void anAcceptanceThatWasAnsweredOutlastsAPowerCut(long seed) {
+    var cluster = new TestCluster(seed, 5, 2);
+    var queue = cluster.queueOnEachShard(1).get(SHARD);
+    cluster.send(2, queue, "before");
+    cluster.simulation.runFor(500);
+    cluster.kill(4, 5);
+    cluster.simulation.runFor(3_000);
+    cluster.on(1, node -> node.admin().acceptLoss(SHARD, Set.of(4, 5)));
+
+    cluster.cutPower(1);
+    cluster.start(1);
+    cluster.simulation.runFor(15_000);
+
+    for (int group : Groups.of(SHARD)) assertThat(cluster.leaders(group)).containsExactly(1);
+    assertThat(cluster.drain(2, queue)).containsExactly("before");
+  }
+
   /** The first survivor has the higher ID, which must not decide between their eras. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
