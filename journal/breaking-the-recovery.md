@@ -68,10 +68,14 @@ had not settled, and A sent a second copy: 11 in one run. The tests had never le
 
 A first test of those 8 minutes passed for the wrong reason: its lagging node was dead, and had been replaced. All cases are in `UndoneMovesTest`.
 
+## An answer before the disk
+
+Once, a kill straight after `accept-loss` had answered left one of a shard's two groups without a leader: the survivor had not yet synced the first entry of its era.
+It now answers once that entry has committed. `GoneNodesTest.anAcceptanceThatWasAnsweredOutlastsAPowerCut` failed on all five seeds before.
+
 ## Open
 
 - **A lease on a lost arrival is not kept,** though the state store has it. The message comes again as visible, so its job can run twice. A fix must carry the lease to the message's new number.
-- **`accept-loss` answers before the survivor has synced its new term.** Once, a kill straight after the answer left one of a shard's two groups without a leader. `status` pointed to the command. We did not try running it again.
 - **A full survivor's recovery can log "found no copy" as an error,** as in 12 runs. No message was missing, and `status` was clear by the end. Most likely they are bodies that it had dropped since its leader had released them.
 
 ## Not reached
