@@ -158,6 +158,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 ## Measuring
 
 - [What the fixes of 0.2.0 cost the main job](what-the-fixes-cost.md)
+- [What recovery in place, the version gate and encryption cost it](what-0.3.0-costs.md)
 - [Rebuilding the data path](rebuilding-the-data-path.md)
 - [Timing faults](timing-faults.md)
 - [The peak on 27 nodes](the-peak-on-27-nodes.md)

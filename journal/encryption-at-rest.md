@@ -41,7 +41,7 @@ The whole of `PayloadCipher`, with its five HMACs, in thread CPU time at a load 
 | OpenSSL | 2.6 to 3.3 | 3.3 to 3.9 | 5.1 to 6.1 | 0 |
 | JDK | 3.6 to 4.2 | 4.3 to 4.4 | 4.0 to 4.4 | 2,688 to 2,928 |
 
-The main job stores about 2,300 bytes, so it should pay about 4 µs a message. That is an estimate from these figures, and no timing of the main job.
+The main job stores about 2,300 bytes, so it should pay about 4 µs a message. That is an estimate from these figures. [Timings of the main job](what-0.3.0-costs.md) are too noisy to confirm it.
 
 ## A receive that cannot decrypt
 

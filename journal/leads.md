@@ -31,3 +31,4 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - A plain first start once logged that a peer "may belong to a copy".
 - After the last fix for small uploads, a neighbour's large send was refused once, on a very busy machine.
 - Once in eight runs, on a busy machine, a cluster of four was not ready 120 s after two of its nodes woke from a pause of 40 s, with a deletion under way between them. Its logs were not kept.
+  In 19 more runs it came three times, all in one moment, and there the paused nodes had exited with SIGHUP. Linux sends that to the stopped members of an orphaned process group, as a background job's can be. So it is most likely a fault of the script's shell.

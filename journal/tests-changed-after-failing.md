@@ -423,3 +423,13 @@ They failed once payloads were [encrypted by default](encryption-at-rest.md). No
 | `StoredFormsTest`, and three tests of `EscapedBodyTest` | They compared a payload's bytes, which now differ for each encryption. | They decrypt it first, and demand the same bytes as before. `PayloadCipherTest` pins the encrypted form. |
 | `LostBodyTest` | It finds the bytes to damage by the body's text. | Its queue has encryption off. |
 | `LimitsTest`, `QueuesTest` | They demanded that encryption be refused, and reported as off. | It is accepted and reported as on. An unknown key is refused. |
+
+## A client that kept drawing the cut-off node
+
+Seed 3001283 failed with "the queue serves". To leave a survivor behind, the run cuts it off, and meanwhile makes calls through nodes that it draws at random. The cut-off node rightly refuses each after 10 s.
+All 30 refusals of that phase came from it, and the last six in a row spent the 60 s that a call may take. So the test was wrong. The time that an isolated node takes to refuse is now left out of those 60 s. No seed's draws change, and the seed is kept.
+
+## Scripts that look for a body on disk
+
+Three scripts outside the repository find a message's bytes by its text: those for a survivor's tail that took subjects, for one damaged body through drains, and for a lost dead letter.
+With encryption on by default they cannot set themselves up. They pass with `SqsManagedSseEnabled=false` on their queues and no other change, which is what the encryption's author and its tester both proposed.

@@ -72,6 +72,9 @@ final class Wire {
     while (true) {
       Answer<R> answer = world.simulation.await(done -> call(queue, call, done));
       if (answer.ok()) return answer.get();
+      // A node that is cut off must refuse, so the time that it takes says nothing of the queue.
+      if (world.network.isIsolated(answer.node()))
+        endMillis += (answer.endNanos() - answer.startNanos()) / 1_000_000;
       if (world.simulation.nowMillis() >= endMillis)
         throw new AssertionError("accepted losses: the queue serves: " + answer);
       world.simulation.runFor(100);
