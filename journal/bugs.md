@@ -40,6 +40,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 - [A dead letter that a loss has moved again loses its lease](breaking-the-recovery.md#open)
 - [A source with a new leader refuses counts while its dead letters' shard is down, even for moves that it never sent](tests-changed-after-failing.md)
+- [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
 - [With a visibility timeout of 0, a node that lacks a key makes dead letters](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A cluster that grows from one node acknowledges on one disk until the second has caught up](one-voter.md#a-cluster-that-grows-from-one-node)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)

@@ -410,7 +410,7 @@ Some fixes had tests that nobody had seen fail. With the code of 0.2.0:
 
 `CopiedClusterTest.aFounderAtNewAddressesGetsNoLinkWithAJoinedNodeOfTheOriginal` failed once, on a machine with four times as many runnable threads as cores: node 1 never became ready.
 The test joins a second node to a cluster of one, stops the first, and restarts it where the second must refuse it. About 3 s after the join the second node has a vote, and the first is then rightly unready without it.
-So the test raced the planner. 0.2.0 behaves the same: with the stop held back until then, its node 1 was not ready after 25 s. The test now waits for that node to answer, and its assertions are unchanged.
+So the test raced the planner. 0.2.0 behaves the same: with the stop held back until then, its node 1 was not ready after 25 s. The test now waits for that node to answer and, as a second reader asked, for the refusal in the log before it demands that there is no link.
 
 In the same run `StockClientsFailoverTest` found that the lead had moved before it could kill the leader. That is its set-up, and a starved leader is meant to hand over. It was left as it is.
 
@@ -427,7 +427,8 @@ They failed once payloads were [encrypted by default](encryption-at-rest.md). No
 ## A client that kept drawing the cut-off node
 
 Seed 3001283 failed with "the queue serves". To leave a survivor behind, the run cuts it off, and meanwhile makes calls through nodes that it draws at random. The cut-off node rightly refuses each after 10 s.
-All 30 refusals of that phase came from it, and the last six in a row spent the 60 s that a call may take. So the test was wrong. The time that an isolated node takes to refuse is now left out of those 60 s. No seed's draws change, and the seed is kept.
+All 30 refusals of that phase came from it, and the last six in a row spent the 60 s that a call may take. So the test was wrong. A call that an isolated node has refused now goes on through the others, within the same 60 s. The seed is kept.
+The first replacement added the refusals' time to the deadline. A second reader, a model, found that less strict, and proposed this one.
 
 ## Scripts that look for a body on disk
 

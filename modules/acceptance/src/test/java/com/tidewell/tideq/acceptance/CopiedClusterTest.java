@@ -38,9 +38,12 @@ class CopiedClusterTest {
       cluster.restart(1);
       // The joined node may have a vote by now.
       cluster.awaitLive(1);
+      var log = newDir.resolve("node.log");
+      DevCluster.await(
+          "it has been refused",
+          () -> !isUp(cluster, joined) && read(log).contains("a copy of the cluster"));
 
       assertThat(isUp(cluster, joined)).isFalse();
-      assertThat(newDir.resolve("node.log")).content().contains("a copy of the cluster");
 
       cluster.stop(joined);
       edit(cluster, joined, text -> text.replace(old, moved));
