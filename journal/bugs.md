@@ -4,6 +4,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [After a long lag and an accepted loss, a moved message came twice](bug-moved-message-came-twice.md)
 - [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
 - [A deletion that got 503 took sends of 45 s later](bug-cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bug-dead-source-holds-up-a-task.md)
