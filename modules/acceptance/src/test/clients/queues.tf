@@ -8,11 +8,8 @@ variable "endpoint" { type = string }
 
 # The key comes from the environment. Nothing but the cluster is contacted.
 provider "aws" {
-  region                      = "us-east-1"
-  skip_credentials_validation = true
-  skip_metadata_api_check     = true
-  skip_region_validation      = true
-  skip_requesting_account_id  = true
+  region                  = "us-east-1"
+  skip_metadata_api_check = true
 
   endpoints {
     sqs = var.endpoint
@@ -21,10 +18,30 @@ provider "aws" {
   }
 }
 
+data "aws_caller_identity" "current" {}
+
+data "aws_iam_policy_document" "dead" {
+  statement {
+    effect    = "Deny"
+    actions   = ["sqs:*Message"]
+    resources = ["arn:aws:sqs:*:${data.aws_caller_identity.current.account_id}:dead"]
+    principals {
+      type        = "*"
+      identifiers = ["*"]
+    }
+    condition {
+      test     = "Bool"
+      variable = "aws:SecureTransport"
+      values   = ["false"]
+    }
+  }
+}
+
 resource "aws_sqs_queue" "dead" {
   name                      = "dead"
   message_retention_seconds = 1209600
   sqs_managed_sse_enabled   = true
+  policy                    = data.aws_iam_policy_document.dead.json
 }
 
 resource "aws_sqs_queue" "jobs" {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -31,6 +32,8 @@ class OpenTofuTest {
     String endpoint = "-var=endpoint=" + tenant.endpoints().getFirst();
 
     assertThat(clients.run(tofu, "apply", "-auto-approve", endpoint)).contains("3 added");
+    assertThat(tenant.errorOf("ReceiveMessage", Map.of("QueueUrl", "dead")))
+        .contains("AccessDenied");
     assertThat(clients.run(tofu, "plan", "-detailed-exitcode", endpoint)).contains("No changes");
     clients.run(tofu, "state", "rm", "aws_sqs_queue.routes");
     String url = "https://sqs.us-east-1.tideq.invalid/" + tenant.accountId() + "/routes.fifo";

@@ -31,6 +31,9 @@ public final class QueueRoute implements Prefetchable {
   /** Any thread may set it. One that misses that only looks again. */
   private boolean followsNoDeletion;
 
+  /** The same holds for these bits. */
+  private int clearedForOwner;
+
   public QueueRoute(Queue queue) {
     this.queue = queue;
     name = queue.name().getBytes(UTF_8);
@@ -127,6 +130,15 @@ public final class QueueRoute implements Prefetchable {
   /** If not, the settings hold no more than this route does. */
   public boolean hasDocuments() {
     return hasDocuments;
+  }
+
+  /** Whether the policy was found to let the owner make such calls. The gateway numbers them. */
+  public boolean isOwnerCleared(int kindOfCall) {
+    return (clearedForOwner & 1 << kindOfCall) != 0;
+  }
+
+  public void clearOwner(int kindOfCall) {
+    clearedForOwner |= 1 << kindOfCall;
   }
 
   public int visibilitySeconds() {

@@ -107,6 +107,8 @@ final class TestNode {
   /** What requests are signed for. */
   String region = "eu-west-1";
 
+  String service = "sqs";
+
   final List<Channel> movedAway = new ArrayList<>();
 
   Socket connect() {
@@ -167,7 +169,7 @@ final class TestNode {
                     .identity(AwsCredentialsIdentity.create(key.id(), key.secret()))
                     .request(head.build())
                     .payload(ContentStreamProvider.fromByteArray(body))
-                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "sqs")
+                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, service)
                     .putProperty(AwsV4HttpSigner.REGION_NAME, region)
                     .putProperty(
                         AwsV4HttpSigner.SIGNING_CLOCK,

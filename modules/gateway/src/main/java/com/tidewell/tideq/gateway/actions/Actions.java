@@ -43,6 +43,8 @@ final class Actions {
               named("ListMessageMoveTasks", MoveTasks::list),
               named("CancelMessageMoveTask", MoveTasks::cancel)));
 
+  private static final Map<String, Action> STS = Map.of(Identity.ACTION, Identity::get);
+
   private static final Map<String, Action> ADMIN =
       Guards.forAdmin(
           Map.ofEntries(
@@ -87,6 +89,7 @@ final class Actions {
     var action =
         switch (service) {
           case SQS_SERVICE -> SQS.get(name);
+          case Identity.SERVICE -> STS.get(name);
           case ADMIN_SERVICE -> ADMIN.get(name);
           default -> null;
         };

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.Admin;
@@ -18,6 +19,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Prefetchable;
+import com.tidewell.tideq.gateway.auth.Service;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.AnswerCharge;
 import com.tidewell.tideq.gateway.http.Header;
@@ -44,8 +46,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Exchange implements Queues, Encodable, Prefetchable {
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
-  private static final String SQS_TARGET = Actions.SQS_SERVICE + ".";
   private static final String QUEUE_URL = "QueueUrl";
+  private static final byte[] HTTPS = "https".getBytes(ISO_8859_1);
   private static final int NO_SHARD = -1;
   private static final int MANY_SHARDS = -2;
 
@@ -103,7 +105,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     try {
       parsed = parse();
       var target = target(parsed);
-      type = MessageActionType.named(protocol, target);
+      type = signature.service() == Service.SQS ? MessageActionType.named(protocol, target) : null;
       if (type == null) {
         runOnFutures(target.toString())
             .whenComplete((answer, failure) -> {
@@ -148,9 +150,9 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     return calledShard != NO_SHARD;
   }
 
-  /** The one action that changes nothing, and succeeds with no word from a shard. */
-  private boolean listsQueues() {
-    return kind == Kind.OTHER && action.equals("ListQueues");
+  /** The actions that change nothing, and succeed with no word from a shard. */
+  private boolean needsNoShard() {
+    return kind == Kind.OTHER && (action.equals("ListQueues") || action.equals(Identity.ACTION));
   }
 
   /** Whether an attempt at this call, the client's or this node's, may have changed something. */
@@ -223,12 +225,16 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     params = context.workspace().parser.keep();
     dropBody();
     forgoReuse();
-    String whole = protocol == Protocol.JSON ? target : SQS_TARGET + target;
+    var service = signature.service();
+    String whole =
+        protocol == Protocol.JSON && service == Service.SQS
+            ? target
+            : service.target() + "." + target;
     int dot = whole.indexOf('.');
     action = whole.substring(dot + 1);
     checkAge();
     var found = Actions.find(whole.substring(0, Math.max(dot, 0)), action, caller().isAdmin());
-    return listsQueues() && permit.isOneTooManyUnrouted() && http.tryPark()
+    return needsNoShard() && permit.isOneTooManyUnrouted() && http.tryPark()
         ? waitOutFlood().thenCompose(_ -> found.run(this))
         : found.run(this);
   }
@@ -466,6 +472,18 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     if (name.account() != account) throw QueueName.notFound();
     checkPrefix(name);
     return name;
+  }
+
+  /** Whether the client used TLS. On a plain connection that takes a proxy's word. */
+  boolean isSecure() {
+    if (!headers().has(Header.X_FORWARDED_PROTO)) return http.isEncrypted();
+    String front = context.publicUrl();
+    return (http.isEncrypted() || (front != null && front.startsWith("https:")))
+        && headers()
+            .is(
+                headers().start(Header.X_FORWARDED_PROTO),
+                headers().end(Header.X_FORWARDED_PROTO),
+                HTTPS);
   }
 
   /** What queue URLs start with. */

@@ -222,8 +222,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     var request = exchange();
     if (!request.isInScope(known) || request.mayBeOlderThan(known)) return false;
     try {
-      if (known.account() != request.account())
-        Routes.checkGrant(request, known.queue(), type.permission);
+      QueueAccess.check(request, known, type.permission);
       run(known);
       return true;
     } catch (SqsException _) {

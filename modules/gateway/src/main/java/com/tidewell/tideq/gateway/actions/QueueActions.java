@@ -86,9 +86,18 @@ final class QueueActions {
   static CompletableFuture<Result> delete(Exchange exchange) {
     var name = exchange.ownQueueName();
     var queue = exchange.knownQueue(name);
-    return queue == null
-        ? delete(exchange, name)
-        : Audit.withCount(exchange, queue, () -> delete(exchange, name));
+    if (queue != null) {
+      QueueAccess.checkOwner(exchange, queue.settings());
+      return Audit.withCount(exchange, queue, () -> delete(exchange, name));
+    }
+    // A change may be under way, and its policy counts. With no queue, this may be a retry.
+    return exchange
+        .directory()
+        .queueToTakeFrom(name.account(), name.name())
+        .thenAccept(changed -> QueueAccess.checkOwner(exchange, changed.settings()))
+        .exceptionallyCompose(
+            failure -> Refusals.isNotFound(failure) ? completedFuture(null) : failedFuture(failure))
+        .thenCompose(_ -> delete(exchange, name));
   }
 
   /** A purge has a dedup key, so that a late retry of it cannot take newer sends. */

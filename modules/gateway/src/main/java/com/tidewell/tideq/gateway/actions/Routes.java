@@ -6,9 +6,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.gateway.settings.Permission;
-import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueName;
-import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,30 +33,21 @@ final class Routes {
     return retry(exchange, name, granted(exchange, needed, step), 1, failure);
   }
 
-  /**
-   * Throws unless the queue's policy grants that permission to the caller, who is not its owner,
-   * and the owner is in good standing.
-   */
-  static void checkGrant(Exchange exchange, Queue queue, Permission needed) {
-    var granted = Policy.permissions(queue.settings(), exchange.account());
-    if (granted.isEmpty()) throw QueueName.notFound();
-    if (!granted.contains(needed))
-      throw SqsError.ACCESS_DENIED.because(
-          "The queue's policy does not allow " + needed.action() + ".");
-    exchange.useGrantOf(queue.account());
-  }
-
-  /** For a queue of the caller's. */
+  /** For a queue of the caller's whose policy does not deny the caller's action. */
   static <T> CompletableFuture<T> owned(Exchange exchange, QueueName name, OnRoute<T> step) {
-    return name.account() == exchange.account()
-        ? run(exchange, name, step, 1)
-        : failedFuture(QueueName.notFound());
+    return ofCaller(
+        exchange,
+        name,
+        queue -> {
+          QueueAccess.checkOwner(exchange, queue.settings());
+          return step.run(queue);
+        });
   }
 
   /** The confirmed route to a second queue of the caller's, with its own error if there is none. */
   static CompletableFuture<Queue> other(Exchange exchange, QueueName name, SqsException ifAbsent) {
     return Refusals.replacingNotFound(
-        owned(exchange, name, queue -> exchange.confirmed(queue, queue)), ifAbsent);
+        ofCaller(exchange, name, queue -> exchange.confirmed(queue, queue)), ifAbsent);
   }
 
   /** The queue's part with this subject, if it has one. This is what ties a handle to its queue. */
@@ -67,6 +56,13 @@ final class Routes {
       if (part.subject() == subject) return part;
     }
     return null;
+  }
+
+  private static <T> CompletableFuture<T> ofCaller(
+      Exchange exchange, QueueName name, OnRoute<T> step) {
+    return name.account() == exchange.account()
+        ? run(exchange, name, step, 1)
+        : failedFuture(QueueName.notFound());
   }
 
   private static <T> CompletableFuture<T> run(
@@ -101,7 +97,7 @@ final class Routes {
 
   private static <T> OnRoute<T> granted(Exchange exchange, Permission needed, OnRoute<T> step) {
     return queue -> {
-      if (queue.account() != exchange.account()) checkGrant(exchange, queue, needed);
+      QueueAccess.check(exchange, queue, needed.action());
       return step.run(queue);
     };
   }

@@ -126,7 +126,10 @@ final class SettingsActions {
         .update(
             name.account(),
             name.name(),
-            current -> change.apply(new SettingsEditor(name, current, version), current).settings(),
+            current -> {
+              QueueAccess.checkOwner(exchange, current);
+              return change.apply(new SettingsEditor(name, current, version), current).settings();
+            },
             exchange.stamp(name.name(), details))
         .thenApply(_ -> Result.NONE);
   }

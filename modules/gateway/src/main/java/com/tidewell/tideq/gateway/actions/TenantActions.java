@@ -49,7 +49,7 @@ final class TenantActions {
                 .create(
                     new Tenant(name, account),
                     key,
-                    settings -> !Policy.permissions(settings, account).isEmpty(),
+                    settings -> Policy.of(settings).favours(account),
                     issuing(exchange, name)));
   }
 

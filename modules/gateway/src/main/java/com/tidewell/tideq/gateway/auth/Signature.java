@@ -6,13 +6,13 @@ import com.tidewell.tideq.gateway.http.RequestHead;
  * What a request says about its own signature, as offsets into its head. It is reused with that.
  */
 public final class Signature {
-  /** The scope is {@code date/region/sqs/aws4_request}. */
+  /** The scope is {@code date/region/service/aws4_request}. */
   static final int DATE_LENGTH = 8;
 
   static final int TIMESTAMP_LENGTH = "20270105T132613Z".length();
-  static final String SCOPE_END = "/sqs/aws4_request";
 
   final RequestHead head;
+  Service service = Service.SQS;
   int keyIdStart;
   int keyIdEnd;
   int scopeEnd;
@@ -45,6 +45,10 @@ public final class Signature {
     return head.text(keyIdStart, keyIdEnd);
   }
 
+  public Service service() {
+    return service;
+  }
+
   public String region() {
     return head.text(regionStart(), regionEnd());
   }
@@ -62,6 +66,6 @@ public final class Signature {
   }
 
   int regionEnd() {
-    return scopeEnd - SCOPE_END.length();
+    return scopeEnd - service.scopeEndLength();
   }
 }

@@ -2,7 +2,6 @@ package com.tidewell.tideq.gateway.auth;
 
 import static com.tidewell.tideq.gateway.auth.Signature.TIMESTAMP_LENGTH;
 import static com.tidewell.tideq.gateway.auth.SignatureChecker.incomplete;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.RequestHead;
@@ -30,8 +29,6 @@ public final class SignatureReader {
           DateTimeFormatter.RFC_1123_DATE_TIME,
           inUtc("EEEE, dd-MMM-uu HH:mm:ss 'GMT'"),
           inUtc("EEE MMM ppd HH:mm:ss uuuu"));
-
-  private static final byte[] SCOPE_END = Signature.SCOPE_END.getBytes(ISO_8859_1);
 
   /** The last valid date, as a word, and when it began. */
   private long lastDate = Words.of("19700101");
@@ -69,7 +66,9 @@ public final class SignatureReader {
       throw incomplete("The credential must start with an access key.");
     if (!hasValidScope(signature)) {
       throw SqsError.WRONG_SIGNATURE.because(
-          "Only SQS is served here. The credential's scope must be DATE/REGION/sqs/aws4_request, with the request's date.");
+          "The credential's scope must be DATE/REGION/SERVICE/aws4_request, with the request's date. The services here are "
+              + Service.signingNames()
+              + ".");
     }
   }
 
@@ -78,13 +77,15 @@ public final class SignatureReader {
     var head = signature.head;
     byte[] text = head.array();
     int start = signature.regionStart();
+    var service = Service.ending(head, start, signature.scopeEnd);
+    if (service == null) return false;
+    signature.service = service;
     int end = signature.regionEnd();
     if (end <= start || end - start > MAX_REGION_LENGTH) return false;
     for (int at = start; at < end; at++) {
       if (text[at] < '!' || text[at] > '~' || text[at] == '/' || text[at] == ':') return false;
     }
     return text[start - 1] == '/'
-        && head.is(end, signature.scopeEnd, SCOPE_END)
         && Words.get(text, signature.scopeStart()) == Words.get(text, signature.timestampStart);
   }
 

@@ -1,6 +1,6 @@
 package com.tidewell.tideq.gateway.settings;
 
-import com.google.common.base.Ascii;
+import com.tidewell.tideq.gateway.policy.Glob;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,33 +26,9 @@ public enum Permission {
    * {@code *} is any text and {@code ?} any character.
    */
   public static List<Permission> named(String pattern) {
-    String lower = Ascii.toLowerCase(pattern);
     return Stream.of(values())
-        .filter(each -> matches(lower, Ascii.toLowerCase(each.action)))
+        .filter(each -> Glob.matchesIgnoringCase(pattern, each.action))
         .toList();
-  }
-
-  /** Only the last star is ever retried. A regular expression would try them all, for seconds. */
-  private static boolean matches(String pattern, String name) {
-    int at = 0;
-    int afterStar = -1;
-    int starEnd = 0;
-    for (int matched = 0; matched < name.length(); ) {
-      char wanted = at < pattern.length() ? pattern.charAt(at) : 0;
-      if (wanted == '*') {
-        afterStar = ++at;
-        starEnd = matched;
-      } else if (wanted == '?' || wanted == name.charAt(matched)) {
-        at++;
-        matched++;
-      } else if (afterStar >= 0) {
-        at = afterStar;
-        matched = ++starEnd;
-      } else {
-        return false;
-      }
-    }
-    return pattern.chars().skip(at).allMatch(c -> c == '*');
   }
 
   public String action() {

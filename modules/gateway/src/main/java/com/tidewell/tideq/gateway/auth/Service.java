@@ -1,0 +1,51 @@
+package com.tidewell.tideq.gateway.auth;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.tidewell.tideq.gateway.http.RequestHead;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The services of AWS that a request can be signed for. They share one endpoint. */
+public enum Service {
+  SQS("sqs", "AmazonSQS"),
+  STS("sts", "AWSSecurityTokenService");
+
+  private static final Service[] ALL = values();
+
+  private final String signingName;
+  private final String target;
+
+  @SuppressWarnings("ImmutableEnumChecker") // It is private, and never written.
+  private final byte[] scopeEnd;
+
+  Service(String signingName, String target) {
+    this.signingName = signingName;
+    this.target = target;
+    scopeEnd = ("/" + signingName + "/aws4_request").getBytes(ISO_8859_1);
+  }
+
+  /** What stands before the dot in the full name of one of its actions. */
+  public String target() {
+    return target;
+  }
+
+  /** The one that this part of a head ends with, as a credential's scope does. */
+  static @Nullable Service ending(RequestHead head, int start, int end) {
+    for (var service : ALL) {
+      int from = end - service.scopeEnd.length;
+      if (from >= start && head.is(from, end, service.scopeEnd)) return service;
+    }
+    return null;
+  }
+
+  static String signingNames() {
+    return Stream.of(ALL).map(service -> service.signingName).collect(Collectors.joining(", "));
+  }
+
+  /** Of what follows the region in a scope. */
+  int scopeEndLength() {
+    return scopeEnd.length;
+  }
+}

@@ -1,0 +1,37 @@
+package com.tidewell.tideq.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class IdentityTest {
+  private static final String ASK = "Action=GetCallerIdentity&Version=2011-06-15";
+
+  private final TestNode node = new TestNode();
+
+  @Test
+  void aKeyLearnsItsAccount() {
+    node.service = "sts";
+    node.region = "cn-north-1";
+
+    assertThat(node.query(ASK).body())
+        .contains(
+            "<GetCallerIdentityResult><Arn>arn:aws-cn:iam::111122223333:root</Arn>",
+            "<Account>111122223333</Account>");
+  }
+
+  @Test
+  void aSignatureIsGoodOnlyForItsOwnService() {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+    assertThat(node.query(ASK).code()).isEqualTo("InvalidAction");
+
+    node.service = "sts";
+    assertThat(node.query("Action=AssumeRole").code()).isEqualTo("InvalidAction");
+    assertThat(node.query("Action=ListQueues").code()).isEqualTo("InvalidAction");
+    assertThat(node.call("ReceiveMessage", "{'QueueUrl':'jobs'}").code())
+        .isEqualTo("InvalidAction");
+
+    node.service = "iam";
+    assertThat(node.query(ASK).code()).isEqualTo("SignatureDoesNotMatch");
+  }
+}
