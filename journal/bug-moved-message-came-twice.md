@@ -1,11 +1,24 @@
-# After a long lag and an accepted loss, a moved message came twice
+# One group kept another from catching up, and after an accepted loss a message came twice
 
-**Open,** and not yet traced. It is a wrong answer, so it comes before any other work.
+**Fixed.** The fault was in Raft's catching up, and not in moves.
 
-**To see it,** check out `77e87846` and run `bin/simulate --seed 3000032`: "a message that was moved comes once: 2 in moves-2". That commit's product is the same as the next one's. It was 1 seed of 300.
+**Found by** seed 3000032 at `77e87846`, 1 of 300: "a message that was moved comes once: 2 in moves-2".
 
-**What is known.** The survivor's stream was starved for 297 s while messages were moved among three queues, and its state store kept up. Two seconds after the recovery all nodes were restarted on copies of their disks.
-The lag is close to the five minutes after which finished records are retired, so a retired record is the first suspect. [The tester of the recovery](breaking-the-recovery.md#not-reached) had the same suspicion from reading.
+**Wrong guesses.** The survivor's stream had been starved for 297 s, so we suspected the retirement of records after five minutes. All nodes restarted 2 s after the recovery, so we next suspected
+what `Recall` keeps only in memory. Both guesses took for granted that the survivor's state store had kept up, as the run intends.
 
-**Why the tree lacks it.** That commit mends [a fault of the simulated client](tests-changed-after-failing.md#a-client-that-kept-drawing-the-cut-off-node), which changes the seeds' draws. The client is as it was until this bug is fixed.
-So seed 3001283 still fails for the client's fault. Put the mend back with the fix, and keep both seeds.
+**The trace.** A print of each write showed that no message of `moves-2` had moved at all. Seven had been deleted there, and neither of the survivor's stores had heard of that.
+Its state store was at entry 403 when the cut healed, and still at 403 of 497 when the other disks were wiped 4.4 s later. The recovery was right for what it was given.
+
+**Cause.** A loop's groups share one `CatchUpWindow` for each lagging node, which writes a batch off after a second with no acknowledgement. Both groups had their leader on one loop.
+The starved stream filled the window. Each time that its batch was written off it was the first to ask, and filled the window again. The state store was refused at all 44 ticks.
+So a group that made no progress kept a sound one behind, and a loss took more than it had to.
+
+| Option | Verdict |
+|---|---|
+| Have the run wait until the state store is level | It hides the fault. |
+| Let each group always have one batch under way | The window then bounds nothing on a node with many groups. |
+| Serve the groups in turns | It needs wake-ups between groups, and changes every catch-up: all groups would become level late, and none early. |
+| **Give a follower no more room while entries that were written off are still in flight** | Chosen, and the only one built. Nothing changes while acknowledgements come within a second. The usual probe finds lost entries, and `CatchUpFloor` still feeds a slow follower. |
+
+**Test.** `CatchUpTest.groupWhoseEntriesGetNoAnswerLeavesTheWindowToTheOthers`, and the seed.

@@ -4,7 +4,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
-- [After a long lag and an accepted loss, a moved message came twice](bug-moved-message-came-twice.md)
 - [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
 - [A deletion that got 503 took sends of 45 s later](bug-cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bug-dead-source-holds-up-a-task.md)
@@ -170,6 +169,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A move task moved expired messages](bug-move-task-moved-expired.md)
 - [A held-up move task spent its count on newer messages](bug-move-task-took-newer-messages.md)
 - [Move tasks ran nodes out of heap](bug-move-tasks-stopped-nodes.md)
+- [One group kept another from catching up, and after an accepted loss a message came twice](bug-moved-message-came-twice.md)
 - [After a move, discovery and new certificates named a node's old host](bug-moved-node-kept-old-host.md)
 - [Moves filled the disks that they went to, and then never ended](bug-moves-filled-their-targets.md)
 - [A dead letter that arrived after its source was created again failed every move task](bug-nameless-dead-letter.md)

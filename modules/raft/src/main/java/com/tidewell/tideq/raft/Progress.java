@@ -22,6 +22,9 @@ final class Progress {
   /** Whether a background task that sends it committed entries is waiting. */
   boolean inLine;
 
+  /** The last entry for whose acknowledgement the {@link CatchUpWindow} stopped waiting. */
+  long writtenOffIndex;
+
   final CatchUpFloor floor = new CatchUpFloor();
   final ReadAhead readAhead = new ReadAhead();
 
@@ -73,6 +76,10 @@ final class Progress {
   /** Whether its word counts toward a commit or a barrier. */
   boolean counts() {
     return voter && trust == Trust.TRUSTED;
+  }
+
+  boolean isInFlight(long index) {
+    return Math.max(streamedAfter, syncedIndex) < index && index < nextIndex;
   }
 
   /** What it has been sent and has not synced. */

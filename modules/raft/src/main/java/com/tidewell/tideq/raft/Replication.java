@@ -186,7 +186,7 @@ final class Replication {
   }
 
   private boolean hasWindow(Progress follower) {
-    return group.scratch.catchUpWindow.hasRoom(follower.node, group.loop.nowMillis());
+    return group.scratch.catchUpWindow.hasRoom(follower, group.loop.nowMillis());
   }
 
   private void sendBatch(Progress follower) {

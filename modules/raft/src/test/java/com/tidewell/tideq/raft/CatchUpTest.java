@@ -1,7 +1,11 @@
 package com.tidewell.tideq.raft;
 
 import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.base.Ports;
+import java.util.List;
 
 /** A follower that is behind, in a group whose writes never let up. */
 class CatchUpTest {
@@ -101,6 +105,47 @@ class CatchUpTest {
     assertThat(unacknowledged * PADDING_BYTES).isLessThan(2 * 1_000);
     assertThat(lag(trio, follower)).isGreaterThan(200);
     assertThat(trio.read(follower)).hasSize(300);
+  }
+
+  @Story
+  void groupWhoseEntriesGetNoAnswerLeavesTheWindowToTheOthers(long seed) {
+    // Some node must lead two of four groups.
+    var groups = List.of(0, 1, 2, 3);
+    var nodes =
+        new SimulatedNodes<List<Ledger>>(
+            seed,
+            3,
+            RaftSettings.defaults().withBuffers(1 << 20, PADDING_BYTES, 1 << 20),
+            node -> groups.stream().map(group -> new Ledger(node.host(group))).toList());
+    var led =
+        groups.stream().collect(groupingBy(nodes::leader)).values().stream()
+            .filter(each -> each.size() > 1)
+            .findFirst()
+            .orElseThrow();
+    int unanswered = led.get((int) seed % 2);
+    int other = led.get(1 - (int) seed % 2);
+    var ledgers = nodes.get(nodes.leader(other));
+    int follower = nodes.followers(other).getFirst();
+    nodes.simulation().runFor(1_000);
+    nodes.isolate(follower);
+    nodes.simulation().runFor(3_000);
+    for (int group : List.of(unanswered, other)) {
+      for (int i = 0; i < 50; i++) {
+        var command = Ledger.command(i, PADDING_BYTES);
+        ledgers.get(group).replica.propose(command, NO_DEADLINE, Outcomes.ofOne(_ -> {}));
+        nodes.simulation().runFor(10);
+      }
+    }
+
+    nodes.heal();
+    nodes.network().starve(follower, Ports.raft(unanswered));
+    nodes.simulation().runFor(4_000);
+
+    assertThat(nodes.get(follower).get(unanswered).values).isEmpty();
+    assertThat(nodes.get(follower).get(other).values).hasSize(50);
+    nodes.heal();
+    nodes.simulation().runFor(4_000);
+    assertThat(nodes.get(follower).get(unanswered).values).hasSize(50);
   }
 
   @Story
