@@ -428,7 +428,7 @@ They failed once payloads were [encrypted by default](encryption-at-rest.md). No
 
 Seed 3001283 failed with "the queue serves". To leave a survivor behind, the run cuts it off, and meanwhile makes calls through nodes that it draws at random. The cut-off node rightly refuses each after 10 s.
 All 30 refusals of that phase came from it, and the last six in a row spent the 60 s that a call may take. So the test was wrong. A first replacement added the refusals' time to the deadline. A second reader, a model, found that less strict, and proposed to go on through the other nodes within the same 60 s.
-That changes the draws, and [showed a bug in the product](bug-moved-message-came-twice.md). Neither replacement is in the tree.
+That one is in the tree. It changed the draws, and seed 3000032 then [showed a bug in the product](bug-moved-message-came-twice.md). Both seeds are kept.
 
 ## Scripts that look for a body on disk
 

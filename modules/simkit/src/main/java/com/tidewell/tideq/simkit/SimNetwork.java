@@ -82,6 +82,13 @@ public final class SimNetwork {
     }
   }
 
+  /** Whether nothing passes between that node and any other. */
+  public boolean isIsolated(int node) {
+    return hosts.keySet().stream()
+        .allMatch(
+            other -> cuts.contains(new Link(node, other)) && cuts.contains(new Link(other, node)));
+  }
+
   public void delay(int from, int to, long millis) {
     extraMillis.put(new Link(from, to), millis);
   }

@@ -69,9 +69,15 @@ final class Wire {
   /** Repeats a call until it succeeds, and runs the simulation meanwhile. */
   <R extends Reply> R insist(String queue, Call<R> call) {
     long endMillis = world.simulation.nowMillis() + Workload.PATIENCE_MILLIS;
+    int shunnedBefore = shunned;
     while (true) {
       Answer<R> answer = world.simulation.await(done -> call(queue, call, done));
-      if (answer.ok()) return answer.get();
+      if (answer.ok()) {
+        shunned = shunnedBefore;
+        return answer.get();
+      }
+      // A node that is cut off must refuse, which says nothing of the queue.
+      if (world.network.isIsolated(answer.node())) shunned = answer.node();
       if (world.simulation.nowMillis() >= endMillis)
         throw new AssertionError("accepted losses: the queue serves: " + answer);
       world.simulation.runFor(100);
