@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * fault and can report it. A call that still fails abandons the run.
  */
 final class Caller {
-  /** Well inside the dedup window, so that a retried send must not become a duplicate. */
-  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(60);
+  /**
+   * With the longest timeout, inside the dedup window, so that a retried send must not become a
+   * duplicate.
+   */
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(200);
 
   private static final int FIRST_PAUSE_MILLIS = 50;
   private static final int MAX_DOUBLINGS = 4;
@@ -60,64 +63,93 @@ final class Caller {
 
   /** Needs room. {@code done} gets a success or a refusal, and has room for one call again. */
   void call(Call call, Consumer<Outcome.Answered> done) {
-    active++;
-    attempt(call, nodes.take(NodePool.NO_NODE), System.nanoTime(), Call::nextAttempt, done);
+    new Attempts(CallTally.Kind.OTHER, null, System.nanoTime(), Call::nextAttempt, done)
+        .begin(call);
   }
 
-  /** The same for a call on a queue, which goes to the queue's leader if leaders are followed. */
-  void call(BenchQueue queue, Call call, Consumer<Outcome.Answered> done) {
-    call(queue, call, Call::nextAttempt, done);
+  /**
+   * The same for a call on a queue, which goes to the queue's leader if leaders are followed. The
+   * timeline counts its time from {@code dueNanos}.
+   */
+  void call(
+      CallTally.Kind kind,
+      BenchQueue queue,
+      Call call,
+      long dueNanos,
+      Consumer<Outcome.Answered> done) {
+    new Attempts(kind, queue, dueNanos, Call::nextAttempt, done).begin(call);
   }
 
   /** After a failed attempt, {@code again} makes the next. */
   void call(
       BenchQueue queue, Call call, UnaryOperator<Call> again, Consumer<Outcome.Answered> done) {
-    active++;
-    if (leaders == null) {
-      attempt(call, nodes.take(NodePool.NO_NODE), System.nanoTime(), again, done);
-      return;
-    }
-    attempt(
-        call,
-        nodes.takeAt(leaders.nodeFor(queue.url(), System.nanoTime())),
-        System.nanoTime(),
-        again,
-        answer -> {
-          if (answer.leaderId() != Outcome.Answered.NO_ID)
-            leaders.named(queue.url(), answer.leaderId());
-          done.accept(answer);
-        });
+    new Attempts(CallTally.Kind.OTHER, queue, System.nanoTime(), again, done).begin(call);
   }
 
-  private void attempt(
-      Call call,
-      NodePool.Lease lease,
-      long startNanos,
-      UnaryOperator<Call> again,
-      Consumer<Outcome.Answered> done) {
-    lease
-        .connection()
-        .call(
-            call,
-            outcome -> {
-              nodes.giveBack(lease, outcome instanceof Outcome.Answered);
-              if (outcome instanceof Outcome.Answered answer && isFinal(call, answer)) {
-                if (timeline != null) timeline.servedBy(serverOf(answer, lease));
-                if (leaders != null && answer.isSuccess())
-                  leaders.succeededAt(lease.node(), System.nanoTime());
-                if (answer.leaderId() > 0) forwardedCalls.increment();
-                finish(answer, done);
-              } else if (System.nanoTime() - startNanos > RETRY_NANOS) {
-                troubles.abandon(call, outcome);
-              } else {
-                retryLater(
-                    call,
-                    outcome,
-                    () ->
-                        attempt(
-                            again.apply(call), nodes.take(lease.node()), startNanos, again, done));
-              }
-            });
+  /** One call, from its first attempt to its last. */
+  private final class Attempts {
+    private final CallTally.Kind kind;
+    private final @Nullable BenchQueue queue;
+    private final long dueNanos;
+    private final long startNanos = System.nanoTime();
+    private final UnaryOperator<Call> again;
+    private final Consumer<Outcome.Answered> done;
+    private boolean metFaultyNode;
+
+    Attempts(
+        CallTally.Kind kind,
+        @Nullable BenchQueue queue,
+        long dueNanos,
+        UnaryOperator<Call> again,
+        Consumer<Outcome.Answered> done) {
+      this.kind = kind;
+      this.queue = queue;
+      this.dueNanos = dueNanos;
+      this.again = again;
+      this.done = done;
+    }
+
+    void begin(Call call) {
+      active++;
+      int leader =
+          leaders == null || queue == null
+              ? NodePool.NO_NODE
+              : leaders.nodeFor(queue.url(), startNanos);
+      attempt(call, nodes.takeAt(leader));
+    }
+
+    private void attempt(Call call, NodePool.Lease lease) {
+      if (timeline != null) {
+        metFaultyNode |= timeline.isFaulty(lease.node());
+        if (lease.isOpening()) timeline.through(lease.node()).dialled();
+      }
+      lease.connection().call(call, outcome -> ended(call, lease, outcome));
+    }
+
+    private void ended(Call call, NodePool.Lease lease, Outcome outcome) {
+      nodes.giveBack(lease, outcome instanceof Outcome.Answered);
+      if (outcome instanceof Outcome.Answered answer && isFinal(call, answer)) {
+        learnFrom(answer, lease);
+        finish(answer, done);
+      } else if (System.nanoTime() - startNanos > RETRY_NANOS) {
+        troubles.abandon(call, outcome);
+      } else {
+        int node = lease.node();
+        retryLater(call, node, outcome, () -> attempt(again.apply(call), nodes.take(node)));
+      }
+    }
+
+    private void learnFrom(Outcome.Answered answer, NodePool.Lease lease) {
+      if (timeline != null) {
+        timeline.servedBy(serverOf(answer, lease));
+        timeline.calls(metFaultyNode).ended(kind, System.nanoTime() - dueNanos);
+      }
+      if (answer.leaderId() > 0) forwardedCalls.increment();
+      if (leaders == null) return;
+      if (answer.isSuccess()) leaders.succeededAt(lease.node(), System.nanoTime());
+      if (queue != null && answer.leaderId() != Outcome.Answered.NO_ID)
+        leaders.named(queue.url(), answer.leaderId());
+    }
   }
 
   private static String serverOf(Outcome.Answered answer, NodePool.Lease lease) {
@@ -140,13 +172,15 @@ final class Caller {
     }
   }
 
-  private void retryLater(Call call, Outcome outcome, Runnable retry) {
+  private void retryLater(Call call, int node, Outcome outcome, Runnable retry) {
     if (loop.isShuttingDown() || troubles.fatal() != null) {
       return;
     }
     int attempt = requireNonNull(call.invocation()).attempt();
     boolean entriesFailed = outcome instanceof Outcome.Answered answer && answer.isSuccess();
-    troubles.attemptFailed(entriesFailed ? "failed batch entry" : outcome.label(), attempt);
+    String label = entriesFailed ? "failed batch entry" : outcome.label();
+    troubles.attemptFailed(label, attempt);
+    if (timeline != null) timeline.through(node).attemptFailed(label);
     int maxPauseMillis = FIRST_PAUSE_MILLIS << Math.min(attempt - 1, MAX_DOUBLINGS);
     var _ =
         loop.schedule(

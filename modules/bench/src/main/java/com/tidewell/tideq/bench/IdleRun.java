@@ -29,15 +29,18 @@ final class IdleRun {
     var options = session.options;
     // Starts are spread over the warm-up, so that the polls do not all end at the same moment.
     for (int poll = 0; poll < polls; poll++) {
+      BenchQueue queue = queues.get(poll % queues.size());
       Call call =
-          queues
-              .get(poll % queues.size())
-              .call("ReceiveMessage", Map.of("WaitTimeSeconds", WAIT_SECONDS));
+          queue
+              .call("ReceiveMessage", Map.of("WaitTimeSeconds", WAIT_SECONDS))
+              .withTimeout(options.timeout.plusSeconds(WAIT_SECONDS));
       var _ =
           session
               .mainLoop()
               .schedule(
-                  () -> poll(call), options.warmup.toNanos() / polls * poll, TimeUnit.NANOSECONDS);
+                  () -> poll(queue, call),
+                  options.warmup.toNanos() / polls * poll,
+                  TimeUnit.NANOSECONDS);
     }
     session.say("opening %,d long polls".formatted(polls));
     waitFor(options.warmup);
@@ -58,9 +61,12 @@ final class IdleRun {
         session.troubles.failedAttempts());
   }
 
-  private void poll(Call call) {
+  private void poll(BenchQueue queue, Call call) {
     caller.call(
+        CallTally.Kind.RECEIVE,
+        queue,
         call.withInvocation(Invocation.first()),
+        System.nanoTime(),
         answer -> {
           if (!answer.isSuccess()) {
             session.troubles.abandon(call, answer);
@@ -68,12 +74,18 @@ final class IdleRun {
           }
           (answer.json().path("Messages").isEmpty() ? emptyReceives : unexpectedMessages)
               .incrementAndGet();
-          poll(call);
+          poll(queue, call);
         });
   }
 
   private void waitFor(Duration duration) {
     long endNanos = System.nanoTime() + duration.toNanos();
-    session.await(() -> System.nanoTime() - endNanos >= 0);
+    var timeline = session.timeline;
+    var noMessages = new Tally();
+    session.await(() -> {
+      if (timeline != null && timeline.isDue())
+        timeline.write(noMessages, 0, 0, session.troubles.failedAttemptsInAll());
+      return System.nanoTime() - endNanos >= 0;
+    });
   }
 }

@@ -41,6 +41,7 @@ record LoadReport(
   record Counts(
       long messages,
       long unsent,
+      long abandonedSends,
       long receives,
       long emptyReceives,
       long expiredDeliveries,
@@ -73,8 +74,8 @@ record LoadReport(
     lines.add(
         line(
             "backlog growth",
-            "%,d messages/s, %,d unsent at the end"
-                .formatted(backlogGrowthPerSecond, counts.unsent())));
+            "%,d messages/s, %,d unsent at the end, %,d abandoned"
+                .formatted(backlogGrowthPerSecond, counts.unsent(), counts.abandonedSends())));
     lines.add(
         line(
             "receives",

@@ -51,7 +51,7 @@ final class LoadRun {
           case DRAIN -> drain();
           default -> flow();
         };
-    if (session.timeline != null) session.timeline.write(tally, done(), failedAttempts());
+    if (session.timeline != null) writeRow(session.timeline);
     return report(span, check(expected));
   }
 
@@ -117,10 +117,11 @@ final class LoadRun {
     producers.forEach(Producer::start);
   }
 
-  /** Gives up when nothing has moved for so long that any hidden message would have come back. */
+  /** Gives up when nothing has moved or failed for so long that a hidden message would be back. */
   private void awaitDeletes() {
     watchUntil("drain", () -> tally.acknowledged.sum() == sent());
-    BooleanSupplier stuck = unchangedFor(2 * SECOND_NANOS * options.visibilitySeconds, this::done);
+    BooleanSupplier stuck =
+        unchangedFor(2 * SECOND_NANOS * options.visibilitySeconds, () -> done() + failedAttempts());
     watchUntil("drain", () -> done() == sent() || stuck.getAsBoolean());
   }
 
@@ -170,13 +171,18 @@ final class LoadRun {
   private void watchUntil(String phase, BooleanSupplier condition) {
     session.await(() -> {
       var timeline = session.timeline;
-      if (timeline != null && timeline.isDue()) timeline.write(tally, done(), failedAttempts());
+      if (timeline != null && timeline.isDue()) writeRow(timeline);
       if (System.nanoTime() - lastLineNanos >= SECOND_NANOS) {
         serverCpu.poll();
         showProgress(phase);
       }
       return condition.getAsBoolean();
     });
+  }
+
+  private void writeRow(Timeline timeline) {
+    long done = done();
+    timeline.write(tally, done, sent() - done + unsent(), failedAttempts());
   }
 
   private void showProgress(String phase) {
@@ -199,7 +205,7 @@ final class LoadRun {
   }
 
   private long failedAttempts() {
-    return session.troubles.failedAttempts().values().stream().mapToLong(Long::longValue).sum();
+    return session.troubles.failedAttemptsInAll();
   }
 
   private long sent() {
@@ -255,6 +261,7 @@ final class LoadRun {
         new LoadReport.Counts(
             sent(),
             to.unsent(),
+            tally.abandonedSends.sum(),
             tally.receiveCalls.sum(),
             tally.emptyReceiveCalls.sum(),
             tally.expired.sum(),

@@ -8,8 +8,6 @@ import com.tidewell.tideq.client.Outcome;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -19,25 +17,57 @@ import java.util.function.Function;
  * One thread's connections to the nodes, handed out as a load balancer would: to the node with the
  * fewest calls under way. One that has failed to answer is passed over until it says that it is
  * ready.
+ *
+ * <p>Each node has a pool of its own, as in an SDK: a call that finds it empty dials.
  */
 final class NodePool {
   static final int NO_NODE = -1;
 
   private static final long CHECK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** The most connections that are opened at once to follow leaders, while others lie idle. */
+  /** The most connections that are opened at once to follow a leader, while others lie idle. */
   static final int MOST_OPENING = 4;
 
   private static final Call CHECK =
       new Call(new Credentials("", ""), Actions.READY, new byte[0], Duration.ofSeconds(1), null);
 
   /** A connection that carries a call. */
-  record Lease(int node, Connection connection, boolean isNew) {}
+  final class Lease {
+    private final int node;
+    private final Connection connection;
+    private boolean opening = true;
+
+    private Lease(int node) {
+      this.node = node;
+      nodes.get(node).opening++;
+      connection = connect.apply(nodes.get(node).endpoint);
+      connection.onOpen(this::endOpening);
+    }
+
+    int node() {
+      return node;
+    }
+
+    Connection connection() {
+      return connection;
+    }
+
+    /** Whether it has yet to connect and shake hands. */
+    boolean isOpening() {
+      return opening;
+    }
+
+    private void endOpening() {
+      if (opening) nodes.get(node).opening--;
+      opening = false;
+    }
+  }
 
   private static final class Node {
     final URI endpoint;
     final ArrayDeque<Lease> idle = new ArrayDeque<>();
     int busy;
+    int opening;
     boolean down;
     boolean beingChecked;
     long checkedNanos = System.nanoTime() - CHECK_EVERY_NANOS;
@@ -49,16 +79,11 @@ final class NodePool {
 
   private final Function<URI, Connection> connect;
   private final List<Node> nodes;
-  private final int maxConnections;
-  private int connections;
-  private int opening;
   private int turn;
 
-  /** The caller must never hold more than {@code maxConnections} leases. */
-  NodePool(List<URI> endpoints, int maxConnections, Function<URI, Connection> connect) {
+  NodePool(List<URI> endpoints, Function<URI, Connection> connect) {
     this.connect = connect;
     this.nodes = endpoints.stream().map(Node::new).toList();
-    this.maxConnections = maxConnections;
     turn = ThreadLocalRandom.current().nextInt(nodes.size());
   }
 
@@ -75,7 +100,7 @@ final class NodePool {
   Lease takeAt(int index) {
     boolean usable = index != NO_NODE && !nodes.get(index).down;
     if (!usable) return take(NO_NODE);
-    if (opening >= MOST_OPENING && nodes.get(index).idle.isEmpty()) {
+    if (nodes.get(index).opening >= MOST_OPENING && nodes.get(index).idle.isEmpty()) {
       for (int step = 0; step < nodes.size(); step++) {
         turn = (turn + 1) % nodes.size();
         if (!nodes.get(turn).down && !nodes.get(turn).idle.isEmpty()) return lease(turn);
@@ -87,24 +112,20 @@ final class NodePool {
   private Lease lease(int index) {
     Node node = nodes.get(index);
     node.busy++;
-    if (!node.idle.isEmpty()) {
-      return node.idle.pop();
+    while (!node.idle.isEmpty()) {
+      Lease lease = node.idle.pop();
+      if (lease.connection.isOpen()) return lease;
+      lease.connection.close();
     }
-    if (connections < maxConnections) {
-      connections++;
-    } else {
-      var spare = Collections.max(nodes, Comparator.comparingInt(other -> other.idle.size()));
-      spare.idle.removeLast().connection().close();
-    }
-    opening++;
-    return new Lease(index, connect.apply(node.endpoint), true);
+    return new Lease(index);
   }
 
   void giveBack(Lease lease, boolean answered) {
     Node node = nodes.get(lease.node());
     node.busy--;
-    if (lease.isNew()) opening--;
-    node.idle.push(lease.isNew() ? new Lease(lease.node(), lease.connection(), false) : lease);
+    lease.endOpening();
+    if (lease.connection.isOpen()) node.idle.push(lease);
+    else lease.connection.close();
     node.down |= !answered;
   }
 

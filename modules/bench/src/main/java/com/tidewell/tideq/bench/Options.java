@@ -3,7 +3,9 @@ package com.tidewell.tideq.bench;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +44,21 @@ final class Options {
       description =
           "Messages a second, over all parts, in an open loop. Without it the loop is closed, and finds the highest rate.")
   long rate;
+
+  @Option(
+      names = "--rate-at",
+      paramLabel = "TIME=N",
+      split = ",",
+      converter = Converters.Time.class,
+      description = "Change --rate at these times after the warm-up, such as 20s=9000,80s=3000.")
+  Map<Duration, Long> rateAt = new HashMap<>();
+
+  @Option(
+      names = "--max-late",
+      paramLabel = "TIME",
+      converter = Converters.Time.class,
+      description = "Abandon a send that has not begun so long after its time (never).")
+  @Nullable Duration maxLate;
 
   @Option(
       names = "--duration",
@@ -200,6 +217,13 @@ final class Options {
   Set<Integer> via = new HashSet<>();
 
   @Option(
+      names = "--faulty",
+      paramLabel = "ID",
+      split = ",",
+      description = "Count calls through these nodes apart in the timeline.")
+  Set<Integer> faulty = new HashSet<>();
+
+  @Option(
       names = "--follow-leaders",
       description = "Send a queue's calls to its leader, as deploy/haproxy.cfg does.")
   boolean followLeaders;
@@ -214,7 +238,7 @@ final class Options {
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "Most connections for the load (${DEFAULT-VALUE}).")
+      description = "Most calls under way, each on a connection of its own (${DEFAULT-VALUE}).")
   int connections = 8192;
 
   @Option(
@@ -279,6 +303,9 @@ final class Options {
   /** Throws {@link IllegalArgumentException} that names the first option out of range. */
   void validate() {
     within("--rate", rate, 0, 100_000_000);
+    rateAt.values().forEach(later -> within("--rate-at", later, 1, 100_000_000));
+    require(
+        rate > 0 || (rateAt.isEmpty() && maxLate == null), "--rate-at and --max-late need --rate");
     within("--duration in ms", duration.toMillis(), 1, TimeUnit.HOURS.toMillis(20));
     within("--timeout in ms", timeout.toMillis(), 1, TimeUnit.MINUTES.toMillis(1));
     within("--queues", queues, 1, 10_000_000);

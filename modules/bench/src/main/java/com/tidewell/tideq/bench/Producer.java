@@ -17,10 +17,10 @@ final class Producer {
   private static final long MIN_SLEEP_NANOS = 100_000;
 
   private static final long BLOCKED_SLEEP_NANOS = 10_000_000;
-  private static final double RAMP_START = 0.05;
 
   private final Session session;
   private final Plan plan;
+  private final Schedule schedule;
   private final Queues queues;
   private final Tally tally;
   private final EventLoop loop;
@@ -39,6 +39,7 @@ final class Producer {
     this.number = number;
     session = load.session();
     plan = load.plan();
+    schedule = new Schedule(session.options, plan.mode());
     queues = load.queues();
     tally = load.tally();
     loop = session.client.loops().get(number);
@@ -64,8 +65,9 @@ final class Producer {
 
   /** Messages that the open loop should have sent by now, and has not. Any thread may ask. */
   long overdueMessages() {
-    double lateSeconds = Math.max(0, System.nanoTime() - nextDueNanos) / 1e9;
-    return Math.round(lateSeconds * plan.sendsPerSecond()) * batch;
+    long start = plan.startNanos();
+    double seconds = schedule.secondsDue(nextDueNanos - start, System.nanoTime() - start);
+    return Math.round(seconds * plan.sendsPerSecond()) * batch;
   }
 
   /** Each queue gets one, and the rest go where the traffic does. */
@@ -94,6 +96,7 @@ final class Producer {
   private void sendWhatIsDue() {
     // The clock is read once, or a thread that is behind would never get back to reading answers.
     long now = System.nanoTime();
+    abandonLateSends(now);
     while (!stopped
         && hasRoom()
         && (plan.isOpenLoop()
@@ -103,26 +106,30 @@ final class Producer {
       if (send == plan.maxSends()) {
         stopped = true;
       } else {
-        send(send, plan.isOpenLoop() ? takeArrival() : System.nanoTime());
+        send(send, plan.isOpenLoop() ? startArrival() : System.nanoTime());
       }
     }
   }
 
-  private long takeArrival() {
+  private void abandonLateSends(long now) {
+    var maxLate = session.options.maxLate;
+    while (maxLate != null && !stopped && now - nextDueNanos > maxLate.toNanos()) {
+      skipArrival();
+      tally.abandonedSends.add(batch);
+    }
+  }
+
+  private long startArrival() {
     long dueNanos = nextDueNanos;
-    nextDueNanos =
-        dueNanos + Math.round(arrivals.nextExponential() * 1e9 / sendsPerSecondAt(dueNanos));
+    skipArrival();
     tally.lateStart.record(System.nanoTime() - dueNanos);
     return dueNanos;
   }
 
-  /** The rate climbs through half of the warm-up, or cold JVMs would start with a long backlog. */
-  private double sendsPerSecondAt(long nanos) {
-    long rampNanos = plan.mode() == Options.Mode.RUN ? session.options.warmup.toNanos() / 2 : 0;
-    long elapsedNanos = nanos - plan.startNanos();
-    double fraction =
-        elapsedNanos >= rampNanos ? 1 : Math.max(RAMP_START, (double) elapsedNanos / rampNanos);
-    return fraction * plan.sendsPerSecond();
+  private void skipArrival() {
+    long dueNanos = nextDueNanos;
+    double perSecond = plan.sendsPerSecond() * schedule.multipleAt(dueNanos - plan.startNanos());
+    nextDueNanos = dueNanos + Math.round(arrivals.nextExponential() * 1e9 / perSecond);
   }
 
   private void send(long send, long dueNanos) {
@@ -134,8 +141,10 @@ final class Producer {
             (dueNanos - plan.startNanos()) / 1000);
     messagesUnderWay += batch;
     caller.call(
+        CallTally.Kind.SEND,
         queues.get(queue),
         call,
+        dueNanos,
         answer -> {
           var failed = FailedEntry.of(call, answer);
           if (!answer.isSuccess()) {

@@ -108,8 +108,10 @@ final class Receiver {
 
   private void require(int queue, Call call, Consumer<Outcome.Answered> success) {
     caller.call(
+        CallTally.Kind.RECEIVE,
         queues.get(queue),
         call,
+        System.nanoTime(),
         answer -> {
           if (answer.isSuccess()) {
             success.accept(answer);
@@ -199,8 +201,10 @@ final class Receiver {
     Call call = requests.delete(queues.get(queue), deliveries);
     tally.deleteCallsUnderWay.increment();
     caller.call(
+        CallTally.Kind.DELETE,
         queues.get(queue),
         call,
+        startNanos,
         answer -> {
           tally.delete.record(System.nanoTime() - startNanos);
           var refused =

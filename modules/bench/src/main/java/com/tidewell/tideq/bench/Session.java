@@ -55,6 +55,7 @@ final class Session implements AutoCloseable {
             .toList();
     gateways = nodes.stream().map(ClusterFile.Node::endpoint).toList();
     var ids = nodes.stream().map(ClusterFile.Node::id).toList();
+    if (timeline != null) timeline.nameFaulty(ids, options.faulty);
     leaders =
         options.followLeaders
             ? new LeaderRouting(ids, options.silenceMillis, System.nanoTime())
@@ -70,7 +71,7 @@ final class Session implements AutoCloseable {
     bulk = caller(mainLoop(), BULK_CALLS_AT_ONCE);
   }
 
-  /** Fails at once on a cluster that is not running, where set-up would retry for a minute. */
+  /** Fails at once on a cluster that is not running, where set-up would retry for minutes. */
   void requireReachable() {
     try (var probe = new BlockingClient(gateways, cluster.trust(), Call.DEFAULT_TIMEOUT)) {
       probe.call(cluster.admin(), Actions.admin("NodeInfo"), Map.of());
@@ -87,7 +88,7 @@ final class Session implements AutoCloseable {
   Caller caller(EventLoop loop, int capacity) {
     return new Caller(
         loop,
-        new NodePool(gateways, capacity, endpoint -> client.connection(endpoint, loop)),
+        new NodePool(gateways, endpoint -> client.connection(endpoint, loop)),
         capacity,
         troubles,
         leaders,

@@ -11,6 +11,9 @@ final class Tally {
   /** Sends begun, which also numbers them: send n carries the IDs from n times the batch size. */
   final AtomicLong sends = new AtomicLong();
 
+  /** Never begun, because they were later than {@code --max-late}. */
+  final LongAdder abandonedSends = new LongAdder();
+
   final LongAdder acknowledged = new LongAdder();
   final LongAdder duplicated = new LongAdder();
   final LongAdder changed = new LongAdder();

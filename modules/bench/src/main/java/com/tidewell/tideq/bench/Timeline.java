@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,24 +22,50 @@ final class Timeline implements AutoCloseable {
    *
    * @param atMillis the time of day at its end
    * @param served calls by the endpoint of the node whose shard answered them
+   * @param faulty calls of which any attempt went through a node that was named as faulty
    */
   private record Row(
       long atMillis,
       long messages,
+      long backlog,
       long failedAttempts,
       Percentiles send,
       Percentiles sendToReceive,
       Percentiles delete,
-      SortedMap<String, Long> served) {}
+      Percentiles lateStart,
+      SortedMap<String, Long> served,
+      CallTally.Step healthy,
+      CallTally.Step faulty) {}
 
   private final PrintWriter out;
   private final Map<String, LongAdder> served = new ConcurrentHashMap<>();
+  private final CallTally healthy = new CallTally();
+  private final CallTally faulty = new CallTally();
+  private final BitSet faultyNodes = new BitSet();
   private long lastNanos = System.nanoTime();
   private long lastDone;
   private long lastFailed;
 
   Timeline(Path file) throws IOException {
     out = new PrintWriter(Files.newBufferedWriter(file), /* autoFlush= */ true);
+  }
+
+  /** Comes before any call. From then on a node is known by its index in {@code ids}. */
+  void nameFaulty(List<Integer> ids, Set<Integer> faultyIds) {
+    for (int node = 0; node < ids.size(); node++)
+      faultyNodes.set(node, faultyIds.contains(ids.get(node)));
+  }
+
+  boolean isFaulty(int node) {
+    return faultyNodes.get(node);
+  }
+
+  CallTally through(int node) {
+    return calls(isFaulty(node));
+  }
+
+  CallTally calls(boolean metFaultyNode) {
+    return metFaultyNode ? faulty : healthy;
   }
 
   /** Any thread may call. */
@@ -49,18 +78,22 @@ final class Timeline implements AutoCloseable {
   }
 
   /** Takes the totals of messages and of failed attempts. */
-  void write(Tally tally, long done, long failed) {
+  void write(Tally tally, long done, long backlog, long failed) {
     var calls = new TreeMap<String, Long>();
     served.forEach((endpoint, count) -> calls.put(endpoint, count.sumThenReset()));
     var row =
         new Row(
             System.currentTimeMillis(),
             done - lastDone,
+            backlog,
             failed - lastFailed,
             tally.send.step(),
             tally.sendToReceive.step(),
             tally.delete.step(),
-            calls);
+            tally.lateStart.step(),
+            calls,
+            healthy.step(),
+            faulty.step());
     out.println(Json.MAPPER.writeValueAsString(row));
     lastNanos = System.nanoTime();
     lastDone = done;

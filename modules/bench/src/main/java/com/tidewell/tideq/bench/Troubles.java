@@ -44,6 +44,10 @@ final class Troubles {
     return new TreeMap<>(attempts);
   }
 
+  long failedAttemptsInAll() {
+    return attempts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   /** Calls on which an SDK would have given up. */
   long pastSdkAttempts() {
     return pastSdkAttempts.get();

@@ -276,6 +276,40 @@ class BenchCommandTest {
         .isSubsetOf(file.endpoints().stream().map(Object::toString).toList());
   }
 
+  @Test
+  void timelineCountsCallsThroughFaultyNodesApart() throws IOException {
+    var timeline = keysDir.resolve("timeline");
+
+    var result = bench("--json --rate 300 --via 2 --faulty 2 --timeline " + timeline + BRIEFLY);
+
+    assertThat(sum(timeline, "/faulty/send/calls")).isEqualTo(result.number("/counts/messages"));
+    assertThat(sum(timeline, "/faulty/newConnections")).isPositive();
+    assertThat(sum(timeline, "/healthy/send/calls")).isZero();
+
+    result = bench("--json --rate 300 --via 3 --faulty 1 --timeline " + timeline + BRIEFLY);
+
+    assertThat(sum(timeline, "/healthy/delete/calls")).isEqualTo(result.number("/counts/messages"));
+    assertThat(sum(timeline, "/faulty/delete/max")).isZero();
+  }
+
+  @Test
+  void surgeThatFindsNoConnectionIsAbandonedAndTheRestIsChecked() {
+    cluster.beforeCall =
+        action -> LockSupport.parkNanos(action.equals("SendMessage") ? 50_000_000 : 0);
+
+    var result =
+        bench("--json --rate 100 --rate-at 100ms=50000 --max-late 50ms --connections 6" + BRIEFLY);
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.number("/counts/abandonedSends")).isGreaterThan(1000);
+  }
+
+  private static long sum(Path timeline, String pointer) throws IOException {
+    return Files.readAllLines(timeline).stream()
+        .mapToLong(row -> Json.MAPPER.readTree(row).requiredAt(pointer).asLong())
+        .sum();
+  }
+
   private List<String> requested(String pointer) {
     return cluster.queues.requests.stream()
         .map(request -> request.at(pointer))

@@ -1,34 +1,93 @@
 package com.tidewell.tideq.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Client;
-import java.net.URI;
+import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class NodePoolTest {
-  private static final int CALLS = 20;
+  private static final int CALLS = 3 * NodePool.MOST_OPENING;
 
-  /** A connection dials only at its first call, and these make none. */
-  private static final List<URI> ENDPOINTS =
-      List.of(URI.create("http://127.0.0.1:1"), URI.create("http://127.0.0.1:2"));
+  private final FakeCluster cluster = new FakeCluster();
+  private final Client client = new Client(1);
+  private final EventLoop loop = client.loops().getFirst();
+  private final NodePool pool = new NodePool(cluster.file().endpoints(), client::connection);
+  private final Call call =
+      new Call(cluster.file().admin(), Actions.admin("NodeInfo"), "{}".getBytes(UTF_8));
+  private final Semaphore arrived = new Semaphore(0);
+  private final Semaphore mayAnswer = new Semaphore(0);
+  private final Semaphore answered = new Semaphore(0);
 
-  /** Makes calls at once for that leader, and counts those that went to it. */
-  private static long burst(NodePool pool, int leader) {
-    var leases = IntStream.range(0, CALLS).mapToObj(_ -> pool.takeAt(leader)).toList();
-    leases.forEach(lease -> pool.giveBack(lease, true));
-    return leases.stream().filter(lease -> lease.node() == leader).count();
+  @BeforeEach
+  void holdEveryCall() {
+    cluster.beforeCall =
+        _ -> {
+          arrived.release();
+          mayAnswer.acquireUninterruptibly();
+        };
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    cluster.close();
   }
 
   @Test
-  void connectionsFollowAMovedLeadAFewAtATime() {
-    try (var client = new Client(1)) {
-      var pool = new NodePool(ENDPOINTS, 2 * CALLS, client::connection);
-      assertThat(burst(pool, 0)).isEqualTo(CALLS);
-      for (int led = NodePool.MOST_OPENING; led <= CALLS; led += NodePool.MOST_OPENING)
-        assertThat(burst(pool, 1)).isEqualTo(led);
-    }
+  void slowAnswersDoNotKeepCallsFromTheirLeader() {
+    overlappingCalls(0);
+
+    assertThat(overlappingCalls(1)).allMatch(lease -> lease.node() == 1);
+  }
+
+  @Test
+  void callsToOneNodeCloseNoConnectionToAnother() {
+    var first = overlappingCalls(0);
+    overlappingCalls(1);
+
+    assertThat(overlappingCalls(0)).hasSameElementsAs(first);
+  }
+
+  @Test
+  void burstForANewLeaderBorrowsIdleConnectionsWhileAFewOpen() {
+    overlappingCalls(0);
+
+    var nodes =
+        CompletableFuture.supplyAsync(
+            () -> IntStream.range(0, CALLS).mapToObj(_ -> pool.takeAt(1).node()).toList(), loop);
+
+    assertThat(nodes.join()).filteredOn(node -> node == 1).hasSize(NodePool.MOST_OPENING);
+  }
+
+  /** Each begins once the last has reached its node. Then all are answered. */
+  private List<NodePool.Lease> overlappingCalls(int leader) {
+    var leases = IntStream.range(0, CALLS).mapToObj(_ -> callUntilHeld(leader)).toList();
+    mayAnswer.release(CALLS);
+    answered.acquireUninterruptibly(CALLS);
+    return leases;
+  }
+
+  private NodePool.Lease callUntilHeld(int leader) {
+    var lease = CompletableFuture.supplyAsync(() -> pool.takeAt(leader), loop).join();
+    lease
+        .connection()
+        .call(
+            call,
+            _ -> {
+              pool.giveBack(lease, true);
+              answered.release();
+            });
+    arrived.acquireUninterruptibly();
+    return lease;
   }
 }

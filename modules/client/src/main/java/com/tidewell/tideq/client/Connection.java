@@ -37,6 +37,7 @@ public final class Connection implements AutoCloseable {
 
   private @Nullable Socket socket;
   private @Nullable Consumer<Outcome> waiter;
+  private Runnable opened = () -> {};
   private boolean written;
   private boolean closed;
   private long deadlineNanos;
@@ -53,6 +54,16 @@ public final class Connection implements AutoCloseable {
 
   public URI endpoint() {
     return endpoint;
+  }
+
+  /** Whether the next call needs no dialling. Only for the connection's own loop. */
+  public boolean isOpen() {
+    return socket != null && socket.channel.isActive();
+  }
+
+  /** Sets what runs whenever a new socket is ready for its call, after any TLS handshake. */
+  public void onOpen(Runnable listener) {
+    opened = listener;
   }
 
   /** Calls with the default timeout and no retry headers. */
@@ -211,6 +222,7 @@ public final class Connection implements AutoCloseable {
         channel.pipeline().addLast(new AnswerReader(this));
         var tls = channel.pipeline().get(SslHandler.class);
         if (tls == null) {
+          opened.run();
           write(channel, call);
         } else {
           tls.handshakeFuture().addListener(handshake -> secured(handshake, call));
@@ -231,6 +243,7 @@ public final class Connection implements AutoCloseable {
         return;
       }
       if (handshake.isSuccess()) {
+        opened.run();
         write(channel, call);
       } else {
         var cause = handshake.cause();
