@@ -34,6 +34,17 @@ With the fix, 232 images ended with exactly their live messages, also with four 
 We then took out one rule at a time: the notes of copies, those of moves, either outcome of a move under way, and the sweeper's restraint. Each made a kept image fail but the last.
 In all of them 0.2 had archived the older subject, so no sweeper came. `undone-drop-2` stops it just before that, and fails too.
 
+## A survivor that missed a finished copy
+
+0.2 ends its salvage on two replicas while the third's stream lags. The cluster is upgraded, the two lose their disks, and the third is recovered in place.
+Its only bodies are in the old subject, which no queue has, so the recovery dropped them. We first filed that as a lead from reading. It was real: 16 images of 16 ended with the wrong messages.
+
+The pass now begins by repeating each copy whose old subject still has bodies. That has to come before any repair, which finishes the records of the missing copies, and so would make them look deleted.
+Such a shard stays closed until a second replica votes, since [one disk takes no message](one-voter.md).
+
+The first try hung in 4 images of 4 where the copies had moved on to a neighbour: the copier asked its own shard for the arrivals, and that waited for the recovery. It now answers that question meanwhile.
+Three more failures were the history's fault. It leased copies for 6,000 s, and a recovery in place keeps leases. With leases of 1 s, 36 images of 36 pass, and five are kept.
+
 ## What 0.2 did not record
 
 Here the copier answers as 0.2 would have, and keeps the message.

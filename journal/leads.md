@@ -5,7 +5,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 ## Loss and wrong answers
 
 - Nobody has tried two dead shards during a move task's detour.
-- From reading: 0.2.0 has finished copying a salvaged queue, and a later `accept-loss` keeps a survivor whose stream missed that whole copy. `CatalogSettings` then takes the old subject for deleted, and drops the only bodies.
 - Three cases in which a [half-done salvage of 0.2.0](finishing-an-old-salvage.md) can bring a message back were reasoned, and not run.
 - One real run listed 2 orphans of 8, and kept no logs. Its cut may have come late. Five others listed all 8.
 

@@ -47,6 +47,8 @@ final class MakeSalvages extends LostShardScenario {
       switch (arguments[1]) {
         case "undone-copy" -> maker.undoneCopies(1);
         case "undone-copies" -> maker.undoneCopies(3);
+        case "missed-copy" -> maker.missedCopy(seed % 2 == 0);
+        case "missed-moves" -> maker.missedMoves(seed % 2 == 0);
         case "undone-drop" -> maker.undoneDrop();
         case "purged-copy" -> maker.purgedCopy();
         case "loss-amid-copy" -> maker.lossAmidCopy();
@@ -79,6 +81,33 @@ final class MakeSalvages extends LostShardScenario {
       loseAgain();
     }
     copyAbout(random.nextInt(live.size() / 2));
+  }
+
+  /** The salvage has ended without node 1, and nobody has accepted the loss of the other two. */
+  private void missedCopy(boolean inBothStores) {
+    fill(80, PADDING);
+    deleteSome();
+    long subject = subject();
+    acceptLoss();
+    letNodeOneMissTheCopy();
+    cluster.start(1, 2, 3);
+    if (random.nextBoolean()) followCopy(subject, random.nextInt(30));
+    if (inBothStores) cluster.starve(1, Groups.state(SHARD));
+    awaitSalvage();
+    if (!inBothStores) deleteSome(1);
+    if (random.nextInt(3) == 0) cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+    loseUnaccepted();
+  }
+
+  private void missedMoves(boolean areRetired) {
+    moveWithoutNodeOnesStream(areRetired, true);
+    loseUnaccepted();
+  }
+
+  private void loseUnaccepted() {
+    cluster.kill(4, 5);
+    cluster.feedAll();
+    loseBothDisks();
   }
 
   /** The loss comes as soon as the old subject is dropped, while a sweeper would still find it. */
@@ -147,8 +176,13 @@ final class MakeSalvages extends LostShardScenario {
     acceptLoss();
   }
 
-  /** Node 1's state store has moves as finished, and its stream lacks their arrivals. */
   private void undoneMoves(boolean areRetired, boolean ofCopies) {
+    moveWithoutNodeOnesStream(areRetired, ofCopies);
+    loseAgain();
+  }
+
+  /** Node 1's state store has moves as finished, and its stream lacks their arrivals. */
+  private void moveWithoutNodeOnesStream(boolean areRetired, boolean ofCopies) {
     var target = neighbour();
     queues.add(target);
     fill(40, "");
@@ -168,7 +202,6 @@ final class MakeSalvages extends LostShardScenario {
     failAll(lost);
     awaitVisible(target, live.size());
     cluster.simulation.runFor(areRetired ? UNTIL_RETIRED_MILLIS : 1_000);
-    loseAgain();
   }
 
   /** Node 4 has got one of the two groups back when node 5 loses its disk. */

@@ -12,7 +12,9 @@ import com.tidewell.tideq.state.WriteOutcome;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,11 +44,16 @@ public final class FormerCopy {
     WAITING
   }
 
+  /** A copy that the catalog has as complete, to a subject that its queue still has. */
+  public record Made(long from, long to, Rules rules) {}
+
   private final Shard shard;
   private final Stores stores;
+  private final BooleanSupplier mayRun;
 
-  FormerCopy(Shard shard) {
+  FormerCopy(Shard shard, BooleanSupplier mayRun) {
     this.shard = shard;
+    this.mayRun = mayRun;
     stores = shard.stores();
   }
 
@@ -56,7 +63,7 @@ public final class FormerCopy {
   }
 
   public boolean mayRun() {
-    return shard.leads() && !shard.views().areSuspended();
+    return mayRun.getAsBoolean();
   }
 
   /** The first releases did not note in a fresh subject's profile what they had copied to it. */
@@ -65,6 +72,31 @@ public final class FormerCopy {
     else if (stores.profile(subject).equals(Profile.NONE) || isSurelyEmpty(subject))
       done.accept(true);
     else stores.updateProfile(subject, Profile::asCopied, done);
+  }
+
+  /** Makes again, in that order, what a survivor's stream has missed of those. */
+  void repeat(Iterator<Made> copies, Consumer<Boolean> done) {
+    while (copies.hasNext()) {
+      var copy = copies.next();
+      if (stores.entryAfter(copy.from, 0) == null) continue;
+      finish(copy, () -> repeat(copies, done), done);
+      return;
+    }
+    done.accept(true);
+  }
+
+  private void finish(Made copy, Runnable next, Consumer<Boolean> done) {
+    step(
+        copy.from,
+        copy.to,
+        copy.rules,
+        outcome -> {
+          switch (outcome) {
+            case COMPLETE -> next.run();
+            case ADVANCED -> finish(copy, next, done);
+            case WAITING -> done.accept(false);
+          }
+        });
   }
 
   /** Copies at most a page. */

@@ -137,7 +137,7 @@ public final class QueueEngine implements Engine {
 
   @Override
   public FormerCopy formerCopy() {
-    return new FormerCopy(shard);
+    return new FormerCopy(shard, () -> shard.leads() && !shard.views().areSuspended());
   }
 
   @Override
@@ -149,7 +149,7 @@ public final class QueueEngine implements Engine {
   private boolean awaitsRecovery(CallKind kind) {
     return (shard.views().areSuspended() || shard.recall().holdsBack(kind))
         && kind != CallKind.CONFIGURE
-        && kind != CallKind.DROP;
+        && !FormerCopy.letsThrough(kind);
   }
 
   private void dispatch(Exchange exchange, Call<?> rare) {

@@ -21,6 +21,9 @@ public final class Reconciler {
   public interface Settings {
     LongSortedSet subjects();
 
+    /** The newest come first. */
+    List<FormerCopy.Made> formerCopies();
+
     /** Configures the subject, drops it or leaves it alone. False means "not known". */
     void enact(long subject, Consumer<Boolean> done);
 
@@ -53,9 +56,11 @@ public final class Reconciler {
 
   /** Gives whether the shard has recovered. */
   public void run(Settings settings, Consumer<Boolean> done) {
+    var visitAll = then(() -> visitAfter(0, settings, done), done);
+    var copy = new FormerCopy(shard, this::isDue);
     Runnable begin =
         () -> {
-          if (stores.areConsistent()) visitAfter(0, settings, done);
+          if (stores.areConsistent()) copy.repeat(settings.formerCopies().iterator(), visitAll);
           else done.accept(false);
         };
     Runnable confirm = () -> stores.barriers(then(begin, done));

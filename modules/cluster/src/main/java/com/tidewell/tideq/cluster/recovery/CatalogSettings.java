@@ -10,9 +10,12 @@ import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.queue.FormerCopy;
 import com.tidewell.tideq.queue.Reconciler;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -40,6 +43,21 @@ final class CatalogSettings implements Reconciler.Settings {
   @Override
   public LongSortedSet subjects() {
     return subjects;
+  }
+
+  @Override
+  public List<FormerCopy.Made> formerCopies() {
+    var copies = new LinkedHashMap<Long, FormerCopy.Made>();
+    // An heir is newer than its ancestor.
+    for (var row : catalog.tables().heirs.sorted().descendingMap().entrySet()) {
+      var heir = row.getValue().fresh();
+      var onward = copies.get(heir.subject());
+      long to = onward == null ? heir.subject() : onward.to();
+      var queue = index.withSubject(to);
+      if (queue != null && subjects.contains(to) && !catalog.topology().isClosed(heir.shard(), to))
+        copies.put(row.getKey(), new FormerCopy.Made(row.getKey(), to, queue.settings().rules()));
+    }
+    return List.copyOf(copies.values());
   }
 
   @Override
