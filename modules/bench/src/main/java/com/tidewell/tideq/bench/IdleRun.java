@@ -2,10 +2,10 @@ package com.tidewell.tideq.bench;
 
 import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Invocation;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** Keeps long polls open on empty queues, and measures the servers' CPU. */
 final class IdleRun {
@@ -43,12 +43,12 @@ final class IdleRun {
                   TimeUnit.NANOSECONDS);
     }
     session.say("opening %,d long polls".formatted(polls));
-    waitFor(options.warmup);
+    waitUntil(Session.after(options.warmup));
     session.say("measuring for %d s".formatted(options.duration.toSeconds()));
     var serverCpu = new ServerCpu(session);
     long startMillis = serverCpu.millis();
     long startNanos = System.nanoTime();
-    waitFor(options.duration);
+    waitUntil(session.measured());
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     double percent =
         (serverCpu.millis() - startMillis) / 10.0 / seconds / session.cluster.nodes().size();
@@ -78,14 +78,13 @@ final class IdleRun {
         });
   }
 
-  private void waitFor(Duration duration) {
-    long endNanos = System.nanoTime() + duration.toNanos();
+  private void waitUntil(BooleanSupplier condition) {
     var timeline = session.timeline;
     var noMessages = new Tally();
     session.await(() -> {
       if (timeline != null && timeline.isDue())
         timeline.write(noMessages, 0, 0, session.troubles.failedAttemptsInAll());
-      return System.nanoTime() - endNanos >= 0;
+      return condition.getAsBoolean();
     });
   }
 }

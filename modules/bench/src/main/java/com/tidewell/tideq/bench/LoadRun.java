@@ -57,10 +57,10 @@ final class LoadRun {
 
   private Span flow() {
     startProducers();
-    watchFor("warm-up", options.warmup);
+    watchUntil("warm-up", Session.after(options.warmup));
     tally.timers().forEach(Timer::reset);
     Reading from = read();
-    watchFor("run", options.duration);
+    watchUntil("run", session.measured());
     Reading to = read();
     producers.forEach(Producer::stop);
     producers.clear();
@@ -158,14 +158,9 @@ final class LoadRun {
     var held = new AtomicLong();
     BooleanSupplier stuck = unchangedFor(2 * SECOND_NANOS * options.visibilitySeconds, held::get);
     do {
-      watchFor("others", Duration.ofSeconds(1));
+      watchUntil("others", Session.after(Duration.ofSeconds(1)));
       held.set(load.queues().count()[0]);
     } while (held.get() > 0 && !stuck.getAsBoolean());
-  }
-
-  private void watchFor(String phase, Duration duration) {
-    long endNanos = System.nanoTime() + duration.toNanos();
-    watchUntil(phase, () -> System.nanoTime() - endNanos >= 0);
   }
 
   private void watchUntil(String phase, BooleanSupplier condition) {

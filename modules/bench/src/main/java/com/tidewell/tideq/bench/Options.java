@@ -68,6 +68,12 @@ final class Options {
   Duration duration = Duration.ofSeconds(20);
 
   @Option(
+      names = "--stop-file",
+      paramLabel = "FILE",
+      description = "Stop measuring early, once this file exists.")
+  @Nullable Path stopFile;
+
+  @Option(
       names = "--warmup",
       paramLabel = "TIME",
       converter = Converters.Time.class,

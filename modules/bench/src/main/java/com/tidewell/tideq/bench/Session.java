@@ -11,6 +11,8 @@ import com.tidewell.tideq.client.Outcome;
 import io.netty.channel.EventLoop;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -149,6 +151,19 @@ final class Session implements AutoCloseable {
         LockSupport.parkNanos(WATCH_NANOS);
       }
     }
+  }
+
+  /** A condition that holds once that much time has passed. */
+  static BooleanSupplier after(Duration duration) {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    return () -> System.nanoTime() - endNanos >= 0;
+  }
+
+  /** A condition that holds once a measurement which begins now is over. */
+  BooleanSupplier measured() {
+    var timeIsUp = after(options.duration);
+    var stopFile = options.stopFile;
+    return () -> timeIsUp.getAsBoolean() || (stopFile != null && Files.exists(stopFile));
   }
 
   /** Waits for the start time that the parts share, if there is one. */

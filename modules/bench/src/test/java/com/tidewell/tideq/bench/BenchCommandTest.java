@@ -304,6 +304,17 @@ class BenchCommandTest {
     assertThat(result.number("/counts/abandonedSends")).isGreaterThan(1000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--rate 300", "--mode idle --polls 10"})
+  void stopFileEndsTheMeasurementEarly(String options) throws IOException {
+    var stopFile = Files.createFile(keysDir.resolve("stop"));
+
+    var result = bench(options + " --json --warmup 300ms --duration 10m --stop-file " + stopFile);
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.number("/seconds")).isLessThan(600);
+  }
+
   private static long sum(Path timeline, String pointer) throws IOException {
     return Files.readAllLines(timeline).stream()
         .mapToLong(row -> Json.MAPPER.readTree(row).requiredAt(pointer).asLong())
