@@ -13,7 +13,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [The example worker waited on a hung node for longer than its lease](bug-example-worker-outwaited-lease.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bug-failed-reads-and-syncs.md)
 - [A late change of visibility won once four more had followed its retry](bug-fifth-change-forgets.md)
-- [After a flood of changes, a retry undid a newer one](bug-flood-forgot-a-change.md)
 - [Forks that all created one queue under one ID waited in line to write a note](bug-forks-queued-for-one-note.md)
 - [Comparing founders shut out nodes of the same cluster](bug-founders-compared-too-strictly.md)
 - [What the harness and the simulator left out](bug-harness-blind-spots.md)
@@ -58,6 +57,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [After a flood of changes, a retry undid a newer one](bug-flood-forgot-a-change.md)
 - [After a full survivor's recovery, a moved message came again after its delete, or was in two queues](breaking-the-recovery.md#fixed)
 - [A copy of a cluster talked to the original](bug-copy-reaches-original.md)
 - [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)

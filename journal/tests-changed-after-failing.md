@@ -434,3 +434,8 @@ That one is in the tree. It changed the draws, and seed 3000032 then [showed a b
 
 Three scripts outside the repository find a message's bytes by its text: those for a survivor's tail that took subjects, for one damaged body through drains, and for a lost dead letter.
 With encryption on by default they cannot set themselves up. They pass with `SqsManagedSseEnabled=false` on their queues and no other change, which is what the encryption's author and its tester both proposed.
+
+## A test that demanded a forgotten call
+
+`RetriedChangeTest.anotherAccountsFloodOfChangesPushesOutOnlyItsOwnNotes` ended by demanding that the flood's first call be made again, which was [the bug](bug-flood-forgot-a-change.md).
+It now runs twice: unchanged on a cluster that is not finalized, and on a current one, where that call must be remembered. Nobody but its author has judged the change yet.

@@ -27,5 +27,7 @@ public enum Refusal {
   /** It cannot be told from a late attempt, whose call has been answered through another. */
   OVERTAKEN,
   /** To a change of a queue: the subject is another queue's, or has been dropped. */
-  SUBJECT_TAKEN
+  SUBJECT_TAKEN,
+  /** The notes of its owner's recent changes take all that they may of the catalog's budget. */
+  TOO_MANY_CHANGES
 }

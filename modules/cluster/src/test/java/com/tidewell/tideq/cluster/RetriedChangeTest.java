@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RetriedChangeTest {
   private static final long NOW_SECONDS = 4_000_000_000L;
 
-  private final TestCluster cluster = new TestCluster(1, 3, 3);
+  private TestCluster cluster = new TestCluster(1, 3, 3);
   private long requests;
 
   @Test
@@ -74,7 +74,6 @@ class RetriedChangeTest {
 
   /** It takes tens of thousands of changes to fill a row by chance. */
   @Test
-  @KnownBug("After a flood of its own account's changes, a retry can undo a newer change")
   void aFloodOfChangesMakesNoRetriedDeleteANewOne() {
     cluster.create(1, "jobs");
     cluster.finish(delete(1, unique(1)));
@@ -308,8 +307,10 @@ class RetriedChangeTest {
     assertThat(cluster.create(1, "after").version() - before).isLessThan(10);
   }
 
-  @Test
-  void anotherAccountsFloodOfChangesPushesOutOnlyItsOwnNotes() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void anotherAccountsFloodPushesOutOnlyItsOwnNotesAndNoneOnceFinalized(boolean isFinalized) {
+    if (!isFinalized) cluster = TestCluster.unfinalized(1, 3, 3);
     cluster.create(1, "jobs");
     cluster.finish(delete(1, unique(1)));
     var recreated = cluster.create(1, "jobs");
@@ -330,7 +331,8 @@ class RetriedChangeTest {
 
     assertThat(cluster.lookUp(2, "jobs")).isEqualTo(recreated);
     assertThat(tag.apply(200)).isEqualTo(newest);
-    assertThat(tag.apply(1)).as("a call that has been forgotten").isGreaterThan(newest);
+    if (isFinalized) assertThat(tag.apply(1)).isEqualTo(newest);
+    else assertThat(tag.apply(1)).as("a call that has been forgotten").isGreaterThan(newest);
   }
 
   @Test

@@ -66,6 +66,9 @@ final class TestCluster {
   /** How long the second loop of a node that starts is busy, while its home loop answers. */
   long replayMillis;
 
+  /** Of the nodes that start from now on. */
+  long memoryBytes = 64 << 20;
+
   final Simulation simulation;
   final SimNetwork network;
   final HeldOrders orders = new HeldOrders();
@@ -227,7 +230,7 @@ final class TestCluster {
             List.of(),
             _ -> false,
             () -> id,
-            64 << 20,
+            memoryBytes,
             REPLACE_AFTER_MILLIS,
             WEIGHING);
     Network dialled =

@@ -167,6 +167,10 @@ public final class Catalog {
     return usage;
   }
 
+  public NoteBudget notes() {
+    return budget.notes();
+  }
+
   /** Those of the writes of queues and of notes of calls. */
   public RevisionAges ages() {
     return ages;
@@ -252,7 +256,7 @@ public final class Catalog {
   public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
     home.execute(() -> {
       if (!lobby.admit(job)) return;
-      var command = new Command.Write(asOf, edits, budget.allowance());
+      var command = new Command.Write(asOf, edits, budget.allowanceBesideNotes());
       new Submission(job, deadline -> new Question.Write(command, deadline), next).begin();
     });
   }
@@ -377,7 +381,9 @@ public final class Catalog {
 
   private void measure() {
     var allowance = budget.allowance();
-    usage = new Usage(server == null ? 0 : server.usedBytes(allowance), allowance.limitBytes());
+    long usedBytes = server == null ? 0 : server.usedBytes(allowance) + notes().usedBytes();
+    usage = new Usage(usedBytes, allowance.limitBytes());
+    budget.measure();
   }
 
   private void stateBudget() {

@@ -2,6 +2,8 @@ package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.cluster.placement.Placement;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,13 @@ final class CatalogBudget {
   private final long ownBytes;
   private final Tables tables;
   private final Topology topology;
+  private final NoteBudget notes;
   private @Nullable Allowance allowance;
+
+  /**
+   * The {@link Ledger}'s total as this node's copy shows it, but for the text of keys and names.
+   */
+  private Ledger.Charge shown = Ledger.Charge.none(0);
 
   CatalogBudget(int self, long ownBytes, Tables tables, Topology topology) {
     this.self = self;
@@ -36,6 +44,33 @@ final class CatalogBudget {
     this.topology = topology;
     tables.budgets.listen((_, _, _) -> allowance = null);
     tables.members.listen((_, _, _) -> allowance = null);
+    notes = new NoteBudget(ownBytes);
+    count(tables.queues, Ledger.Charge::of);
+    for (var table : List.of(tables.accounts, tables.tenants, tables.keys, tables.adminKeys))
+      count(table, _ -> new Ledger.Charge(0, 1, 0, 0));
+  }
+
+  private <V> void count(Table<?, V> table, Function<V, Ledger.Charge> chargeOf) {
+    table.listen((_, before, after) -> {
+      if (before != null) shown = shown.plus(chargeOf.apply(before).negated());
+      if (after != null) shown = shown.plus(chargeOf.apply(after));
+    });
+  }
+
+  NoteBudget notes() {
+    return notes;
+  }
+
+  /** Tells the notes what the entries leave them. */
+  void measure() {
+    notes.setRoom(allowance().limitBytes(), shown.bytes(allowance()));
+  }
+
+  /** What the notes leave to the entries. */
+  Allowance allowanceBesideNotes() {
+    var whole = allowance();
+    long leftBytes = Math.max(0, whole.limitBytes() - notes.usedBytes());
+    return new Allowance(leftBytes, whole.entryBytes(), whole.partBytes());
   }
 
   Allowance allowance() {

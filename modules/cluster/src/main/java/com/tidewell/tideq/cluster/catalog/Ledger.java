@@ -27,6 +27,12 @@ final class Ledger {
       return new Charge(owner, 0, 0, 0);
     }
 
+    static Charge of(QueueEntry entry) {
+      var queue = entry.queue();
+      long textBytes = queue.name().length() + queue.settings().textBytes();
+      return new Charge(queue.account(), 1, queue.parts().size(), textBytes);
+    }
+
     Charge plus(Charge other) {
       return new Charge(
           owner, entries + other.entries, parts + other.parts, textBytes + other.textBytes);
@@ -78,11 +84,8 @@ final class Ledger {
 
   private @Nullable Charge chargeFor(@Nullable Entry entry) {
     if (entry == null || entry.isRemoval()) return null;
-    if (tables.queues.holds(entry)) {
-      var queue = QueueEntry.decode(new Decoder(entry.value()), entry.revision()).queue();
-      long textBytes = queue.name().length() + queue.settings().textBytes();
-      return new Charge(queue.account(), 1, queue.parts().size(), textBytes);
-    }
+    if (tables.queues.holds(entry))
+      return Charge.of(QueueEntry.decode(new Decoder(entry.value()), entry.revision()));
     // Its name is paid for in the table of names, so that its state and quotas can always change.
     if (tables.accounts.holds(entry)) return new Charge(OPERATORS, 1, 0, 0);
     return Stream.of(tables.tenants, tables.keys, tables.adminKeys)

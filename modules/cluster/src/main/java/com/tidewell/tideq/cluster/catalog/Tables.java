@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 public final class Tables {
   private static final Codec<String> TEXT = new Codec<>(Encoder::text, Decoder::text);
   private static final Codec<Long> NUMBER = new Codec<>(Encoder::number, Decoder::number);
+  private static final Codec<Bytes> RAW = new Codec<>(Encoder::raw, in -> in.rest().compact());
   private static final Codec<Integer> ID =
       new Codec<>((out, id) -> out.signed(id), in -> Math.toIntExact(in.signed()));
 
@@ -89,9 +90,14 @@ public final class Tables {
   final Table<Integer, Long> budgets = new Table<>(20, ID, NUMBER);
 
   /** Notes of the latest calls that made changes, in a fixed number of short rows. */
-  public final Table<Integer, Bytes> recentCalls =
-      new Table<>(14, ID, new Codec<Bytes>(Encoder::raw, in -> in.rest().compact()))
-          .keepingRevisions();
+  public final Table<Integer, Bytes> recentCalls = new Table<>(14, ID, RAW).keepingRevisions();
+
+  /**
+   * The notes that have left those rows. Its number is the lower, so a write shows a new page
+   * before the row that lacks its notes.
+   */
+  public final Table<NotePageKey, Bytes> notePages =
+      new Table<>(13, new Codec<>(Encoder::value, NotePageKey::decode), RAW);
 
   /** By account, about how many parts of deleted queues have left their markers on shards. */
   public final Table<Long, Long> markers = new Table<>(21, NUMBER, NUMBER);
@@ -117,6 +123,7 @@ public final class Tables {
           adminKeys,
           masterKeys,
           recentCalls,
+          notePages,
           markers,
           cells,
           gaps,

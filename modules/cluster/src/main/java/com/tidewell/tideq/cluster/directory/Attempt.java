@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its change is written in one step with a note of the call, and an answer that changes nothing
  * waits for a note too. Another attempt either sees that note, and does not write, or writes the
- * same row, and conflicts.
+ * same row, and conflicts. With no room for a note it neither changes anything nor ends its call.
  *
  * <p>Under a doubtful ID, a retry and another process's equal call look the same. To make the
  * change again could undo a newer one, and to skip it could fail a new call in silence. So such an
@@ -29,6 +29,10 @@ public final class Attempt {
   private final Catalog catalog;
   private final RecentCalls recent;
   private final @Nullable CallStamp call;
+
+  /** Whose share must have room. An operator's call does not wait for that of its tenant. */
+  private final long asker;
+
   private long account;
 
   /** Whether a note is known to stop the other attempts. */
@@ -42,6 +46,7 @@ public final class Attempt {
     this.catalog = catalog;
     this.recent = recent;
     this.account = account;
+    asker = account;
     this.call = call;
   }
 
@@ -52,7 +57,7 @@ public final class Attempt {
             failure -> {
               Runnable fail = () -> job.fail(failure);
               if (isFinal(failure)) undo.accept(job, () -> answer(job, false, fail));
-              else if (isLockOut(failure)) undo.accept(job, fail);
+              else if (leavesNoNote(failure)) undo.accept(job, fail);
               else fail.run();
             }),
         this);
@@ -70,10 +75,7 @@ public final class Attempt {
   }
 
   void write(Job<?> job, long asOf, List<Edit> edits, @Nullable Queue deleted, LongConsumer next) {
-    if (isLate()) {
-      job.refuse(Refusal.OVERTAKEN);
-      return;
-    }
+    if (!checkMayWrite(job)) return;
     var all = new ArrayList<>(edits);
     all.addAll(recent.note(account, call, true, deleted));
     catalog.write(
@@ -88,8 +90,15 @@ public final class Attempt {
 
   /** Writes a harmless step towards its change, with no note. It goes on whatever the outcome. */
   void prepare(Job<?> job, long asOf, Edit edit, Runnable next) {
+    if (checkMayWrite(job)) catalog.write(job, asOf, List.of(edit), _ -> next.run());
+  }
+
+  /** Refuses the job if it may not. */
+  private boolean checkMayWrite(Job<?> job) {
     if (isLate()) job.refuse(Refusal.OVERTAKEN);
-    else catalog.write(job, asOf, List.of(edit), _ -> next.run());
+    else if (call != null && !recent.hasRoomFor(asker, call)) job.refuse(Refusal.TOO_MANY_CHANGES);
+    else return true;
+    return false;
   }
 
   /** Sets what takes back its {@linkplain #prepare steps}, before a refusal that ends its call. */
@@ -137,6 +146,8 @@ public final class Attempt {
         || recent.find(call) != null
         || recent.hasEqual(call, succeeds)) {
       answer.run();
+    } else if (!recent.hasRoomFor(asker, call)) {
+      job.refuse(Refusal.TOO_MANY_CHANGES);
     } else {
       Job<Boolean> noting = job.part(_ -> answer(job, succeeds, answer), job::fail);
       catalog.write(
@@ -150,8 +161,10 @@ public final class Attempt {
     }
   }
 
-  private static boolean isLockOut(RuntimeException failure) {
-    return failure instanceof RefusedException refused && refused.refusal() == Refusal.MAY_BE_RETRY;
+  private static boolean leavesNoNote(RuntimeException failure) {
+    return failure instanceof RefusedException refused
+        && (refused.refusal() == Refusal.MAY_BE_RETRY
+            || refused.refusal() == Refusal.TOO_MANY_CHANGES);
   }
 
   /** The other refusals invite a retry, or rest on a note. */

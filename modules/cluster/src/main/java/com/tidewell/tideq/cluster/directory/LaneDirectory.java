@@ -94,6 +94,7 @@ public final class LaneDirectory {
     new OrphanWatch(loop, catalog, new OrphanSearch(catalog, index, router), orphansCounted)
         .start();
     new Housekeeping(loop, catalog, index, tenantIndex, changes, routes, holds, queues).start();
+    new NoteMeter(loop, catalog).start();
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }
 

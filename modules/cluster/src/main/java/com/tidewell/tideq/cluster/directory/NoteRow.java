@@ -18,8 +18,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One row of {@link RecentCalls}. When it is full it drops the oldest note of the account that has
- * the most there. If that was of a young deletion, the row remembers that it has forgotten one.
+ * One row of {@link RecentCalls}. When it is full of deleted names it drops the oldest of the
+ * account that has the most there, and remembers that it has forgotten one. Notes of calls are
+ * dropped in the same way only before version 7, which has no {@link NotePage} to move them to.
  *
  * <pre>
  * | notes | each one's end | each deletion's revision | what was forgotten |
@@ -180,6 +181,17 @@ final class NoteRow {
   /** The oldest first. */
   Stream<Note> notes() {
     return notes.stream();
+  }
+
+  /** Without those of deleted names. */
+  List<Note> calls() {
+    return notes().filter(note -> note.deleted == null).toList();
+  }
+
+  List<Note> takeCalls() {
+    var calls = calls();
+    notes.removeIf(note -> note.deleted == null);
+    return calls;
   }
 
   /** Whether it may lack the note of a young deletion in that account. */

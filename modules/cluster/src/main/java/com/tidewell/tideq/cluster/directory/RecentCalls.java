@@ -11,6 +11,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.NotePageKey;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
@@ -28,24 +29,33 @@ import org.jspecify.annotations.Nullable;
  * The calls that have asked for changes of the catalog lately, so that no other {@link Attempt} at
  * one changes it again. Any thread may read the notes.
  *
- * <p>They lie in a fixed number of short {@linkplain NoteRow rows}, so they need no budget and no
- * cleaning.
+ * <p>A note begins in the {@linkplain NoteRow row} of its hash, so two attempts at one call always
+ * write the same key. The write that finds a row full moves its notes of calls to a new {@linkplain
+ * NotePage page}, which {@link NoteMeter} removes when they are old.
+ *
+ * <p>Invariant, from version 7: a call's note is in its row or in one of that row's pages for
+ * {@link #KEPT_SECONDS}. A call for whose note there is {@linkplain #hasRoomFor no room} is
+ * refused.
  */
 public final class RecentCalls {
-  /** The rows that one kind of call has to itself. */
-  private record Shelf(int firstRow, int rows, int notesPerRow) {}
+  /** The rows that one kind of call has to itself, as version 6 laid them out. */
+  private record Shelf(int firstRow, int rows, int notesPerOldRow) {}
 
   private static final Shelf CHANGES = new Shelf(0, 1024, 64);
-
-  /** Some programs create their queue before every send, which must push out no deletion. */
   private static final Shelf CREATIONS = new Shelf(1024, 2048, 16);
 
   /** A client's clock may be 15 minutes ahead, and its signature lasts as long again. */
-  private static final long KEPT_SECONDS = 1_800;
+  static final long KEPT_SECONDS = 1_800;
+
+  /**
+   * Bounds what a look-up reads. Equal calls with no ID stay below it: they leave at most two notes
+   * for each second that they can have been signed in.
+   */
+  private static final long MOST_OF_A_HASH = 8_192;
 
   private final Loop loop;
   private final Table<Integer, Bytes> rows;
-
+  private final Table<NotePageKey, Bytes> pages;
   private final Catalog catalog;
   private final Shelf shelf;
 
@@ -61,6 +71,7 @@ public final class RecentCalls {
     this.catalog = catalog;
     this.shelf = shelf;
     rows = catalog.tables().recentCalls;
+    pages = catalog.tables().notePages;
   }
 
   static RecentCalls ofCreations(Loop loop, Catalog catalog) {
@@ -151,7 +162,7 @@ public final class RecentCalls {
   }
 
   @Nullable Deletion lastDeletion(QueueName name) {
-    return withHash(hashOf(name))
+    return inRow(hashOf(name))
         .reduce((_, newer) -> newer)
         .filter(note -> loop.wallMillis() / 1000 - note.notedSeconds() <= KEPT_SECONDS)
         .map(note -> new Deletion(note.notedSeconds(), note.call().signedSeconds()))
@@ -181,7 +192,7 @@ public final class RecentCalls {
   }
 
   private List<FormerQueue> formerQueues(QueueName name, Predicate<Note> wanted) {
-    return withHash(hashOf(name))
+    return inRow(hashOf(name))
         .filter(wanted)
         .flatMap(note -> Stream.ofNullable(note.deleted()))
         .toList();
@@ -210,6 +221,12 @@ public final class RecentCalls {
     return loop.wallMillis() / 1000 - seconds <= AttemptTag.LOCK_OUT_SECONDS + KEPT_SECONDS;
   }
 
+  /** Whether that account's call may leave a note. */
+  boolean hasRoomFor(long account, CallStamp call) {
+    return !catalog.version().isCurrent()
+        || (catalog.notes().admits(account) && withHash(call.hash()).count() < MOST_OF_A_HASH);
+  }
+
   /**
    * The edits that note the call, if there is one, and the deletion of a queue, if there is one.
    */
@@ -230,16 +247,27 @@ public final class RecentCalls {
   }
 
   private List<Edit> add(List<Note> notes) {
-    if (catalog.version().isCurrent()) currentSince = Math.min(currentSince, catalog.revision());
+    boolean isCurrent = catalog.version().isCurrent();
+    if (isCurrent) currentSince = Math.min(currentSince, catalog.revision());
     long oldestSeconds = loop.wallMillis() / 1000 - KEPT_SECONDS;
     var changed = new TreeMap<Integer, NoteRow>();
+    var edits = new ArrayList<Edit>();
     for (var note : notes) {
-      var row = changed.computeIfAbsent(rowOf(note.call().hash()), this::read);
+      int number = rowOf(note.call().hash());
+      var row = changed.computeIfAbsent(number, this::read);
       row.expire(oldestSeconds, inReach());
       if (note.deleted() != null) row.merge(note.call().hash(), this::isRecordedByName);
-      row.add(note, shelf.notesPerRow, inReach());
+      else if (isCurrent && row.calls().size() >= NotePage.NOTES) edits.add(turnPage(number, row));
+      row.add(note, isCurrent ? NotePage.NOTES : shelf.notesPerOldRow, inReach());
     }
-    return rows.putAll(Maps.transformValues(changed, NoteRow::encode));
+    edits.addAll(rows.putAll(Maps.transformValues(changed, NoteRow::encode)));
+    return edits;
+  }
+
+  /** No other page has its key, since only one write can follow that revision of the row. */
+  private Edit turnPage(int number, NoteRow row) {
+    var key = new NotePageKey(number, rows.revisionOf(number));
+    return pages.put(key, NotePage.encode(row.takeCalls()));
   }
 
   private boolean isRecordedByName(FormerQueue queue) {
@@ -254,7 +282,23 @@ public final class RecentCalls {
                 || AttemptTag.mayRepeat(call.attempt(), note.call().attempt()));
   }
 
+  /** The oldest first. The row is read before its pages, so a note that moves is not missed. */
   private Stream<Note> withHash(long hash) {
+    var newest = inRow(hash);
+    int row = rowOf(hash);
+    var older =
+        pages
+            .sorted()
+            .subMap(NotePageKey.startOf(row), NotePageKey.startOf(row + 1))
+            .values()
+            .stream()
+            .filter(page -> NotePage.has(page, hash))
+            .flatMap(page -> NotePage.decode(page).stream())
+            .filter(note -> note.call().hash() == hash);
+    return Stream.concat(older, newest);
+  }
+
+  private Stream<Note> inRow(long hash) {
     return read(rowOf(hash)).notes().filter(note -> note.call().hash() == hash);
   }
 

@@ -51,6 +51,10 @@ public final class Refusals {
           SqsError.UNAVAILABLE.because(
               "The queue's owner has made as many sends in 5 minutes as its share of memory allows."
                   + " Receives and deletes still work.");
+      case TOO_MANY_CHANGES ->
+          SqsError.UNAVAILABLE.because(
+              "The tenant has made as many calls to create, change or delete queues in 30 minutes as its share of memory allows."
+                  + " Sends, receives and deletes of messages still work.");
       case OVERLOADED ->
           SqsError.UNAVAILABLE.because(
               "The queue's shard is saturated, and this tenant is asking for more than its share. Try again shortly.");
