@@ -3,6 +3,7 @@
 #
 #   TIDEQ_PORT      the first client port (19324); peer ports are 1000 higher
 #   TIDEQ_DEV_ARGS  more options for `tideq dev`, such as "--nodes 5"
+#   TIDEQ_SERVER    another build's launcher, to time its nodes under this build's generator
 #   TMPDIR          where the data goes, and so which disk is measured
 #   TIDEQ_LOGS      a folder to copy the nodes' logs to before they are deleted
 
@@ -36,7 +37,7 @@ node_field() {
 restart_node() {
   local dir noted
   dir=$(node_field "$1" dir)
-  "$root/bin/tideq" node --dir "$dir" >>"$dir/node.log" 2>&1 3>&- &
+  "${TIDEQ_SERVER:-$root/bin/tideq}" node --dir "$dir" >>"$dir/node.log" 2>&1 3>&- &
   echo $! >"$cluster_dir/restarted-$1.pid"
   noted=$(mktemp "$cluster_dir/cluster.XXXXXX")
   jq "(.nodes[] | select(.id == $1).pid) = $!" "$cluster_dir/cluster.json" >"$noted"
@@ -47,7 +48,7 @@ start_cluster() {
   local dev_args
   read -ra dev_args <<<"${TIDEQ_DEV_ARGS:-}"
   cluster_dir=$(mktemp -d "${TMPDIR:-/tmp}/tideq-bench.XXXXXX")
-  "$root/bin/tideq" dev --dir "$cluster_dir" --port "${TIDEQ_PORT:-19324}" "${dev_args[@]}" >"$cluster_dir/dev.log" 2>&1 &
+  "${TIDEQ_SERVER:-$root/bin/tideq}" dev --dir "$cluster_dir" --port "${TIDEQ_PORT:-19324}" "${dev_args[@]}" >"$cluster_dir/dev.log" 2>&1 &
   dev_pid=$!
   until grep -qs '^ready' "$cluster_dir/dev.log"; do
     kill -0 "$dev_pid" 2>/dev/null || die "the cluster did not start: $(tail "$cluster_dir/dev.log")"
