@@ -1,7 +1,7 @@
 # Breaking the recovery
 
 A tester who wrote none of [the recovery in place](recovering-in-place.md) listed its promises from the manual, and held real processes to them.
-**Two wrong answers were found and fixed, both in moves beside a full survivor.** Three smaller faults are open. No message was lost that a promise covers.
+**Two wrong answers were found and fixed, both in moves beside a full survivor.** Of three more faults, one is open. No message was lost that a promise covers.
 
 ## The promises
 
@@ -55,7 +55,7 @@ Five other runs listed all eight, and the last of them also checked where the qu
 ## Fixed
 
 **A delete was acknowledged, and its message was delivered again.** A full survivor had a worker's lease on a dead letter, and lacked its arrival. The recovery finished that record and kept its claim,
-so the delete looked like the repeat of one that had won. The source then sent the message again: 10 of 10. Such a receipt is now refused.
+so the delete looked like the repeat of one that had won. The source then sent the message again: 10 of 10. Such a receipt was then refused, and [now leads to the message](bug-lost-arrival-lost-its-lease.md).
 
 **A message was in two queues.** It had moved from A to B to C, and B's survivor lacked its arrival. B asked C only whether the message had ended. The full node was a replica of C too, so that move
 had not settled, and A sent a second copy: 11 in one run. The tests had never let two shards lag at once.
@@ -75,7 +75,6 @@ It now answers once that entry has committed. `GoneNodesTest.anAcceptanceThatWas
 
 ## Open
 
-- **A lease on a lost arrival is not kept,** though the state store has it. The message comes again as visible, so its job can run twice. A fix must carry the lease to the message's new number.
 - **A full survivor's recovery can log "found no copy" as an error,** as in 12 runs. No message was missing, and `status` was clear by the end. Most likely they are bodies that it had dropped since its leader had released them.
 
 ## Not reached

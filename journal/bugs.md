@@ -37,7 +37,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
-- [A dead letter that a loss has moved again loses its lease](breaking-the-recovery.md#open)
 - [A source with a new leader refuses counts while its dead letters' shard is down, even for moves that it never sent](tests-changed-after-failing.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
 - [With a visibility timeout of 0, a node that lacks a key makes dead letters](encryption-at-rest.md#a-receive-that-cannot-decrypt)
@@ -60,6 +59,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [After a flood of changes, a retry undid a newer one](bug-flood-forgot-a-change.md)
 - [After a full survivor's recovery, a moved message came again after its delete, or was in two queues](breaking-the-recovery.md#fixed)
 - [A copy of a cluster talked to the original](bug-copy-reaches-original.md)
+- [A dead letter that a loss had moved again lost its lease](bug-lost-arrival-lost-its-lease.md)
 - [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
 - [The second `join --replaces` after a loss got 503](bug-second-replacement-refused.md)
 - [After `accept-loss`, one undone dead letter brought back a whole purge](bug-undone-move-revived-a-purge.md)

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes in the messages that another engine's {@link Mover} sends. The state store is written only
- * before a queue's first.
+ * before a queue's first, and for {@link StrandedLeases}.
  */
 final class Arrivals {
   private final Shard shard;
@@ -44,14 +44,21 @@ final class Arrivals {
                     call.losses(),
                     numbered(call.messages()),
                     exchange.streamDeadlineMillis(),
-                    ifDecided(
-                        exchange,
-                        outcomes ->
-                            answer(
-                                exchange,
-                                outcomes.stream().map(each -> arrival(exchange, each)).toList())));
+                    ifDecided(exchange, outcomes -> appended(exchange, call, outcomes)));
     var none = Collections.nCopies(call.messages().size(), Arrival.ABSENT);
-    onceReady(exchange, call.owner(), append, () -> answer(exchange, none));
+    Runnable expect =
+        () ->
+            shard
+                .strandedLeases()
+                .expect(exchange.subject(), call.messages(), exchange.ifSure(append));
+    onceReady(exchange, call.owner(), expect, () -> answer(exchange, none));
+  }
+
+  private void appended(Exchange exchange, Call.Move call, List<StreamOutcome> outcomes) {
+    var reply = reply(stream, outcomes.stream().map(each -> arrival(exchange, each)).toList());
+    shard
+        .strandedLeases()
+        .arrived(exchange.subject(), call.messages(), () -> exchange.answer(reply));
   }
 
   void admit(Exchange exchange, Call.Admit call) {

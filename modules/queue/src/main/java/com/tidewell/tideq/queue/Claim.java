@@ -56,6 +56,7 @@ final class Claim extends Candidate implements WriteListener {
     if (Tag.isMoved(tag())) {
       envelope = Envelope.open(tag(), Bytes.wrap(bodies.array(), start, length));
       payloadBytes = envelope.payload().length();
+      record.setBroughtBy(envelope.move());
     }
     payloadStart = bodies.size() - payloadBytes;
   }

@@ -195,11 +195,15 @@ final class Delivery implements Encodable {
     if (--awaited > 0) return;
     boolean wanted = isStillWanted();
     for (var claim = first; claim != null; claim = claim.next) {
-      claim.included = wanted && claim.hasBody();
-      if (wanted && !claim.hasBody()) setAside(claim.sequence());
+      claim.included = wanted && claim.hasBody() && !isHeldBack(claim.record);
+      if (wanted && !claim.included) setAside(claim.sequence());
     }
     var _ = dropThoseOutOfOrder();
     claimWhatFits();
+  }
+
+  private boolean isHeldBack(MessageRecord record) {
+    return record.broughtBy() != null && shard().strandedLeases().holdsBack(view(), record);
   }
 
   /** A cold body takes time to read, and much can change meanwhile. */

@@ -11,40 +11,55 @@ import org.jspecify.annotations.Nullable;
  * A stored body: the gateway's payload and, for a moved message, what it brings from its past. A
  * message that was sent directly is its payload alone, so the main job copies nothing.
  *
+ * @param move the last one, unless it began before version 7
  * @param sourceName of a dead letter's source, or empty if that is not known
  */
 record Envelope(
     Message.@Nullable Origin origin,
     long firstReceiveWallMillis,
     long redrivenWallMillis,
+    @Nullable MoveId move,
     String sourceName,
     Bytes payload) {
-  /** Fixed, so that a listing need read only dead letters, which alone may have a name too. */
+  /** Fixed, so that a listing need read only dead letters, which alone may have more. */
   private static final int HEADER_BYTES = 45;
 
   private static final int HAS_ORIGIN = 1;
   private static final int HAS_NAME = 2;
 
+  /** Its source is the origin's. The rest follows the header, or has the place of an unused ID. */
+  private static final int HAS_MOVE = 4;
+
   private static final Message.Origin NO_ORIGIN = new Message.Origin(0, 0, new Part(0, 0));
 
   /** What every message that was sent directly has, besides its payload. */
-  static final Envelope NO_PAST = new Envelope(null, 0, 0, "", Bytes.EMPTY);
+  static final Envelope NO_PAST = new Envelope(null, 0, 0, null, "", Bytes.EMPTY);
 
   static Envelope open(long tag, Bytes body) {
-    if (!Tag.isMoved(tag)) return new Envelope(null, 0, 0, "", body);
+    if (!Tag.isMoved(tag)) return new Envelope(null, 0, 0, null, "", body);
     var in = new Decoder(body);
     int flags = in.u8();
     var origin =
         new Message.Origin(in.fixed64(), in.fixed64(), new Part(in.fixed32(), in.fixed64()));
+    boolean hasOrigin = (flags & HAS_ORIGIN) != 0;
+    long firstReceiveMillis = in.fixed64();
+    long redrivenMillis = in.fixed64();
+    MoveId move = null;
+    if ((flags & HAS_MOVE) != 0)
+      move =
+          hasOrigin
+              ? new MoveId(origin.source(), in.fixed64(), in.fixed64())
+              : new MoveId(origin.source(), origin.idSubject(), origin.idSequence());
     return new Envelope(
-        (flags & HAS_ORIGIN) != 0 ? origin : null,
-        in.fixed64(),
-        in.fixed64(),
+        hasOrigin ? origin : null,
+        firstReceiveMillis,
+        redrivenMillis,
+        move,
         (flags & HAS_NAME) != 0 ? in.text() : "",
         in.rest());
   }
 
-  /** Too high for a dead letter, by its source's name. */
+  /** Too high for a dead letter, by its move and its source's name. */
   static int payloadBytes(long tag, int bodyBytes) {
     return Tag.isMoved(tag) ? bodyBytes - HEADER_BYTES : bodyBytes;
   }
@@ -55,20 +70,32 @@ record Envelope(
         origin == null
             ? new Message.Origin(source.subject(), serial, source)
             : new Message.Origin(origin.idSubject(), origin.idSequence(), source);
-    return new Envelope(past, firstReceive(record), redrivenWallMillis, name, payload);
+    return new Envelope(past, firstReceive(record), redrivenWallMillis, null, name, payload);
   }
 
   Envelope redriven(long wallMillis) {
-    return new Envelope(null, 0, wallMillis, "", payload);
+    return new Envelope(null, 0, wallMillis, null, "", payload);
+  }
+
+  Envelope movedBy(MoveId next) {
+    return new Envelope(
+        origin, firstReceiveWallMillis, redrivenWallMillis, next, sourceName, payload);
   }
 
   Bytes toBody() {
     var past = origin == null ? NO_ORIGIN : origin;
-    var out = new Encoder(HEADER_BYTES + 1 + sourceName.length() + payload.length());
-    out.u8((origin == null ? 0 : HAS_ORIGIN) | (sourceName.isEmpty() ? 0 : HAS_NAME));
+    if (origin == null && move != null)
+      past = new Message.Origin(move.number(), move.trail(), move.source());
+    var out =
+        new Encoder(HEADER_BYTES + 2 * Long.BYTES + 1 + sourceName.length() + payload.length());
+    out.u8(
+        (origin == null ? 0 : HAS_ORIGIN)
+            | (move == null ? 0 : HAS_MOVE)
+            | (sourceName.isEmpty() ? 0 : HAS_NAME));
     out.fixed64(past.idSubject()).fixed64(past.idSequence());
     out.fixed32(past.source().shard()).fixed64(past.source().subject());
     out.fixed64(firstReceiveWallMillis).fixed64(redrivenWallMillis);
+    if (origin != null && move != null) out.fixed64(move.number()).fixed64(move.trail());
     if (!sourceName.isEmpty()) out.text(sourceName);
     return out.raw(payload).toBytes();
   }

@@ -2,7 +2,6 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.raft.StateMachine;
-import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import java.util.function.Consumer;
@@ -38,13 +37,15 @@ final class LossNotes {
     long space = Spaces.profile(subject);
     long key =
         stores.state().keyAfter(space, Spaces.lossNoteKey(sequence >>> StateMachine.LEAP_BITS));
-    if (sequence == 0 || key == StateStore.NO_KEY) return false;
+    if (sequence == 0 || key >= Spaces.strandedKey(0)) return false;
     var note = new Decoder();
     var _ = stores.state().read(space, key, note);
     long floor = note.number();
     long notedMillis = note.number();
     var record = new MessageRecord();
     stores.read(subject, sequence, record);
+    // A purge does not reach a message that has left, and its source may have the last copy.
+    if (record.isForwarded()) return false;
     return sequence <= floor || (record.isFinished() && record.finishedMillis() < notedMillis);
   }
 }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *           | 5 | 0 | finished | target | there, or 0: sequence number, serial number |
  * </pre>
  *
- * <p>Each ends with the message's {@link LeaseChanges}, if it has any.
+ * <p>If the first byte has gained 64, the {@link MoveId} that brought the message follows it. Each
+ * ends with the message's {@link LeaseChanges}, if it has any.
  */
 final class MessageRecord implements Encodable {
   private static final int LEASED = 0;
@@ -35,6 +36,7 @@ final class MessageRecord implements Encodable {
   private static final int MOVED = 4;
   private static final int FORWARDED = 5;
   private static final int ABSENT = -1;
+  private static final int NAMES_A_MOVE = 64;
   private static final long MAX_HIDDEN_MILLIS = 43_200_000;
 
   private final Decoder source = new Decoder();
@@ -45,6 +47,7 @@ final class MessageRecord implements Encodable {
   private int receives;
   private long firstReceiveWallMillis;
   private long refusedBy;
+  private @Nullable MoveId broughtBy;
   private long claim;
 
   /** When it was claimed, or finished. */
@@ -70,7 +73,9 @@ final class MessageRecord implements Encodable {
   @CanIgnoreReturnValue
   MessageRecord decode(long storedRevision, Decoder in) {
     revision = storedRevision;
-    kind = in.u8();
+    int first = in.u8();
+    kind = first & ~NAMES_A_MOVE;
+    broughtBy = first == kind ? null : MoveId.decode(in);
     if (isFinished()) {
       claim = in.number();
       sinceMillis = in.number();
@@ -113,7 +118,8 @@ final class MessageRecord implements Encodable {
   @Override
   public void encode(Encoder out) {
     Invariant.check(kind != ABSENT, "an absent record cannot be written");
-    out.u8(kind);
+    if (broughtBy == null) out.u8(kind);
+    else out.u8(kind | NAMES_A_MOVE).value(broughtBy);
     if (isFinished()) out.number(claim).number(sinceMillis);
     else encodeLive(out);
     if (kind == FORWARDED) out.value(target()).number(targetSequence).number(targetSerial);
@@ -137,7 +143,12 @@ final class MessageRecord implements Encodable {
     receives = 0;
     firstReceiveWallMillis = 0;
     refusedBy = 0;
+    broughtBy = null;
     return this;
+  }
+
+  void setBroughtBy(@Nullable MoveId move) {
+    broughtBy = move;
   }
 
   /** One more receive, under a new claim. */
@@ -167,6 +178,7 @@ final class MessageRecord implements Encodable {
   MessageRecord finish(long nowMillis) {
     if (kind != LEASED) claim = 0;
     kind = FINISHED;
+    broughtBy = null;
     changes.endLease();
     sinceMillis = nowMillis;
     return this;
@@ -174,7 +186,7 @@ final class MessageRecord implements Encodable {
 
   /**
    * A loss has taken its body. If it was leaving, only this says where it may be now. If it had
-   * come by a move, its source will send it again, and no receipt may seem to delete it.
+   * come by a move, its source will send it again, and no receipt may seem to have deleted it.
    */
   @CanIgnoreReturnValue
   MessageRecord finishBodiless(long nowMillis) {
@@ -280,6 +292,11 @@ final class MessageRecord implements Encodable {
   /** A copy of the stream's, so that a replica whose stream lags can still follow. */
   long tag() {
     return tag;
+  }
+
+  /** A copy of the body's, for {@link StrandedLeases}. */
+  @Nullable MoveId broughtBy() {
+    return broughtBy;
   }
 
   /** In this queue. */

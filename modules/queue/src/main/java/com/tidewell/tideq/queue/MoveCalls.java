@@ -131,6 +131,9 @@ final class MoveCalls {
         origin == null
             ? Tag.ofRedriven(entry.tag())
             : Tag.ofDeadLetter(entry.tag(), origin, record.allReceives());
-    return new Call.Moved(number(subject, move), tag, next.toBody());
+    long number = number(subject, move);
+    if (!record.isFormerMove())
+      next = next.movedBy(MoveId.after(envelope.move(), new Part(shard, subject), number));
+    return new Call.Moved(number, tag, next.toBody());
   }
 }

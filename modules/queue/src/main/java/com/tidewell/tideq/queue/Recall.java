@@ -84,6 +84,11 @@ final class Recall {
     return running != null && running.isListing;
   }
 
+  /** Whether every shard has repeated the moves that it knows to have arrived here. */
+  boolean hasHeardAll() {
+    return hasReached(HEARD_ALL);
+  }
+
   /** Whether a message that the stream lacks is safe in another queue. */
   boolean hasMovedOn(long subject, long serial) {
     var serials = movedOn.get(subject);

@@ -41,6 +41,17 @@ final class ReceiptUse implements WriteListener {
     return sequence;
   }
 
+  /** Reads its message's record, wherever a loss has left that. False while it is awaited. */
+  boolean read(Shard shard, long subject, MessageRecord into) {
+    if (shard.stores().read(subject, sequence, into) && into.isLeased()) return true;
+    long now = shard.strandedLeases().follow(subject, sequence, claim);
+    if (now == sequence) return true;
+    if (now == SequenceSet.NONE) return false;
+    sequence = now;
+    shard.stores().read(subject, sequence, into);
+    return true;
+  }
+
   /** A change is never refused once an attempt at its call may have been made. */
   Verdict judge(QueueView view, MessageRecord record, long nowMillis) {
     var verdict = judgeAttempt(view, record, nowMillis);

@@ -132,7 +132,10 @@ final class Receipts extends Operation implements Encodable {
     long nowMillis = stores.stateMillis();
     for (var use = first; use != null; use = use.next) {
       if (use.verdict != null) continue;
-      stores.read(subject(), use.sequence(), record);
+      if (!use.read(shard(), subject(), record)) {
+        failure = worse(failure, Proposal.Failure.UNKNOWN);
+        continue;
+      }
       var verdict = use.judge(view, record, nowMillis);
       if (ReceiptUse.swaps(verdict) && record.isLeased()) {
         use.verdict = verdict;

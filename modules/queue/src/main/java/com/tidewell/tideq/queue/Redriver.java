@@ -218,6 +218,7 @@ final class Redriver {
     var movers = new ArrayList<Candidate>();
     var targets = new ArrayList<Part>();
     boolean hasNoSource = false;
+    boolean isHeldBack = false;
     for (int i = 0; i < candidates.size() && !hasNoSource; i++) {
       var candidate = candidates.get(i);
       var body = bodies.get(i);
@@ -225,7 +226,11 @@ final class Redriver {
         setAside(view, job.search, candidate.sequence());
         break;
       }
-      var target = target(job, Envelope.open(candidate.tag(), body));
+      var envelope = Envelope.open(candidate.tag(), body);
+      candidate.record.setBroughtBy(envelope.move());
+      isHeldBack = shard.strandedLeases().holdsBack(view, candidate.record);
+      if (isHeldBack) break;
+      var target = target(job, envelope);
       if (target == null) {
         hasNoSource = true;
       } else if (!view.shardsAwaitedByRedrive().contains(target.shard())) {
@@ -240,7 +245,7 @@ final class Redriver {
       return;
     }
     unreserve.run();
-    if (!hasNoSource) end(job, Outcome.GOES_ON);
+    if (!hasNoSource) end(job, isHeldBack ? Outcome.HELD_UP : Outcome.GOES_ON);
     else end(job, view.redrivenCount() > 0 ? Outcome.HELD_UP : Outcome.NO_SOURCE);
   }
 

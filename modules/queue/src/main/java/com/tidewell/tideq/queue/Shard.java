@@ -24,6 +24,7 @@ final class Shard implements Views.Observer {
   private final Departed departed;
   private final InboxSweeper inboxSweeper;
   private final Recall recall;
+  private final StrandedLeases strandedLeases;
   private final Redriver redriver;
   private final TaskCalls tasks;
   private boolean led;
@@ -64,6 +65,7 @@ final class Shard implements Views.Observer {
     departed = new Departed(stores, mover, moveCalls);
     inboxSweeper = new InboxSweeper(this);
     recall = new Recall(this);
+    strandedLeases = new StrandedLeases(this);
     redriver = new Redriver(this, moveMemory);
     tasks = new TaskCalls(this);
   }
@@ -179,6 +181,10 @@ final class Shard implements Views.Observer {
     return recall;
   }
 
+  StrandedLeases strandedLeases() {
+    return strandedLeases;
+  }
+
   /** Ends a reservation. If the message is still visible, a waiting receive can now have it. */
   void unreserve(QueueView view, long sequence) {
     view.unreserve(sequence);
@@ -201,7 +207,10 @@ final class Shard implements Views.Observer {
   @Override
   public void adopted(QueueView view) {
     view.chores().sweptThrough = 0;
-    if (led) mover.inherit(view);
+    if (led) {
+      mover.inherit(view);
+      strandedLeases.inherit(view);
+    }
     changed(view);
   }
 

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import it.unimi.dsi.fastutil.HashCommon;
+
 /** Where a subject's records lie in the state store: each subject has two spaces. */
 final class Spaces {
   static final long PROFILE_KEY = 1;
@@ -15,6 +17,9 @@ final class Spaces {
 
   /** In {@link #SHARD}: see {@link Recall}. */
   static final long RECALLED_KEY = 3;
+
+  /** Beside a profile: the lowest {@link #strandedIndexKey}. */
+  static final long STRANDED_INDEX = 1L << 61;
 
   private Spaces() {}
 
@@ -36,9 +41,23 @@ final class Spaces {
     return ((long) generation << 48) + lastSequence;
   }
 
-  /** See {@link LossNotes}. No other key of a profile space is as high. */
+  /** See {@link LossNotes}. Only the keys of a {@link StrandedLease} are higher. */
   static long lossNoteKey(long losses) {
     return (1L << 56) + losses;
+  }
+
+  /** See {@link StrandedLease}. */
+  static long strandedKey(long sequence) {
+    return (1L << 60) + sequence;
+  }
+
+  /**
+   * It includes the losses before the arrival, since a move can be lost twice, and a key can be
+   * created only once.
+   */
+  static long strandedIndexKey(MoveId move, long losses) {
+    return STRANDED_INDEX
+        + Math.floorMod(HashCommon.murmurHash3(losses) + move.trail(), STRANDED_INDEX);
   }
 
   static boolean isProfile(long space) {

@@ -167,6 +167,10 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
         listener);
   }
 
+  void retireNote(long subject, long key, long revision, WriteListener listener) {
+    state.retire(Spaces.profile(subject), key, revision, position(stream.replica()), listener);
+  }
+
   Profile profile(long subject) {
     var seen = state.get(Spaces.profile(subject), Spaces.PROFILE_KEY);
     return seen == null ? Profile.NONE : Profile.of(seen);

@@ -8,6 +8,7 @@ import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the state store what only the stream knows of one subject after a loss. A message whose
@@ -15,7 +16,8 @@ import java.util.function.Consumer;
  *
  * <ol>
  *   <li>The floor is raised over what the stream knows to be purged.
- *   <li>Each record without a body is finished.
+ *   <li>Each record without a body is finished. If a move may bring that message again, its lease
+ *       becomes one of the {@link StrandedLeases}.
  *   <li>Each run of released numbers gets a finished record at its start, for the {@link
  *       ViewLoader}.
  *   <li>The profile learns of delayed and moved messages. That of a deleted queue is listed again,
@@ -28,7 +30,7 @@ final class SubjectRepair implements Stream.Visitor {
   private static final int READS_PER_TURN = 2048;
   private static final int WRITES_PER_TURN = 128;
 
-  private record Write(long sequence, MessageRecord record) {}
+  private record Write(long sequence, MessageRecord record, @Nullable StrandedLease stranded) {}
 
   private final Reconciler pass;
   private final Stores stores;
@@ -115,7 +117,15 @@ final class SubjectRepair implements Stream.Visitor {
   }
 
   private void finish(long sequence, MessageRecord record) {
-    writes.add(new Write(sequence, record.finishBodiless(stores.stateMillis())));
+    var stranded = StrandedLease.of(stores, subject, sequence);
+    writes.add(new Write(sequence, record.finishBodiless(stores.stateMillis()), stranded));
+  }
+
+  private void write(Write write, Consumer<Boolean> written) {
+    stores.state().beginTogether();
+    if (write.stranded != null) write.stranded.create(stores);
+    stores.put(subject, write.sequence, write.record, Replica.NO_DEADLINE, ifWritten(written));
+    stores.state().endTogether();
   }
 
   private boolean isTurnOver() {
@@ -129,9 +139,7 @@ final class SubjectRepair implements Stream.Visitor {
     var goOn = pass.then(next, done);
     Gather.<Write, Boolean>all(
         turn,
-        (write, written) ->
-            stores.put(
-                subject, write.sequence, write.record, Replica.NO_DEADLINE, ifWritten(written)),
+        this::write,
         all -> stores.loop().inBackground(() -> goOn.accept(!all.contains(false))));
   }
 

@@ -12,22 +12,28 @@ import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
  * Moves old messages among three queues while a survivor is behind. After the loss each must be in
- * just one of them, and none that either of the survivor's stores knows to be deleted.
+ * just one of them, and none that either of the survivor's stores knows to be deleted. A lease that
+ * its state store has must hold, though the stream lacks its message.
  */
 public final class MoveLedger {
   /** The first has the second for its dead letters. */
   private static final List<String> QUEUES = List.of("moves-0", "moves-1", "moves-2");
 
   private static final int HIDDEN_SECONDS = 30;
+  private static final int HELD_SECONDS = 40_000;
 
   /** By then the stream has released what was deleted. */
   private static final int SWEEP_MILLIS = 4_000;
+
+  private record Held(String queue, Message message) {}
 
   private final World world;
   private final Dice dice;
@@ -41,6 +47,10 @@ public final class MoveLedger {
   /** Whether both stores of some shard may have missed a move or a delete. */
   private boolean mayHaveMissedAll;
 
+  /** The messages that workers hold through the loss, by key. */
+  private final Map<Long, Held> held = new TreeMap<>();
+
+  private boolean areLeasesKnown;
   private int rounds;
   private long lastKey;
 
@@ -78,9 +88,11 @@ public final class MoveLedger {
       rounds++;
       world.trace.count("moves under a loss", 1);
       if (dice.oneIn(2)) take(dice.anyOf(QUEUES));
+      if (stateFollows && dice.oneIn(2)) hold(dice.anyOf(QUEUES));
     }
     world.simulation.runFor(stateFollows ? dice.anyScale(SWEEP_MILLIS) : SWEEP_MILLIS);
     mayHaveMissedAll = !eitherFollows || !areOtherShardsLevel();
+    areLeasesKnown = !mayHaveMissedAll && world.isLevel(Groups.state(lostShard));
   }
 
   /** For a cluster that has recovered. */
@@ -91,19 +103,39 @@ public final class MoveLedger {
         "a loss takes no message that was moved",
         Workload.PATIENCE_MILLIS,
         () -> {
+          boolean foundAny = false;
           for (var queue : QUEUES) {
             for (var message : receive(queue, HIDDEN_SECONDS)) {
+              foundAny = true;
               long key = Letter.keyIn(message.payload());
-              if (!delete(queue, message) || live.remove(key) || mayReturn.remove(key)) continue;
-              // Nothing ties a copy to its original if the survivor missed the one in between.
-              if (mayHaveMissedAll && rounds > 1) continue;
-              throw new AssertionError(
-                  "accepted losses: a message that was moved comes once: %d in %s"
-                      .formatted(key, queue));
+              require(!areLeasesKnown || !held.containsKey(key), "keeps its lease", key, queue);
+              if (delete(queue, message)) countOut(key, queue, mayReturn);
             }
           }
+          if (!foundAny) deleteHeld(mayReturn);
           return live.isEmpty() && QUEUES.stream().allMatch(this::isEmpty);
         });
+  }
+
+  private void deleteHeld(Set<Long> mayReturn) {
+    if (areLeasesKnown) world.trace.count("leases held through a loss", held.size());
+    held.forEach((key, each) -> {
+      if (delete(each.queue, each.message)) countOut(key, each.queue, mayReturn);
+      else require(!areLeasesKnown, "keeps its receipt", key, each.queue);
+    });
+    held.clear();
+  }
+
+  private void countOut(long key, String queue, Set<Long> mayReturn) {
+    // Nothing ties a copy to its original if the survivor missed the one in between.
+    boolean mayBeDoubled = mayHaveMissedAll && rounds > 1;
+    require(live.remove(key) || mayReturn.remove(key) || mayBeDoubled, "comes once", key, queue);
+  }
+
+  private static void require(boolean holds, String promise, long key, String queue) {
+    if (!holds)
+      throw new AssertionError(
+          "accepted losses: a message that was moved %s: %d in %s".formatted(promise, key, queue));
   }
 
   /** They lose disks too, if they share the nodes. */
@@ -123,6 +155,11 @@ public final class MoveLedger {
     var target = parts.get((from + step) % parts.size());
     call(QUEUES.get(from), new Call.StartTask(dice.random().nextLong(), target, 0));
     world.simulation.runFor(dice.anyScale(1_000));
+  }
+
+  private void hold(String queue) {
+    for (var message : receive(queue, HELD_SECONDS))
+      held.put(Letter.keyIn(message.payload()), new Held(queue, message));
   }
 
   private void take(String queue) {

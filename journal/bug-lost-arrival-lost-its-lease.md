@@ -1,0 +1,39 @@
+# A dead letter that a loss had moved again lost its lease
+
+**Fixed.** A full survivor's stream lacked ten dead letters, while its state store had a worker's claims on them. The recovery finished those records, and the source sent the messages again.
+All ten were visible, with no receives, and the worker's receipts were refused. [The tester of the recovery](breaking-the-recovery.md) found it on real processes.
+
+**The cause:** a record knew its message only by its sequence number, and a message that comes again gets a new one.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Put the body back under its old number | The stream appends only, and numbers that it has leapt over read as released. A floor may also have closed that number by then. |
+| The source names the old number, which it has from the first answer | A long poll can claim a message before that answer is stored. A source that stops just then never learns the number. |
+| Hide all that comes again until the last known lease ends | It hides other messages for up to 12 hours, and loses counts and receipts. |
+| **The body names its move, and a claim copies that name** | Chosen. The target needs nobody else's memory. |
+
+The append and the carried lease are writes to two groups, and the leader can die between them. Closing the queue meanwhile would need a state of its own, and a way out of it.
+But a receive and a move task both read a body before they write, so each looks for a waiting lease then. That needs nothing in memory, and so holds under any leader.
+
+The lease waits beside the profile, since a purge or an expiry raises the floor over its old key. A retired key can never be created again, so its index entry includes the count of losses.
+
+## What the first version missed
+
+It passed its own tests and the tester's script, and then failed 2 of 100 seeds under the simulator's new check. A message had moved from A to B to C, and was held in C. Both arrivals were lost, so it came again in B, and was visible there.
+Hiding it in B would have refused the worker's delete. So B now makes its move again. That gets a new number, which is why C looks for a *trail* instead: a hash of the first move, plus a constant for each later one.
+
+The test for that showed **an older loss**. If B had been purged meanwhile, it told A that the message had ended, and A freed the last body. A record that had left now outweighs the floor.
+
+## Cost
+
+A message that was sent directly pays one comparison with null in each step. A dead letter's body gains 16 bytes, and a redriven one's none. A moved message's record gains three numbers and 8 bytes.
+While the source is down, the worker's receipt gets 503, so it cannot extend its lease. A redriven message still comes again under a new ID.
+
+## Tests
+
+`UndoneMovesTest` has the lease, the count and the receipt; a second loss; several lost moves in a row; a waiting poll with a leader that dies after the append; and a source that never heard of the arrival.
+They replace a test which demanded that the receipt be refused. The simulator's `MoveLedger` now holds leases through a loss.

@@ -1,0 +1,114 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.raft.StateMachine;
+import com.tidewell.tideq.state.WriteListener;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of one of the {@link StrandedLeases}: a note beside the queue's profile, where no
+ * floor closes it. A receipt finds it by its sequence number. A message finds it by its move,
+ * through an index entry.
+ *
+ * @param sequence that of the lost arrival
+ * @param revision the note's, or 0 before it is written
+ * @param carriedTo the message's next sequence number, or 0 while that is awaited
+ * @param lease the record as it was at the loss, or the move that had followed it
+ */
+record StrandedLease(
+    long subject, long sequence, long revision, long carriedTo, MessageRecord lease)
+    implements Encodable {
+  private static final WriteListener UNHEARD = WriteListener.of(_ -> {});
+
+  static @Nullable StrandedLease read(Stores stores, long subject, long sequence) {
+    if (lossesBefore(sequence) >= stores.stream().losses()) return null;
+    var in = new Decoder();
+    long revision = stores.state().read(Spaces.profile(subject), Spaces.strandedKey(sequence), in);
+    if (revision == 0) return null;
+    return new StrandedLease(
+        subject, sequence, revision, in.number(), new MessageRecord().decode(0, in));
+  }
+
+  static @Nullable StrandedLease after(Stores stores, long subject, long sequence) {
+    long key = stores.state().keyAfter(Spaces.profile(subject), Spaces.strandedKey(sequence));
+    return key < Spaces.STRANDED_INDEX ? read(stores, subject, key - Spaces.strandedKey(0)) : null;
+  }
+
+  static @Nullable StrandedLease awaiting(Stores stores, long subject, MoveId move) {
+    for (long losses = 0; losses < stores.stream().losses(); losses++) {
+      var in = new Decoder();
+      long key = Spaces.strandedIndexKey(move, losses);
+      if (stores.state().read(Spaces.profile(subject), key, in) == 0) continue;
+      var found = read(stores, subject, in.number());
+      if (found != null && found.isWaiting() && found.move().trail() == move.trail()) return found;
+    }
+    return null;
+  }
+
+  /** For a live record whose body the stream lacks. Null if no move will bring that again. */
+  static @Nullable StrandedLease of(Stores stores, long subject, long sequence) {
+    var lease = new MessageRecord();
+    stores.read(subject, sequence, lease);
+    var move = lease.broughtBy();
+    if (move == null
+        || lossesBefore(sequence) >= stores.stream().losses()
+        || move.arrivalIn(stores.stream(), subject) == sequence) return null;
+    // One that had left comes again only if its next queue has lost it too. A lease may wait there.
+    if (lease.isPinned()) lease.move(lease.target(), lease.isRedrive());
+    var note = new StrandedLease(subject, sequence, 0, 0, lease);
+    // A double of the message, left by an earlier loss, may have used up the key.
+    long key = note.indexKey();
+    return stores.state().retiredAfter(Spaces.profile(subject), key - 1) == key ? null : note;
+  }
+
+  boolean isWaiting() {
+    return carriedTo == 0;
+  }
+
+  MoveId move() {
+    return Invariant.present(lease.broughtBy(), "the move of a stranded lease");
+  }
+
+  /** The caller has it win or lose together with the end of the message's record. */
+  void create(Stores stores) {
+    long indexRevision = stores.state().read(Spaces.profile(subject), indexKey(), new Decoder());
+    stores.putNote(subject, indexKey(), indexRevision, out -> out.number(sequence), UNHEARD);
+    put(stores, UNHEARD);
+  }
+
+  /** The caller has it win or lose together with the message's new record. */
+  void markCarried(Stores stores, long to, WriteListener listener) {
+    new StrandedLease(subject, sequence, revision, to, lease).put(stores, listener);
+  }
+
+  void expect(Stores stores, MoveId next, WriteListener listener) {
+    lease.setBroughtBy(next);
+    put(stores, listener);
+  }
+
+  void remove(Stores stores, WriteListener listener) {
+    long indexRevision = stores.state().read(Spaces.profile(subject), indexKey(), new Decoder());
+    if (indexRevision != 0) stores.retireNote(subject, indexKey(), indexRevision, UNHEARD);
+    stores.retireNote(subject, Spaces.strandedKey(sequence), revision, listener);
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(carriedTo).value(lease);
+  }
+
+  private void put(Stores stores, WriteListener listener) {
+    stores.putNote(subject, Spaces.strandedKey(sequence), revision, this, listener);
+  }
+
+  private long indexKey() {
+    return Spaces.strandedIndexKey(move(), lossesBefore(sequence));
+  }
+
+  private static long lossesBefore(long sequence) {
+    return sequence >>> StateMachine.LEAP_BITS;
+  }
+}

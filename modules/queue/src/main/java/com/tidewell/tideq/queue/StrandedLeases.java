@@ -1,0 +1,194 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.state.WriteListener;
+import com.tidewell.tideq.state.WriteOutcome;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Gives a moved message its lease, receive count and receipt again, after a loss has taken its
+ * arrival from the stream. Its source sends it once more, and it gets a new sequence number. One
+ * that had moved on does so again, since its lease may wait in a later queue.
+ *
+ * <pre>
+ * a record ── the recovery ──▶ waiting ── the move is made again ──▶ carried
+ *                                 │ no source will make it              │ the claim is over
+ *                                 └─────────────▶ removed ◀─────────────┘
+ * </pre>
+ *
+ * <p>Invariant: <b>while a lease waits for a move, that move's message gets no other record.</b>
+ * The message is appended before its lease can be carried, since no write commits on both stores.
+ * So whoever would give a moved message its first record asks {@link #holdsBack}.
+ */
+final class StrandedLeases {
+  private static final int NOTES_PER_STEP = 128;
+  private static final long STEP_PAUSE_MILLIS = 10;
+  private static final long PASS_PAUSE_MILLIS = 60_000;
+
+  private final Shard shard;
+  private final Stores stores;
+
+  /** The subjects whose notes are being gone through. */
+  private final Set<Long> swept = new HashSet<>();
+
+  StrandedLeases(Shard shard) {
+    this.shard = shard;
+    stores = shard.stores();
+  }
+
+  /** Whether a candidate, whose body has been read, is about to get its lease back. */
+  boolean holdsBack(QueueView view, MessageRecord candidate) {
+    var move = candidate.broughtBy();
+    if (move == null || !candidate.isAbsent() || !serves()) return false;
+    var note = StrandedLease.awaiting(stores, view.subject(), move);
+    if (note == null) return false;
+    note.lease().setBroughtBy(move);
+    carry(note, () -> {});
+    return true;
+  }
+
+  /**
+   * Before an append: tells the leases that wait for these messages which moves will bring them.
+   * False means "not known".
+   */
+  void expect(long subject, List<Call.Moved> messages, Consumer<Boolean> done) {
+    Gather.<MoveId, Boolean>all(
+        movesOf(messages),
+        (move, told) -> {
+          var note = StrandedLease.awaiting(stores, subject, move);
+          if (note == null || note.move().equals(move)) told.accept(true);
+          else
+            note.expect(
+                stores,
+                move,
+                WriteListener.of(outcome -> told.accept(outcome instanceof WriteOutcome.Written)));
+        },
+        all -> done.accept(!all.contains(false)));
+  }
+
+  /** After that append: carries those leases. */
+  void arrived(long subject, List<Call.Moved> messages, Runnable done) {
+    Gather.<MoveId, Boolean>all(
+        movesOf(messages),
+        (move, ended) -> {
+          var note = StrandedLease.awaiting(stores, subject, move);
+          if (note == null) ended.accept(true);
+          else carry(note, () -> ended.accept(true));
+        },
+        _ -> done.run());
+  }
+
+  /** The present number of a receipt's message, or {@link SequenceSet#NONE} while it is awaited. */
+  long follow(long subject, long sequence, long claim) {
+    var note = StrandedLease.read(stores, subject, sequence);
+    if (note == null || note.lease().claim() != claim) return sequence;
+    if (!note.isWaiting()) return follow(subject, note.carriedTo(), claim);
+    carry(note, () -> {});
+    return SequenceSet.NONE;
+  }
+
+  /** Completes what an earlier leader has left, and removes the notes that have served. */
+  void inherit(QueueView view) {
+    if (view.takesMoves() && stores.stream().losses() > 0 && swept.add(view.subject()))
+      stores.loop().execute(new Sweep(view.subject())::step);
+  }
+
+  /** None if no lease can be waiting. */
+  private List<MoveId> movesOf(List<Call.Moved> messages) {
+    if (!serves() || stores.stream().losses() == 0) return List.of();
+    return messages.stream()
+        .flatMap(each -> Stream.ofNullable(Envelope.open(each.tag(), each.body()).move()))
+        .toList();
+  }
+
+  private boolean serves() {
+    return shard.leads() && !shard.views().areSuspended();
+  }
+
+  /** One try, if the message has come. It may have been purged or deleted since. */
+  private void carry(StrandedLease note, Runnable done) {
+    long subject = note.subject();
+    long to = note.move().arrivalIn(stores.stream(), subject);
+    if (to <= note.sequence()) {
+      done.run();
+      return;
+    }
+    stores.state().beginTogether();
+    if (to > stores.state().floor(Spaces.messages(subject)).key()
+        && !stores.stream().isReleased(subject, to)
+        && !stores.read(subject, to, new MessageRecord()))
+      stores.put(subject, to, note.lease(), Replica.NO_DEADLINE, WriteListener.of(_ -> {}));
+    note.markCarried(stores, to, WriteListener.of(_ -> done.run()));
+    stores.state().endTogether();
+  }
+
+  /** Passes over one queue's notes, until there are none. */
+  private final class Sweep {
+    private final long subject;
+    private long after;
+
+    /** Since when it has known that every shard has repeated its moves. */
+    private long heardAllMillis = Long.MAX_VALUE;
+
+    Sweep(long subject) {
+      this.subject = subject;
+    }
+
+    void step() {
+      if (!serves() || StrandedLease.after(stores, subject, 0) == null) {
+        swept.remove(subject);
+        return;
+      }
+      if (shard.recall().hasHeardAll())
+        heardAllMillis = Math.min(heardAllMillis, stores.stateMillis());
+      else heardAllMillis = Long.MAX_VALUE;
+      boolean isDropped = stores.profile(subject).dropped();
+      Gather.<StrandedLease, Boolean>all(
+          nextNotes(),
+          (note, ended) -> {
+            if (isDropped || hasServed(note))
+              note.remove(stores, WriteListener.of(_ -> ended.accept(true)));
+            else if (note.isWaiting()) carry(note, () -> ended.accept(true));
+            else ended.accept(true);
+          },
+          _ ->
+              stores
+                  .loop()
+                  .schedule(after == 0 ? PASS_PAUSE_MILLIS : STEP_PAUSE_MILLIS, this::step));
+    }
+
+    private List<StrandedLease> nextNotes() {
+      var notes = new ArrayList<StrandedLease>();
+      while (notes.size() < NOTES_PER_STEP) {
+        var note = StrandedLease.after(stores, subject, after);
+        after = note == null ? 0 : note.sequence();
+        if (note == null) break;
+        notes.add(note);
+      }
+      return notes;
+    }
+
+    /** A source that never heard of the arrival sends it again in its own time. */
+    private boolean hasServed(StrandedLease note) {
+      var lease = note.lease();
+      var record = new MessageRecord();
+      if (note.isWaiting())
+        return !(stores.read(subject, note.sequence(), record) && record.isForwarded())
+            && note.move().arrivalIn(stores.stream(), subject) <= note.sequence()
+            && Math.max(heardAllMillis, lease.untilMillis())
+                < stores.stateMillis() - Chores.KEEP_FINISHED_MILLIS;
+      long now = follow(subject, note.carriedTo(), lease.claim());
+      return now != SequenceSet.NONE
+          && !(stores.read(subject, now, record)
+              && !record.isPinned()
+              && record.claim() == lease.claim());
+    }
+  }
+}
