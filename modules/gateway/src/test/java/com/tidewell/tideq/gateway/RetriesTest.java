@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -441,6 +443,16 @@ class RetriesTest {
         .isEqualTo(200);
     node.call("SendMessage", SEND);
     assertThat(node.call("PurgeQueue", JOBS, repeated).status()).isEqualTo(403);
+  }
+
+  @Test
+  @KnownBug("A suspended tenant's unmarked repeat gets 403 though its first copy took effect")
+  void anUnmarkedRepeatOfAStoredSendIsNotRefusedForItsTenantsSuspension() {
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    node.tenants.change(FakeCatalog.TENANT, tenant -> tenant.with(Tenant.State.SUSPENDED));
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
   }
 
   @Test
