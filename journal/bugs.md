@@ -171,6 +171,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A held-up move task spent its count on newer messages](bug-move-task-took-newer-messages.md)
 - [Move tasks ran nodes out of heap](bug-move-tasks-stopped-nodes.md)
 - [One group kept another from catching up, and after an accepted loss a message came twice](bug-moved-message-came-twice.md)
+- [An accepted loss took messages that had moved before the upgrade was finalized](bug-former-moves-were-lost.md)
 - [After a move, discovery and new certificates named a node's old host](bug-moved-node-kept-old-host.md)
 - [Moves filled the disks that they went to, and then never ended](bug-moves-filled-their-targets.md)
 - [A dead letter that arrived after its source was created again failed every move task](bug-nameless-dead-letter.md)

@@ -5,8 +5,10 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.state.WriteListener;
+import com.tidewell.tideq.state.WriteOutcome;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +16,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Finds an earlier release's moves that a loss has undone: finished in their source's state store,
- * and missing from their target's stream. The body in the source is then the only one. That release
- * noted how far a source's moves to each target had come, and this asks how far they arrived.
+ * Finds the moves from before version 7 that a loss has undone: finished in their source's state
+ * store, and missing from their target's stream. The body in the source is then the only one. A
+ * source notes how far its moves to each target have come, and this asks how far they arrived.
  */
 final class FormerHandovers {
   /**
@@ -24,7 +26,20 @@ final class FormerHandovers {
    * @param lastSequence the highest of such a move's message
    * @param revision the note's own, which no record of those moves is above
    */
-  private record Note(long source, Part target, long number, long lastSequence, long revision) {}
+  private record Note(long source, Part target, long number, long lastSequence, long revision) {
+    Note withNumber(long newNumber) {
+      return new Note(source, target, newNumber, lastSequence, revision);
+    }
+
+    void write(Stores stores, Consumer<Boolean> done) {
+      stores.putNote(
+          source,
+          Spaces.handoverKey(target.subject()),
+          revision,
+          out -> out.value(target).number(number).number(lastSequence),
+          WriteListener.of(outcome -> done.accept(outcome instanceof WriteOutcome.Written)));
+    }
+  }
 
   private final Stores stores;
   private final Engine.Courier courier;
@@ -32,11 +47,35 @@ final class FormerHandovers {
   private final Set<Note> unasked = new LinkedHashSet<>();
 
   /** The highest number that each note's target has said it has. */
-  private final Map<Note, Long> answers = new HashMap<>();
+  private final Map<Note, Long> answers = new LinkedHashMap<>();
 
   FormerHandovers(Stores stores, Engine.Courier courier) {
     this.stores = stores;
     this.courier = courier;
+  }
+
+  /** It must follow the records of these moves, and be written together with them. */
+  static void note(Stores stores, long source, Part target, List<Move> arrived) {
+    var old = read(stores, source, Spaces.handoverKey(target.subject()));
+    long number = Math.max(old.number, arrived.getLast().record().revision());
+    long last = arrived.stream().mapToLong(Move::sequence).reduce(old.lastSequence, Math::max);
+    new Note(source, target, number, last, old.revision).write(stores, _ -> {});
+  }
+
+  /** No later message has left by such a move. */
+  long lastMoved(long source) {
+    return notesOf(source).stream().mapToLong(Note::lastSequence).max().orElse(0);
+  }
+
+  /** Once their messages are back, undone moves must not bring them back after another loss. */
+  void forgetUndone(Consumer<Boolean> done) {
+    Gather.<Note, Boolean>all(
+        answers.entrySet().stream()
+            .filter(each -> each.getValue() < each.getKey().number)
+            .map(each -> each.getKey().withNumber(each.getValue()))
+            .toList(),
+        (note, written) -> note.write(stores, written),
+        all -> done.accept(!all.contains(false)));
   }
 
   /**
@@ -84,10 +123,16 @@ final class FormerHandovers {
     for (long key = stores.state().keyAfter(space, Spaces.OWN_FLOOR_KEY);
         key < Spaces.stretchKey(1, 0);
         key = stores.state().keyAfter(space, key)) {
-      var in = new Decoder();
-      long revision = stores.state().read(space, key, in);
-      notes.add(new Note(source, Part.decode(in), in.number(), in.number(), revision));
+      notes.add(read(stores, source, key));
     }
     return notes;
+  }
+
+  private static Note read(Stores stores, long source, long key) {
+    var in = new Decoder();
+    long revision = stores.state().read(Spaces.profile(source), key, in);
+    return revision == 0
+        ? new Note(source, Part.NOWHERE, 0, 0, 0)
+        : new Note(source, Part.decode(in), in.number(), in.number(), revision);
   }
 }

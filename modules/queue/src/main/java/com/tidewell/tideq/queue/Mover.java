@@ -159,7 +159,7 @@ final class Mover {
       stores.loop().schedule(untilQuietMillis, () -> step(lane));
     } else {
       purged.forEach(move -> move.record().finish(stores.stateMillis()));
-      write(lane, purged, purged, null);
+      write(lane, purged, List.of(), purged, null);
     }
   }
 
@@ -301,7 +301,7 @@ final class Mover {
             .mapToObj(moves::get)
             .toList();
     unreadable.forEach(move -> move.record().undoMove(stores.stateMillis()));
-    write(lane, unreadable, unreadable, null);
+    write(lane, unreadable, List.of(), unreadable, null);
   }
 
   private long term() {
@@ -340,6 +340,7 @@ final class Mover {
   private void end(Lane lane, List<Move> moves, Reply.Moves answer) {
     lane.failing = false;
     var returned = new ArrayList<Move>();
+    var handedOver = new ArrayList<Move>();
     for (int i = 0; i < moves.size(); i++) {
       var move = moves.get(i);
       var arrival = answer.arrivals().get(i);
@@ -347,20 +348,22 @@ final class Mover {
         move.record().sendBack(stores.stateMillis());
         returned.add(move);
       } else {
+        if (move.record().isFormerMove()) handedOver.add(move);
         move.record().arrive(arrival, answer.losses(), stores.stateMillis());
       }
     }
-    write(lane, moves, returned, Redrive.Status.FAILED_DESTINATION_GONE);
+    write(lane, moves, handedOver, returned, Redrive.Status.FAILED_DESTINATION_GONE);
   }
 
   /**
    * Writes the moves' changed records, and goes on with the lane.
    *
+   * @param handedOver those from before version 7 that have arrived
    * @param unmade those that end without having arrived. Redriven ones leave their task's count in
    *     the same write, and end it with that status, if any.
    */
   private void write(
-      Lane lane, List<Move> moves, List<Move> unmade, Redrive.@Nullable Status ifUnmade) {
+      Lane lane, List<Move> moves, List<Move> handedOver, List<Move> unmade, Redrive.@Nullable Status ifUnmade) {
     if (!stores.isLeader()) {
       retryLater(lane);
       return;
@@ -389,6 +392,7 @@ final class Mover {
           Replica.NO_DEADLINE,
           WriteListener.of(outcomes.slot(i)));
     }
+    if (!handedOver.isEmpty()) FormerHandovers.note(stores, lane.subject, lane.target, handedOver);
     stores.state().endTogether();
   }
 

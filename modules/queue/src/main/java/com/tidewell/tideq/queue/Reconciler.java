@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /**
  * One pass over a shard's subjects after a loss, which makes its two stores agree again. It runs on
- * the state store's leader, while no replica has views. Each subject gets its settings and then a
+ * the state store's leader, while no replica has views. Each subject gets its settings, a {@link FormerMoveRepair} and a
  * {@link SubjectRepair}, and the pass ends by writing {@link Recovered}.
  *
  * <p>Every step follows from what the stores hold now. So a pass that is cut short, by a new leader
@@ -114,9 +114,10 @@ public final class Reconciler {
       return;
     }
     var repair = then(() -> new SubjectRepair(this, stores, subject, done).start(), done);
+    var putBack = then(() -> new FormerMoveRepair(this, shard, subject, repair).start(), done);
     if (stores.stream().isSealed(subject) || stores.profile(subject).dropped())
       settings.drop(subject, repair);
-    else settings.enact(subject, repair);
+    else settings.enact(subject, putBack);
   }
 
   /** A stream keeps a row for every queue that it ever had. */

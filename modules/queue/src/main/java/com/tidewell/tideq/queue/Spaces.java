@@ -33,10 +33,12 @@ final class Spaces {
     return subject << 1 | 1;
   }
 
-  /**
-   * See {@link FormerLineage}. The notes of {@link FormerHandovers} lie between the first of these
-   * and {@link #OWN_FLOOR_KEY}.
-   */
+  /** See {@link FormerHandovers}. It is below every stretch's. */
+  static long handoverKey(long targetSubject) {
+    return OWN_FLOOR_KEY + targetSubject;
+  }
+
+  /** See {@link FormerLineage}. */
   static long stretchKey(int generation, long lastSequence) {
     return ((long) generation << 48) + lastSequence;
   }

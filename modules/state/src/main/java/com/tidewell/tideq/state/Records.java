@@ -192,6 +192,13 @@ final class Records {
     return ++revision;
   }
 
+  long reopen(long id) {
+    var space = spaceToWrite(id);
+    space.reopen(++revision);
+    touch(space);
+    return revision;
+  }
+
   long archive(long id) {
     var space = space(id);
     if (space == null) return CHANGED;

@@ -108,6 +108,12 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
+  public void reopen(long space, long reliesOn, WriteListener listener) {
+    batch.reopen(space);
+    await(reliesOn, listener);
+  }
+
+  @Override
   public void archive(long space, long reliesOn, WriteListener listener) {
     batch.archive(space);
     await(reliesOn, listener);

@@ -96,6 +96,12 @@ final class Space extends RecordPage implements Encodable {
     lastClosed = Math.max(lastClosed, to.key());
   }
 
+  void reopen(long revision) {
+    floor = new StateStore.Floor(0, revision);
+    retired.removeThrough(lastClosed);
+    lastClosed = 0;
+  }
+
   void retire(long key) {
     if (key > floor.key()) retired.add(key);
     lastClosed = Math.max(lastClosed, key);

@@ -87,6 +87,13 @@ public interface StateStore {
   void retireClosed(long space, long key, long reliesOn, WriteListener listener);
 
   /**
+   * Sets the floor to 0 and forgets which keys were retired. Records stay. It is the one exception
+   * to "closed for ever", for the repair after a loss: listeners are not told, and it needs the
+   * current version.
+   */
+  void reopen(long space, long reliesOn, WriteListener listener);
+
+  /**
    * Takes a space out of {@link #spacesFrom} and out of memory, and changes no other answer. A
    * later write may list it again, and one that gives an empty space a record always does.
    */

@@ -27,6 +27,7 @@ final class WriteBatch implements Encodable {
   private static final int RETIRE_CLOSED = 5;
   private static final int ARCHIVE = 6;
   private static final int TOGETHER = 7;
+  private static final int REOPEN = 8;
 
   /** In the place of an outcome: nothing has decided it for the write. */
   private static final long UNDECIDED = 1;
@@ -125,6 +126,10 @@ final class WriteBatch implements Encodable {
     begin(RETIRE_CLOSED, space, Replica.NO_DEADLINE).number(key);
   }
 
+  void reopen(long space) {
+    begin(REOPEN, space, Replica.NO_DEADLINE);
+  }
+
   void archive(long space) {
     begin(ARCHIVE, space, Replica.NO_DEADLINE);
   }
@@ -205,6 +210,7 @@ final class WriteBatch implements Encodable {
         yield skips ? decided : records.retireClosed(space, key);
       }
       case ARCHIVE -> skips ? decided : records.archive(space);
+      case REOPEN -> skips ? decided : records.reopen(space);
       default -> throw new MalformedException("unknown write " + kind);
     };
   }
