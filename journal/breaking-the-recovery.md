@@ -82,4 +82,4 @@ It now answers once that entry has committed. `GoneNodesTest.anAcceptanceThatWas
 - A survivor whose state store lags while its stream is current, or one full survivor beside a cut-off one. Only simulated tests starve the state store alone.
 - Power cuts, TLS, separate machines, deep backlogs, and a loss amid a replica's move.
 - Wide orphans, forgotten nodes, and backups.
-- From reading: if a source is down for over 5 minutes after its target's recovery, or B is purged or deleted while A waits, the records that prevent a second copy may be retired.
+- From reading: if B is purged or deleted while A waits, the records that prevent a second copy may be retired. The same suspicion for a source that stays down [proved right, and is fixed](bug-moved-message-came-twice.md#the-first-guess-was-a-bug-too).

@@ -22,3 +22,13 @@ So a group that made no progress kept a sound one behind, and a loss took more t
 | **Give a follower no more room while entries that were written off are still in flight** | Chosen, and the only one built. Nothing changes while acknowledgements come within a second. The usual probe finds lost entries, and `CatchUpFloor` still feeds a slow follower. |
 
 **Test.** `CatchUpTest.groupWhoseEntriesGetNoAnswerLeavesTheWindowToTheOthers`, and the seed.
+
+## The first guess was a bug too
+
+We staged it by hand. Two shards are lost, and the source's loss is accepted 16 minutes after the target's. Of 20 messages whose arrivals were lost, 10 had been deleted, as the survivor's state store knew. All 10 came again.
+Their records had been retired five minutes after the deletes, and the loss note's floor was older than that, so the source was told that its moves were absent.
+
+Forwarding records already stayed while a source kept asking for them. That rule now covers every record from before the loss in a queue that takes moves, and a shard that has yet to answer counts as asking.
+It keeps at most one record for each message that the queue had by the loss.
+
+**Test.** `UndoneMovesTest.sourceMayStayAwayForLongerThanRecordsAreKept`.

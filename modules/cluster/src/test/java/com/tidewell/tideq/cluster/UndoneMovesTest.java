@@ -520,6 +520,37 @@ class UndoneMovesTest extends LostShardScenario {
     assertThat(held).isEqualTo(jobs.subList(10, 20));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sourceMayStayAwayForLongerThanRecordsAreKept(boolean haveMovedOn) {
+    cluster = new TestCluster(71, 3, 2);
+    var source = queueOn(0, "source", TestCluster.SETTINGS);
+    var target = neighbour();
+    var last = haveMovedOn ? neighbour("last") : target;
+    var jobs = send(source, 20);
+    fallBehind(Behind.STREAM);
+    move(source, target, /* isRedrive= */ true, 20);
+    cluster.simulation.runFor(17_000);
+    if (haveMovedOn) move(target, last, /* isRedrive= */ true, 20);
+    receive(last, 10, 30).forEach(held -> delete(last, held));
+    cluster.simulation.runFor(200);
+    cluster.wipe(2);
+    cluster.wipe(3);
+    cluster.feedAll();
+    cluster.start(2, 3);
+    cluster.simulation.runFor(15_000);
+
+    for (int shard : List.of(Groups.CATALOG_SHARD, SHARD, 0)) {
+      cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
+      cluster.simulation.runFor(shard == SHARD ? 2 * UNTIL_RETIRED_MILLIS : 30_000);
+    }
+
+    var held = new ArrayList<>(drain(source));
+    held.addAll(drain(target));
+    held.addAll(drain(last));
+    assertThat(held).isEqualTo(jobs.subList(10, 20));
+  }
+
   @Test
   void newMovesOfAFifoQueueWaitBehindThoseThatAreMadeAgain() {
     var fifo = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);

@@ -100,7 +100,8 @@ final class FormerMoveRepair implements Stream.Visitor {
         if (!heard)
           LOG.atWarn()
               .addKeyValue("source", subject)
-              .log("A recovery waits for a shard that took moves before the upgrade. Recover it too");
+              .log(
+                  "A recovery waits for a shard that took moves before the upgrade. Recover it too");
         again.accept(heard);
       });
     } else {

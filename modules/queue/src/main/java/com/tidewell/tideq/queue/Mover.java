@@ -363,7 +363,11 @@ final class Mover {
    *     the same write, and end it with that status, if any.
    */
   private void write(
-      Lane lane, List<Move> moves, List<Move> handedOver, List<Move> unmade, Redrive.@Nullable Status ifUnmade) {
+      Lane lane,
+      List<Move> moves,
+      List<Move> handedOver,
+      List<Move> unmade,
+      Redrive.@Nullable Status ifUnmade) {
     if (!stores.isLeader()) {
       retryLater(lane);
       return;

@@ -100,9 +100,12 @@ final class Recall {
     followedMillis = stores.stateMillis();
   }
 
-  /** When a forwarded record was last needed. A new leader must assume that one just was. */
+  /**
+   * When the records of lost arrivals were last needed. They are until every source has asked, and
+   * a new leader must assume that one just was.
+   */
   long followedMillis() {
-    if (followedMillis == 0) noteFollowed();
+    if (followedMillis == 0 || (running != null && !running.owing.isEmpty())) noteFollowed();
     return followedMillis;
   }
 

@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 
 /**
  * One pass over a shard's subjects after a loss, which makes its two stores agree again. It runs on
- * the state store's leader, while no replica has views. Each subject gets its settings, a {@link FormerMoveRepair} and a
- * {@link SubjectRepair}, and the pass ends by writing {@link Recovered}.
+ * the state store's leader, while no replica has views. Each subject gets its settings, a {@link
+ * FormerMoveRepair} and a {@link SubjectRepair}, and the pass ends by writing {@link Recovered}.
  *
  * <p>Every step follows from what the stores hold now. So a pass that is cut short, by a new leader
  * or by another loss, is simply begun again.

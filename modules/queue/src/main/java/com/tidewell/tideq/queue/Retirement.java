@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.raft.Proposal;
+import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
@@ -137,11 +138,18 @@ final class Retirement {
     private long dueMillis(long key) {
       if (!record.isFinished())
         return record.isLeased() && key <= view.floor() ? nowMillis : Chores.NEVER;
-      if (record.isForwarded() && !view.isDropped())
-        return followedMillis.getAsLong() + Chores.KEEP_FINISHED_MILLIS;
+      if (mayBeAskedFor(key) && !view.isDropped())
+        return Math.max(record.finishedMillis(), followedMillis.getAsLong())
+            + Chores.KEEP_FINISHED_MILLIS;
       // A deleted queue answers no repeated delete.
       if (view.isDropped()) return nowMillis;
       return record.finishedMillis() + Chores.KEEP_FINISHED_MILLIS;
+    }
+
+    /** Only its record can tell the source of a lost arrival not to send it again. */
+    private boolean mayBeAskedFor(long key) {
+      return record.isForwarded()
+          || (key >>> StateMachine.LEAP_BITS < stores.stream().losses() && view.takesMoves());
     }
 
     private void retirePrefix(boolean floorRaised) {
