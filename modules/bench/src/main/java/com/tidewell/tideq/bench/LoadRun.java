@@ -56,6 +56,7 @@ final class LoadRun {
   }
 
   private Span flow() {
+    session.changes.poll();
     startProducers();
     watchUntil("warm-up", Session.after(options.warmup));
     tally.timers().forEach(Timer::reset);
@@ -165,6 +166,7 @@ final class LoadRun {
 
   private void watchUntil(String phase, BooleanSupplier condition) {
     session.await(() -> {
+      session.changes.poll();
       var timeline = session.timeline;
       if (timeline != null && timeline.isDue()) writeRow(timeline);
       if (System.nanoTime() - lastLineNanos >= SECOND_NANOS) {

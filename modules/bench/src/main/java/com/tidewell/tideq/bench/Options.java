@@ -74,6 +74,13 @@ final class Options {
   @Nullable Path stopFile;
 
   @Option(
+      names = "--changes",
+      paramLabel = "FILE",
+      description =
+          "While a run with --rate goes on, take --rate, --window, --timeout, --max-late and --faulty from this file.")
+  @Nullable Path changesFile;
+
+  @Option(
       names = "--warmup",
       paramLabel = "TIME",
       converter = Converters.Time.class,
@@ -297,6 +304,11 @@ final class Options {
     return Objects.requireNonNullElse(window, batch == 1 ? 2048 : 8192);
   }
 
+  /** One thread's. */
+  int shareOfWindow(int messages) {
+    return Math.max(batch, messages / threads);
+  }
+
   String name() {
     return Objects.requireNonNullElse(
         name, mode == Mode.FILL || mode == Mode.DRAIN ? "backlog" : "bench");
@@ -311,7 +323,7 @@ final class Options {
     within("--rate", rate, 0, 100_000_000);
     rateAt.values().forEach(later -> within("--rate-at", later, 1, 100_000_000));
     require(
-        rate > 0 || (rateAt.isEmpty() && maxLate == null), "--rate-at and --max-late need --rate");
+        rate > 0 || (rateAt.isEmpty() && maxLate == null && changesFile == null), "--rate-at, --max-late and --changes need --rate");
     within("--duration in ms", duration.toMillis(), 1, TimeUnit.HOURS.toMillis(20));
     within("--timeout in ms", timeout.toMillis(), 1, TimeUnit.MINUTES.toMillis(1));
     within("--queues", queues, 1, 10_000_000);

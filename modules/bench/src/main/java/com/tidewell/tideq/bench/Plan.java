@@ -7,7 +7,6 @@ package com.tidewell.tideq.bench;
  * @param startNanos the zero of the times in message labels
  * @param maxSends the number of sends after which all workers stop
  * @param sendsPerSecond 0 for a closed loop
- * @param window in a closed loop, the most messages under way
  * @param sendsAtOnce a third of the connections, as a message takes three calls
  * @param receivesAtOnce the rest, each of which also carries its delete; or the standing polls
  */
@@ -16,11 +15,10 @@ record Plan(
     long startNanos,
     long maxSends,
     double sendsPerSecond,
-    int window,
     int sendsAtOnce,
     int receivesAtOnce) {
   static Plan of(Options options, Options.Mode mode, Traffic traffic) {
-    int window = Math.max(options.batch, options.window() / options.threads);
+    int window = options.shareOfWindow(options.window());
     int third = options.connections / 3 / options.threads;
     int polls =
         Math.ceilDiv(Math.ceilDiv(options.standingPolls, options.part.count()), options.threads);
@@ -33,7 +31,6 @@ record Plan(
             ? Long.MAX_VALUE
             : Math.round(options.messages * traffic.share() / options.batch),
         options.rate * traffic.share() / options.batch / options.threads,
-        window,
         third,
         mode == Options.Mode.DRAIN ? Math.min(receives, window / options.batch) : receives);
   }

@@ -32,6 +32,7 @@ final class Producer {
   private final int number;
 
   private volatile long nextDueNanos;
+  private Options terms;
   private boolean stopped;
   private long messagesUnderWay;
 
@@ -39,6 +40,7 @@ final class Producer {
     this.number = number;
     session = load.session();
     plan = load.plan();
+    terms = session.options;
     schedule = new Schedule(session.options, plan.mode());
     queues = load.queues();
     tally = load.tally();
@@ -86,8 +88,7 @@ final class Producer {
     sendWhatIsDue();
     if (!stopped) {
       long sleepNanos =
-          hasRoom()
-              ? Math.max(MIN_SLEEP_NANOS, nextDueNanos - System.nanoTime())
+          hasRoom() && isOpenLoop() ? Math.max(MIN_SLEEP_NANOS, nextDueNanos - System.nanoTime())
               : BLOCKED_SLEEP_NANOS;
       var _ = loop.schedule(this::tick, sleepNanos, TimeUnit.NANOSECONDS);
     }
@@ -96,23 +97,34 @@ final class Producer {
   private void sendWhatIsDue() {
     // The clock is read once, or a thread that is behind would never get back to reading answers.
     long now = System.nanoTime();
+    if (!isOpenLoop()) nextDueNanos = now;
+    if (!terms.equals(session.changes.latest())) adopt(session.changes.latest(), now);
     abandonLateSends(now);
     while (!stopped
         && hasRoom()
-        && (plan.isOpenLoop()
-            ? now - nextDueNanos >= 0
-            : messagesUnderWay + batch <= plan.window())) {
+        && (isOpenLoop() ? now - nextDueNanos >= 0
+            : messagesUnderWay + batch <= session.options.shareOfWindow(terms.window()))) {
       long send = tally.sends.getAndUpdate(sends -> Math.min(sends + 1, plan.maxSends()));
       if (send == plan.maxSends()) {
         stopped = true;
       } else {
-        send(send, plan.isOpenLoop() ? startArrival() : System.nanoTime());
+        send(send, isOpenLoop() ? startArrival() : System.nanoTime());
       }
     }
   }
 
+  private boolean isOpenLoop() {
+    return terms.rate > 0;
+  }
+
+  private void adopt(Options changed, long now) {
+    terms = changed;
+    requests.setTimeout(changed.timeout);
+    if (isOpenLoop()) schedule.changeAt(now - plan.startNanos(), (double) changed.rate / session.options.rate);
+  }
+
   private void abandonLateSends(long now) {
-    var maxLate = session.options.maxLate;
+    var maxLate = terms.maxLate;
     while (maxLate != null && !stopped && now - nextDueNanos > maxLate.toNanos()) {
       skipArrival();
       tally.abandonedSends.add(batch);

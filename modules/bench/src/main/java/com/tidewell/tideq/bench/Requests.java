@@ -30,8 +30,6 @@ final class Requests {
   private final Bodies bodies;
   private final int batch;
   private final int visibilitySeconds;
-  private final Duration timeout;
-  private final Duration pollTimeout;
   private final String sendTarget;
   private final String receiveTarget = Actions.sqs("ReceiveMessage");
   private final String deleteTarget = Actions.sqs("DeleteMessage");
@@ -41,6 +39,9 @@ final class Requests {
   private final int fifoGroups;
   private final int delaySeconds;
   private final @Nullable QueryProtocol query;
+  private final int pollSeconds;
+  private Duration timeout;
+  private Duration pollTimeout;
 
   Requests(Options options, Bodies bodies) {
     this.bodies = bodies;
@@ -49,14 +50,18 @@ final class Requests {
     delaySeconds = options.delaySeconds;
     query = options.query ? new QueryProtocol(bodies) : null;
     visibilitySeconds = options.visibilitySeconds;
-    timeout = options.timeout;
-    pollTimeout =
-        timeout.plusSeconds(options.standingPolls > 0 ? STANDING_POLL_SECONDS : POLL_SECONDS);
+    pollSeconds = options.standingPolls > 0 ? STANDING_POLL_SECONDS : POLL_SECONDS;
+    setTimeout(options.timeout);
     sendTarget = Actions.sqs(batch == 1 ? "SendMessage" : "SendMessageBatch");
     attributes = attributes(options.attributes);
     buffer =
         ByteBuffer.allocate(
             batch * (bodies.maxEscapedBytes() + attributes.length()) + ROOM_FOR_MEMBERS);
+  }
+
+  final void setTimeout(Duration limit) {
+    timeout = limit;
+    pollTimeout = limit.plusSeconds(pollSeconds);
   }
 
   /** Sends a batch's worth of messages with consecutive IDs. */

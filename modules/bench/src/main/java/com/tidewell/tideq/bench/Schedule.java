@@ -3,13 +3,13 @@ package com.tidewell.tideq.bench;
 import static java.util.Objects.requireNonNull;
 
 import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** An open loop's rate over time, as a multiple of {@code --rate}. Times count from its start. */
 final class Schedule {
   private static final double RAMP_START = 0.05;
 
-  private final NavigableMap<Long, Double> steps = new TreeMap<>();
+  private final NavigableMap<Long, Double> steps = new ConcurrentSkipListMap<>();
 
   /** The rate climbs through half of the warm-up, or cold JVMs would start with a long backlog. */
   private final long rampNanos;
@@ -19,6 +19,10 @@ final class Schedule {
     steps.put(Long.MIN_VALUE, 1.0);
     options.rateAt.forEach((time, rate) ->
         steps.put(options.warmup.plus(time).toNanos(), (double) rate / options.rate));
+  }
+
+  void changeAt(long nanos, double multiple) {
+    steps.put(nanos, multiple);
   }
 
   double multipleAt(long nanos) {

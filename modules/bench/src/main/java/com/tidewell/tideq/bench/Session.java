@@ -32,6 +32,7 @@ final class Session implements AutoCloseable {
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   final Options options;
+  final Changes changes;
   final ClusterFile cluster;
   final Traffic traffic;
   final Client client;
@@ -57,7 +58,10 @@ final class Session implements AutoCloseable {
             .toList();
     gateways = nodes.stream().map(ClusterFile.Node::endpoint).toList();
     var ids = nodes.stream().map(ClusterFile.Node::id).toList();
-    if (timeline != null) timeline.nameFaulty(ids, options.faulty);
+    changes =
+        new Changes(options, latest -> {
+          if (timeline != null) timeline.nameFaulty(ids, latest.faulty);
+        });
     leaders =
         options.followLeaders
             ? new LeaderRouting(ids, options.silenceMillis, System.nanoTime())

@@ -41,7 +41,7 @@ final class Timeline implements AutoCloseable {
   private final Map<String, LongAdder> served = new ConcurrentHashMap<>();
   private final CallTally healthy = new CallTally();
   private final CallTally faulty = new CallTally();
-  private final BitSet faultyNodes = new BitSet();
+  private volatile BitSet faultyNodes = new BitSet();
   private long lastNanos = System.nanoTime();
   private long lastDone;
   private long lastFailed;
@@ -50,10 +50,11 @@ final class Timeline implements AutoCloseable {
     out = new PrintWriter(Files.newBufferedWriter(file), /* autoFlush= */ true);
   }
 
-  /** Comes before any call. From then on a node is known by its index in {@code ids}. */
+  /** A node is known by its index in {@code ids}. */
   void nameFaulty(List<Integer> ids, Set<Integer> faultyIds) {
-    for (int node = 0; node < ids.size(); node++)
-      faultyNodes.set(node, faultyIds.contains(ids.get(node)));
+    var named = new BitSet();
+    for (int node = 0; node < ids.size(); node++) named.set(node, faultyIds.contains(ids.get(node)));
+    faultyNodes = named;
   }
 
   boolean isFaulty(int node) {

@@ -315,6 +315,16 @@ class BenchCommandTest {
     assertThat(result.number("/seconds")).isLessThan(600);
   }
 
+  @Test
+  void fileOfChangesOverridesTheRate() throws IOException {
+    var changes = Files.writeString(keysDir.resolve("changes"), "--rate 2000");
+
+    var result = bench("--json --rate 100 --warmup 0s --duration 1s --changes " + changes);
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.number("/counts/messages") + result.number("/counts/unsent")).isGreaterThan(500);
+  }
+
   private static long sum(Path timeline, String pointer) throws IOException {
     return Files.readAllLines(timeline).stream()
         .mapToLong(row -> Json.MAPPER.readTree(row).requiredAt(pointer).asLong())
