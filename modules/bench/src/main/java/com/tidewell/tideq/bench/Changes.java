@@ -2,12 +2,14 @@ package com.tidewell.tideq.bench;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.function.BooleanSupplier;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import picocli.CommandLine;
 
-/** Follows the file of {@code --changes}, so that one warm generator can serve many measurements. */
+/**
+ * Follows the file of {@code --changes}, so that one warm generator can serve many measurements.
+ */
 final class Changes {
   private static final Duration PERIOD = Duration.ofMillis(50);
 

@@ -323,7 +323,8 @@ final class Options {
     within("--rate", rate, 0, 100_000_000);
     rateAt.values().forEach(later -> within("--rate-at", later, 1, 100_000_000));
     require(
-        rate > 0 || (rateAt.isEmpty() && maxLate == null && changesFile == null), "--rate-at, --max-late and --changes need --rate");
+        rate > 0 || (rateAt.isEmpty() && maxLate == null && changesFile == null),
+        "--rate-at, --max-late and --changes need --rate");
     within("--duration in ms", duration.toMillis(), 1, TimeUnit.HOURS.toMillis(20));
     within("--timeout in ms", timeout.toMillis(), 1, TimeUnit.MINUTES.toMillis(1));
     within("--queues", queues, 1, 10_000_000);

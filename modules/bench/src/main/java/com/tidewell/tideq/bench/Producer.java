@@ -88,7 +88,8 @@ final class Producer {
     sendWhatIsDue();
     if (!stopped) {
       long sleepNanos =
-          hasRoom() && isOpenLoop() ? Math.max(MIN_SLEEP_NANOS, nextDueNanos - System.nanoTime())
+          hasRoom() && isOpenLoop()
+              ? Math.max(MIN_SLEEP_NANOS, nextDueNanos - System.nanoTime())
               : BLOCKED_SLEEP_NANOS;
       var _ = loop.schedule(this::tick, sleepNanos, TimeUnit.NANOSECONDS);
     }
@@ -102,7 +103,8 @@ final class Producer {
     abandonLateSends(now);
     while (!stopped
         && hasRoom()
-        && (isOpenLoop() ? now - nextDueNanos >= 0
+        && (isOpenLoop()
+            ? now - nextDueNanos >= 0
             : messagesUnderWay + batch <= session.options.shareOfWindow(terms.window()))) {
       long send = tally.sends.getAndUpdate(sends -> Math.min(sends + 1, plan.maxSends()));
       if (send == plan.maxSends()) {
@@ -120,7 +122,8 @@ final class Producer {
   private void adopt(Options changed, long now) {
     terms = changed;
     requests.setTimeout(changed.timeout);
-    if (isOpenLoop()) schedule.changeAt(now - plan.startNanos(), (double) changed.rate / session.options.rate);
+    if (isOpenLoop())
+      schedule.changeAt(now - plan.startNanos(), (double) changed.rate / session.options.rate);
   }
 
   private void abandonLateSends(long now) {

@@ -59,9 +59,11 @@ final class Session implements AutoCloseable {
     gateways = nodes.stream().map(ClusterFile.Node::endpoint).toList();
     var ids = nodes.stream().map(ClusterFile.Node::id).toList();
     changes =
-        new Changes(options, latest -> {
-          if (timeline != null) timeline.nameFaulty(ids, latest.faulty);
-        });
+        new Changes(
+            options,
+            latest -> {
+              if (timeline != null) timeline.nameFaulty(ids, latest.faulty);
+            });
     leaders =
         options.followLeaders
             ? new LeaderRouting(ids, options.silenceMillis, System.nanoTime())

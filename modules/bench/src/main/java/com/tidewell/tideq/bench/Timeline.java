@@ -53,7 +53,8 @@ final class Timeline implements AutoCloseable {
   /** A node is known by its index in {@code ids}. */
   void nameFaulty(List<Integer> ids, Set<Integer> faultyIds) {
     var named = new BitSet();
-    for (int node = 0; node < ids.size(); node++) named.set(node, faultyIds.contains(ids.get(node)));
+    for (int node = 0; node < ids.size(); node++)
+      named.set(node, faultyIds.contains(ids.get(node)));
     faultyNodes = named;
   }
 

@@ -322,7 +322,8 @@ class BenchCommandTest {
     var result = bench("--json --rate 100 --warmup 0s --duration 1s --changes " + changes);
 
     assertThat(result.exitCode()).isZero();
-    assertThat(result.number("/counts/messages") + result.number("/counts/unsent")).isGreaterThan(500);
+    assertThat(result.number("/counts/messages") + result.number("/counts/unsent"))
+        .isGreaterThan(500);
   }
 
   private static long sum(Path timeline, String pointer) throws IOException {

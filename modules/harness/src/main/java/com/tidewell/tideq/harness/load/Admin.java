@@ -36,7 +36,7 @@ public final class Admin {
   private final Wire wire;
   private final Credentials key;
 
-  Admin(Wire wire, Credentials key) {
+  public Admin(Wire wire, Credentials key) {
     this.wire = wire;
     this.key = key;
   }
@@ -215,7 +215,7 @@ public final class Admin {
         .isPresent();
   }
 
-  private Optional<Status> statusFrom(int node) {
+  public Optional<Status> statusFrom(int node) {
     return call(node, "Status", Map.of()).map(json -> JSON.treeToValue(json, Status.class));
   }
 

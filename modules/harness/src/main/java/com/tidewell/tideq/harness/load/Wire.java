@@ -126,7 +126,7 @@ public final class Wire implements AutoCloseable {
     return requireNonNull(pools.get(node)).endpoint();
   }
 
-  boolean isReady(int node) {
+  public boolean isReady(int node) {
     try {
       var url = endpoint(node).resolve("/health/ready").toURL();
       var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);

@@ -1,8 +1,11 @@
 package com.tidewell.tideq.harness.rig;
 
+import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -19,6 +22,13 @@ final class Commands {
     while (process.isAlive()) {
       process.destroyForcibly().onExit().completeOnTimeout(process, 1, TimeUnit.SECONDS).join();
     }
+  }
+
+  /** Builds one of this package's C resources. */
+  static void compile(String resource, Path output, String... options) throws IOException {
+    Path source = output.resolveSibling(resource);
+    Files.write(source, Resources.toByteArray(Resources.getResource(Commands.class, resource)));
+    run(Stream.concat(Stream.of("gcc", "-O2", "-o", output, source), Stream.of(options)).toArray());
   }
 
   /** Waits for the command, and throws with its output if it fails. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,10 @@ public final class NodeProcess {
   private final Shim shim;
   private final Report report;
   private Build build;
-  private @Nullable Process process;
+  private volatile @Nullable Process process;
   private @Nullable Long suspendedAtNanos;
   private int openFiles;
+  private List<String> wrapper = List.of();
   private volatile boolean mayMeetDamage;
 
   NodeProcess(int id, Path dir, Build build, Path shimLibrary, Report report) throws IOException {
@@ -57,6 +59,11 @@ public final class NodeProcess {
     openFiles = most;
   }
 
+  /** From the next start, that command runs the launcher. It must keep its process ID. */
+  synchronized void runUnder(List<String> command) {
+    wrapper = command;
+  }
+
   /** Starts the node unless it is running, and does not wait for it to serve. */
   public synchronized void start() throws IOException {
     if (process != null) {
@@ -64,6 +71,7 @@ public final class NodeProcess {
     }
     report.say("start node %d", id);
     var builder = command(build);
+    builder.command().addAll(0, wrapper);
     if (openFiles > 0) {
       builder
           .command()
@@ -130,6 +138,14 @@ public final class NodeProcess {
 
   public synchronized boolean isRunning() {
     return process != null;
+  }
+
+  public Optional<ProcessHandle> handle() {
+    return Optional.ofNullable(process).map(Process::toHandle);
+  }
+
+  public Path log() {
+    return log;
   }
 
   public synchronized void kill() {

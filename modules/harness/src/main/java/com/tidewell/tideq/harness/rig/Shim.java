@@ -3,7 +3,6 @@ package com.tidewell.tideq.harness.rig;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,11 +30,7 @@ final class Shim {
   }
 
   static void build(Path library) throws IOException {
-    Path source = library.resolveSibling("shim.c");
-    try (var text = requireNonNull(Shim.class.getResourceAsStream("shim.c"))) {
-      Files.copy(text, source);
-    }
-    Commands.run("gcc", "-shared", "-fPIC", "-O2", "-o", library, source, "-ldl");
+    Commands.compile("shim.c", library, "-shared", "-fPIC", "-ldl");
   }
 
   Map<String, String> environment() {

@@ -1,0 +1,158 @@
+package com.tidewell.tideq.harness.stress;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.harness.load.Admin;
+import com.tidewell.tideq.harness.load.Wire;
+import com.tidewell.tideq.harness.rig.Cores;
+import com.tidewell.tideq.harness.rig.NodeProcess;
+import com.tidewell.tideq.harness.rig.ZonedCluster;
+import com.tidewell.tideq.harness.support.Report;
+import com.tidewell.tideq.harness.support.Wait;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster that cases share, with its idle clients. Logs and timelines outlast it; data does
+ * not.
+ */
+final class Stage implements AutoCloseable {
+  /** Leaves room under a limit of 20,000 open files. */
+  private static final int POLLS_A_PROCESS = 10_000;
+
+  private static final int WARM_WINDOW = 100;
+
+  final Settings settings;
+  final Report report;
+  final Path dir;
+  final ZonedCluster.Seating seating;
+  final ZonedCluster cluster;
+  final Wire wire;
+  final Admin admin;
+
+  private final List<Generators> generators = new CopyOnWriteArrayList<>();
+  private @Nullable Generators traffic;
+  private final Thread cleanUpAtExit = new Thread(this::cleanUp);
+
+  Stage(Settings settings, Report report) throws IOException {
+    this.settings = settings;
+    this.report = report;
+    dir =
+        Files.createTempDirectory(Files.createDirectories(settings.dir), "stress-")
+            .toAbsolutePath();
+    seating = ZonedCluster.Seating.of(Cores.allowed(), settings.nodes);
+    report.say("%s in %s, on %s", settings.launcher, dir, seating);
+    cluster = new ZonedCluster(settings.spec(), seating, settings.roundTripMicros, dir, report);
+    Runtime.getRuntime().addShutdownHook(cleanUpAtExit);
+    seating.clients().pinThisProcess();
+    var file = ClusterFile.read(cluster.clusterFile());
+    wire = new Wire(file);
+    admin = new Admin(wire, file.admin());
+  }
+
+  /** The loop is closed, since an open one would bury nodes that have compiled nothing yet. */
+  void warmUp() throws IOException {
+    for (NodeProcess node : cluster.nodes()) {
+      node.start();
+    }
+    admin.awaitHealth();
+    report.say("warm up");
+    offer("--window=" + WARM_WINDOW * settings.nodes / trafficParts());
+    traffic =
+        generate(
+            "main",
+            trafficParts(),
+            "--queues=%d --threads=2 --connections=12000 --rate=1 --warmup=0s --changes=%s %s"
+                .formatted(
+                    settings.queues,
+                    dir.resolve("offer"),
+                    String.join(" ", settings.benchOptions)));
+    if (settings.polls > 0) {
+      generate(
+          "idle",
+          Math.ceilDiv(settings.polls, POLLS_A_PROCESS),
+          "--mode=idle --threads=1 --polls=%d --queues=%d --warmup=%ds"
+              .formatted(
+                  settings.polls,
+                  Math.ceilDiv(settings.polls, 10),
+                  Math.min(20, settings.warmSeconds)));
+    }
+    traffic.awaitStart();
+    Wait.seconds(settings.warmSeconds);
+  }
+
+  /** The main traffic's generators. They run through all cases, since cold ones would stall. */
+  Generators traffic() {
+    return requireNonNull(traffic);
+  }
+
+  /** Changes the main traffic, by the options that {@code tideq bench --changes} takes. */
+  void offer(String options) throws IOException {
+    Files.writeString(dir.resolve("offer"), options);
+  }
+
+  Findings run(Case chosen) throws IOException {
+    admin.awaitHealth();
+    var findings = new Findings();
+    chosen.run(this, findings);
+    return findings;
+  }
+
+  /** Ends all traffic, and says whether every message of every case arrived once and unchanged. */
+  String check() throws IOException {
+    for (Generators each : generators) {
+      each.stop();
+    }
+    return generators.stream().allMatch(Generators::passed)
+        ? "checks: all %d messages passed"
+            .formatted(generators.stream().mapToLong(Generators::checked).sum())
+        : "CHECKS FAILED OR UNFINISHED: " + report.failures().getFirst();
+  }
+
+  int trafficParts() {
+    return Math.max(1, seating.clients().count() / 2);
+  }
+
+  /** Starts generators of any traffic. Those of one name share their tenants. */
+  @CanIgnoreReturnValue
+  Generators generate(String name, int parts, String options) throws IOException {
+    Path folder = Files.createDirectory(dir.resolve("%02d-%s".formatted(generators.size(), name)));
+    String routing = settings.anyNode ? "" : "--follow-leaders";
+    generators.add(
+        new Generators(this, folder, parts, "--name=%s %s %s".formatted(name, routing, options)));
+    return generators.getLast();
+  }
+
+  Stream<ProcessHandle> generatorProcesses() {
+    return generators.stream().flatMap(Generators::processes);
+  }
+
+  private void cleanUp() {
+    generatorProcesses().forEach(ProcessHandle::destroyForcibly);
+    cluster.close();
+    for (NodeProcess node : cluster.nodes()) {
+      try {
+        MoreFiles.deleteRecursively(
+            dir.resolve("node" + node.id()), RecursiveDeleteOption.ALLOW_INSECURE);
+      } catch (IOException e) {
+        report.fail(e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(cleanUpAtExit);
+    cleanUp();
+    wire.close();
+  }
+}

@@ -1,0 +1,82 @@
+package com.tidewell.tideq.harness.stress;
+
+import com.tidewell.tideq.harness.support.Report;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The command line. A missed target is a result: only a failed check or run makes it exit with 1.
+ */
+@Command(
+    name = "stress",
+    description =
+        "Measures a cluster under faults and overload. Cases run in turn, on one cluster.",
+    sortOptions = false,
+    subcommandsRepeatable = true,
+    subcommands = {
+      Ceiling.class,
+      Steady.class,
+      NodeLoss.Kill.class,
+      NodeLoss.Pause.class,
+      NodeLoss.Power.class,
+      RollingRestart.class,
+      ZoneCut.class,
+      Overload.class,
+      SlowNode.Cpu.class,
+      SlowNode.Disk.class,
+      SlowNode.Delay.class,
+      SlowNode.Narrow.class,
+      SlowNode.Loss.class
+    })
+public final class Stress {
+  @Mixin final Settings settings = new Settings();
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  public static void main(String[] args) {
+    var stress = new Stress();
+    System.exit(new CommandLine(stress).setExecutionStrategy(stress::run).execute(args));
+  }
+
+  private int run(CommandLine.ParseResult parsed) {
+    if (CommandLine.printHelpIfRequested(parsed)) return 0;
+    if (!parsed.hasSubcommand()) {
+      throw new ParameterException(parsed.commandSpec().commandLine(), "Name a case.");
+    }
+    var report = new Report(IO::println);
+    var results = new ArrayList<String>();
+    try (var stage = new Stage(settings, report)) {
+      stage.warmUp();
+      for (var chosen : parsed.subcommands()) {
+        report.say("case %s", title(chosen));
+        results.add(title(chosen) + ": " + stage.run((Case) chosen.commandSpec().userObject()));
+        report.say("%s", results.getLast());
+      }
+      results.add(stage.check());
+    } catch (IOException | RuntimeException e) {
+      report.fail(e);
+      results.add("UNFINISHED: " + report.failures().getFirst().lines().findFirst().orElse(""));
+    }
+    IO.println("\nResults. Times are in ms, and of calls through healthy nodes, unless named.");
+    results.forEach(IO::println);
+    return report.failures().isEmpty() ? 0 : 1;
+  }
+
+  private static String title(CommandLine.ParseResult chosen) {
+    return chosen.matchedOptions().stream()
+        .map(option -> " " + option.longestName().substring(2) + "=" + option.getValue())
+        .collect(Collectors.joining("", chosen.commandSpec().name(), ""));
+  }
+}
