@@ -55,6 +55,7 @@ public final class Fabric implements AutoCloseable {
         cd /proc/sys/net/ipv4
         echo 1 >ip_forward; echo 0 >conf/all/rp_filter; echo 0 >conf/default/rp_filter
         echo 1 >conf/all/accept_local; echo 1 >tcp_tw_reuse; echo 11000 65000 >ip_local_port_range
+        echo 0 >ip_early_demux # It would drop what a line is to carry to a client.
         ip link set lo up; ip address add %s dev lo
         ip rule add pref 100 lookup local; ip rule delete pref 0
         """

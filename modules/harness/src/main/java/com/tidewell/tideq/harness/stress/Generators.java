@@ -32,6 +32,8 @@ final class Generators {
     report = stage.report;
     for (int part = 1; part <= count; part++) {
       var command = new ArrayList<>(stage.seating.clients().pin());
+      // Real idle clients have machines of their own, so their redialling must not stall the rest.
+      if (options.contains("--mode=idle")) Collections.addAll(command, "nice", "-n", "10");
       Collections.addAll(
           command,
           Build.current().launcher().toString(),
