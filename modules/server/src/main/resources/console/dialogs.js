@@ -25,13 +25,13 @@ export function sendDialog(queue, sent) {
   const unsettled = new Map();
   const oninput = () => (dedupId = crypto.randomUUID());
   const body = h("textarea", { rows: 8, required: "", autofocus: "", spellcheck: "false", oninput });
-  const group = h("input", { required: "", oninput });
-  const isFifo = queue.name.endsWith(".fifo");
+  const group = h("input", { oninput });
+  group.required = queue.name.endsWith(".fifo");
   async function submit() {
     const message = {
       MessageBody: body.value,
       MessageDeduplicationId: dedupId,
-      MessageGroupId: isFifo ? group.value : undefined,
+      MessageGroupId: group.value || undefined,
     };
     await announce(`Sending to “${queue.name}”`, async () => {
       const { MessageId } = await queue.call("SendMessage", message, unsettled);
@@ -42,7 +42,7 @@ export function sendDialog(queue, sent) {
   }
   const dialog = showDialog(
     `Send to “${queue.name}”`,
-    form("Send", submit, field("Body", body), isFifo && field("Group", group)),
+    form("Send", submit, field("Body", body), field("Group", group)),
   );
 }
 

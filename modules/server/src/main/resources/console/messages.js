@@ -13,7 +13,6 @@ const MOST_CALLS_FOR_A_PAGE = 100;
 export function messageList(queue, signal) {
   const errors = alertBox();
   const listing = h("div");
-  const isFifo = queue.name.endsWith(".fifo");
   const read = async (MessageId) => (await queue.call("GetMessage", { MessageId })).Message;
   const open = (id) => errors.watch(async () => messageDialog(await read(id)));
   let page;
@@ -53,16 +52,17 @@ export function messageList(queue, signal) {
     return made;
   }
 
-  function messageRow(listed) {
+  function messageRow(listed, hasGroups) {
     const { body, sent = "", group = "" } = previews.get(listed.MessageId);
     const id = h("button", { class: "link", onclick: () => open(listed.MessageId) }, listed.MessageId);
     const facts = [state(listed), count(listed.ReceiveCount), sent, bytes(listed.Size)];
-    return row(id, ...facts, ...(isFifo ? [group] : []), h("td", { class: "text" }, body));
+    return row(id, ...facts, ...(hasGroups ? [group] : []), h("td", { class: "text" }, body));
   }
 
   function draw() {
-    const headings = ["ID", "State", "Receives", "Sent", "Stored", ...(isFifo ? ["Group"] : []), "Body"];
-    const rows = page.Messages.map(messageRow);
+    const hasGroups = page.Messages.some((listed) => previews.get(listed.MessageId).group);
+    const headings = ["ID", "State", "Receives", "Sent", "Stored", ...(hasGroups ? ["Group"] : []), "Body"];
+    const rows = page.Messages.map((listed) => messageRow(listed, hasGroups));
     update(listing, rows.length > 0 && table(headings, rows), ...footer(rows.length === 0));
   }
 

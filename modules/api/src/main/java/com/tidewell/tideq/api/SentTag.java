@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * that it moves.
  *
  * <pre>
- * bits 63-24  FIFO group hash, or 0
+ * bits 63-24  group hash, or 0
  * bits 10-0   delay in seconds
  * </pre>
  */
@@ -21,7 +21,7 @@ public final class SentTag {
 
   private SentTag() {}
 
-  /** The group is a keyed hash of the group ID in a FIFO queue, else 0. */
+  /** The group is a keyed hash of the group ID, or 0. */
   public static long of(long group, int delaySeconds) {
     return (HashCommon.murmurHash3(group) & GROUP_MASK)
         | Math.clamp(delaySeconds, 0, MAX_DELAY_SECONDS);

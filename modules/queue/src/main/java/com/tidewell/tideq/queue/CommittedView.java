@@ -48,8 +48,11 @@ abstract class CommittedView extends MessageWindow {
   /** Null for a standard queue, and for a FIFO queue that does without it just now. */
   abstract @Nullable GroupOrder groups();
 
-  /** The message can be picked again. */
-  abstract void offer(long sequence);
+  /** The message's lease or delay has ended. */
+  abstract void offerNewlyVisible(long sequence);
+
+  /** Any message from that one on may have become free to pick. */
+  abstract void offerAllFrom(long sequence);
 
   abstract QueueMemory.Charge charge();
 
@@ -162,7 +165,7 @@ abstract class CommittedView extends MessageWindow {
   void resumeMoves() {
     var departures = departures();
     if (departures == null || departures.waiting.isEmpty()) return;
-    offer(departures.waiting.first());
+    offerAllFrom(departures.waiting.first());
     departures.waiting.removeThrough(lastSequence());
     var groups = groups();
     if (groups != null) groups.rankAll();
@@ -399,7 +402,7 @@ abstract class CommittedView extends MessageWindow {
 
   private void show(long sequence) {
     addVisible(sequence);
-    offer(sequence);
+    offerNewlyVisible(sequence);
   }
 
   private @Nullable Delayed delayed() {

@@ -208,7 +208,7 @@ final class GroupOrder {
     for (int i = 0; i < group.members.size() && picked.size() < max; i++) {
       long member = group.members.getLong(i);
       if (member > knownThrough) break;
-      if (member > pickThrough || !isFree(member)) return false;
+      if (member > pickThrough || !view.isFree(member)) return false;
       picked.add(member);
     }
     return picked.size() < max;
@@ -267,7 +267,7 @@ final class GroupOrder {
     }
     group.add(sequence);
     rank(group);
-    if (filling == null ? isFree(group.members.getLong(0)) : group.id == filling.id) wanted--;
+    if (filling == null ? view.isFree(group.members.getLong(0)) : group.id == filling.id) wanted--;
   }
 
   /** Finds the group's next messages, and those of every other group that it can on the way. */
@@ -296,10 +296,6 @@ final class GroupOrder {
         });
     group.knowThrough(reached[0]);
     rank(group);
-  }
-
-  private boolean isFree(long sequence) {
-    return view.isVisible(sequence) && !view.isReserved(sequence) && !view.isMovePutOff(sequence);
   }
 
   /** Puts the group where it now belongs, which is nowhere if it has no message left. */

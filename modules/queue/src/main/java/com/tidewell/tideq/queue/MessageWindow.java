@@ -58,7 +58,7 @@ abstract class MessageWindow {
   }
 
   /** The lowest that is not below {@code from}. It may be one that has not been sent yet. */
-  final long nextVisible(long from) {
+  public final long nextVisible(long from) {
     if (from > tailAfter) return from;
     long older = overflow == null || isInWindow(from) ? NONE : overflow.visible.next(from);
     return older != NONE ? older : Math.min(next(visibleBits, from), tailAfter + 1);

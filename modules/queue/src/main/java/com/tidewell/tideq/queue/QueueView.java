@@ -5,6 +5,7 @@ import static com.tidewell.tideq.queue.SequenceSet.NONE;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Prefetchable;
+import com.tidewell.tideq.queue.fair.FairOrder;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * it adds this replica's own thoughts: what to deliver next, what is reserved, and what all that
  * costs. A standard queue with a few live messages is this one object, and a call touches no other.
  */
-final class QueueView extends CommittedView implements Prefetchable {
+final class QueueView extends CommittedView implements Prefetchable, FairOrder.Backlog {
   /** The most that one claim usually adds to a view. */
   private static final int CLAIM_BYTES = Attempts.ENTRY_BYTES + GroupOrder.GROUP_BYTES;
 
@@ -41,6 +42,9 @@ final class QueueView extends CommittedView implements Prefetchable {
    * make. Otherwise it can be worked out from the window's records.
    */
   private @Nullable GroupOrder groups;
+
+  /** A leader has it for a standard queue with groups, while that has a backlog. */
+  private @Nullable FairOrder fairOrder;
 
   private boolean discarded;
 
@@ -101,10 +105,32 @@ final class QueueView extends CommittedView implements Prefetchable {
    * Fills the list with up to {@code max} messages to deliver. The caller reserves or offers all.
    */
   void pick(int max, LongList picked) {
-    pickThrough(Long.MAX_VALUE, max, picked);
+    if (fifo) {
+      pickThrough(Long.MAX_VALUE, max, picked);
+      return;
+    }
+    picked.clear();
+    long last = lastSequence();
+    if (visibleCount(last) - reservedCount > max && isFair()) pickFairly(max, last, picked);
+    pickFrom = pickInOrder(pickFrom, last, max, picked);
   }
 
-  /** The same, among the messages up to that one. */
+  /** Whether its messages are indexed by group. */
+  boolean isFair() {
+    return fairOrder != null || context.stores.stream().labels().areIndexed(subject);
+  }
+
+  /** Whether its groups must be indexed before it takes a message that has one. */
+  boolean shouldBecomeFair() {
+    return !fifo && !isFair() && context.stores.version().isCurrent();
+  }
+
+  /** Left to the sweeper, so that a busy queue does not learn its noisy groups again and again. */
+  void dropFairOrderIfIdle() {
+    if (fairOrder != null && (visibleCount() == 0 || !context.stores.isLeader())) fairOrder = null;
+  }
+
+  /** A pick among the messages up to that one, with no regard to fairness. */
   void pickThrough(long through, int max, LongList picked) {
     picked.clear();
     long last = Math.min(through, lastSequence());
@@ -173,9 +199,35 @@ final class QueueView extends CommittedView implements Prefetchable {
     return super.newOverflow();
   }
 
-  @Override
+  /** A message that was picked or reserved can be picked again. */
   void offer(long sequence) {
     pickFrom = Math.min(pickFrom, sequence);
+    if (fairOrder != null) fairOrder.giveBack(sequence);
+  }
+
+  @Override
+  void offerNewlyVisible(long sequence) {
+    pickFrom = Math.min(pickFrom, sequence);
+    if (fairOrder != null) fairOrder.becameVisible(sequence);
+  }
+
+  @Override
+  void offerAllFrom(long sequence) {
+    pickFrom = Math.min(pickFrom, sequence);
+    fairOrder = null;
+  }
+
+  /** Whether a pick would find something. It overwrites the list. */
+  boolean hasFree(LongList scratch) {
+    pickThrough(Long.MAX_VALUE, 1, scratch);
+    if (scratch.isEmpty()) return false;
+    pickFrom = Math.min(pickFrom, scratch.getLong(0));
+    return true;
+  }
+
+  @Override
+  public boolean isFree(long sequence) {
+    return isVisible(sequence) && !isReserved(sequence) && !isMovePutOff(sequence);
   }
 
   boolean isReserved(long sequence) {
@@ -242,7 +294,8 @@ final class QueueView extends CommittedView implements Prefetchable {
         waitingBytes
             + Math.max(0L, reservedCount - freeClaims) * CLAIM_BYTES
             + (overflow == null ? 0 : overflow.heapBytes())
-            + (groups == null ? 0 : groups.heapBytes());
+            + (groups == null ? 0 : groups.heapBytes())
+            + (fairOrder == null ? 0 : fairOrder.heapBytes());
     setCharge(discarded ? 0 : bytes);
   }
 
@@ -251,13 +304,21 @@ final class QueueView extends CommittedView implements Prefetchable {
     setCharge(0);
   }
 
+  private void pickFairly(int max, long last, LongList picked) {
+    if (fairOrder == null)
+      fairOrder = new FairOrder(this, context.stores.stream().labels(), subject, tailAfter() + 1);
+    fairOrder.pick(max, last, picked);
+    recharge();
+  }
+
   /** Returns where to go on. */
   @CanIgnoreReturnValue
   private long pickInOrder(long from, long last, int max, LongList picked) {
     while (picked.size() < max) {
       long sequence = nextVisible(from);
       if (sequence > last) break;
-      if (!isReserved(sequence) && !isMovePutOff(sequence)) picked.add(sequence);
+      if (!isReserved(sequence) && !isMovePutOff(sequence) && !picked.contains(sequence))
+        picked.add(sequence);
       from = sequence + 1;
     }
     return from;

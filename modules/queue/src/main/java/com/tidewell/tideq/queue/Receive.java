@@ -186,11 +186,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
 
   /** The answer says nothing that a client sees, so it needs no barrier. */
   private boolean tryToNotify(QueueView view) {
-    if (roomInFlight(view) <= 0) return false;
-    var picked = shard().workspace().picked;
-    view.pick(1, picked);
-    if (picked.isEmpty()) return false;
-    view.offer(picked.getLong(0));
+    if (roomInFlight(view) <= 0 || !view.hasFree(shard().workspace().picked)) return false;
     shard().waitingRooms().leave(this);
     reply(NO_MESSAGES);
     return true;

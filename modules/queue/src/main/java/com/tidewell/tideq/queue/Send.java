@@ -26,14 +26,18 @@ final class Send extends Operation implements Stream.AppendListener, Encodable {
   private int count;
   private int outcomes;
   private boolean delays;
+  private boolean hasGroups;
 
   /** Whether the tenant has no memory for delays, so that only a resend can be answered. */
   private boolean onlyLooksUp;
 
   Send read(CallHead head, Decoder call, Workspace work) {
     delays = false;
-    for (var reader = work.sendReader.open(head, call); reader.next(); )
+    hasGroups = false;
+    for (var reader = work.sendReader.open(head, call); reader.next(); ) {
       delays |= SentTag.delaySeconds(reader.tag()) > 0;
+      hasGroups |= Tag.group(reader.tag()) != 0;
+    }
     work.sendReader.forget();
     messages = call;
     count = head.count();
@@ -53,6 +57,8 @@ final class Send extends Operation implements Stream.AppendListener, Encodable {
     onlyLooksUp = delays && !shard().admission().mayGrow(view);
     if (count == 0) {
       reply(this);
+    } else if (hasGroups && view.shouldBecomeFair()) {
+      shard().stores().indexGroups(subject(), ifSure(this::enterWithoutExpiry));
     } else if (!delays || onlyLooksUp || view.profile().delaysFrom() != 0) {
       append();
     } else {

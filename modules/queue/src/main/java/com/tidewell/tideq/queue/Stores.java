@@ -206,6 +206,13 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
     raiseFloor(subject, sequence, both.slot(1));
   }
 
+  /** False means "not known". */
+  void indexGroups(long subject, Consumer<Boolean> done) {
+    stream
+        .labels()
+        .beginIndex(subject, outcome -> done.accept(outcome instanceof StreamOutcome.Done));
+  }
+
   void release(List<Stream.Range> ranges, Consumer<StreamOutcome> done) {
     stream.release(ranges, position(state.replica()), done);
   }

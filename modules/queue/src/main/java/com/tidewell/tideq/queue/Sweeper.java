@@ -124,6 +124,7 @@ final class Sweeper {
         stores.isLeader() ? lead(view, releases, budget) : follow(view, releases, budget);
     idleMillis = Math.min(idleMillis, forgetOldAttempts(view));
     view.dropOverflowIfEmpty();
+    view.dropFairOrderIfIdle();
     view.recharge();
     if (view.isBehindTime()) return 0;
     return view.isDropped() ? Math.min(idleMillis, DROPPED_REVISIT_MILLIS) : idleMillis;

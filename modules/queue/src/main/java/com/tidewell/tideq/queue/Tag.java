@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * gateway writes a sent message's, as a {@link SentTag}.
  *
  * <pre>
- * bits 63-24  FIFO group hash, or 0
+ * bits 63-24  group hash, or 0
  * bits 23-12  hash of a dead letter's ID, or 0
  * bit  11     the body begins with an {@link Envelope}: the message was moved here
  * bits 10-0   delay in seconds; for a moved message, which has none, its earlier receives

@@ -60,6 +60,12 @@ class SimulationTest {
   }
 
   @Test
+  void promisesHoldInFairQueues() {
+    assertThat(passing(Workload.FIRST_WIDE_SEED + Workload.FIRST_GROUPED_SEED, 60).tally())
+        .containsKey("quiet groups served");
+  }
+
+  @Test
   void promisesHoldBesideATenantThatFloods() {
     assertThat(passing(Workload.FIRST_FLOODING_SEED, 50).tally())
         .containsKeys(

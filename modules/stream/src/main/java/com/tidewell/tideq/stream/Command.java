@@ -22,6 +22,7 @@ sealed interface Command extends Encodable
         Command.Seal,
         Command.Release,
         Command.Close,
+        Command.IndexLabels,
         Command.Tick {
   /** The first byte of a command. The former kinds are those of formats 1 and 2. */
   enum Kind {
@@ -41,10 +42,11 @@ sealed interface Command extends Encodable
     DOUBTFUL_RETRY_MARK,
     /** From format 7, for a mark that leaves one of the {@link MarkRecords}. */
     RECORDED_MARK,
-    /** From format 7, as are the next two. */
+    /** From format 7, as are all that follow. */
     CLOSE,
     APPEND_TO_INBOX,
-    FORGET;
+    FORGET,
+    INDEX_LABELS;
 
     private static final Kind[] ALL = values();
   }
@@ -177,6 +179,14 @@ sealed interface Command extends Encodable
     }
   }
 
+  /** See {@link Labels#beginIndex}. */
+  record IndexLabels(long subject) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.INDEX_LABELS).number(subject);
+    }
+  }
+
   /** Brings log time to a quiet stream, so that its dedup keys expire on time. */
   record Tick() implements Command {
     @Override
@@ -205,6 +215,7 @@ sealed interface Command extends Encodable
       case SEAL -> new Seal(in.number());
       case RELEASE -> new Release(in.number(), in.list(Command::decodeRange));
       case CLOSE -> new Close(in.number(), in.number());
+      case INDEX_LABELS -> new IndexLabels(in.number());
       case TICK -> new Tick();
     };
   }

@@ -32,12 +32,14 @@ final class MessageIndex {
   private final RowWriter rows;
   private final RowCache<Subject> subjects;
   private final RowCache<IndexPage> closedPages;
+  private final LabelIndex labels;
   private long losses;
 
   MessageIndex(Pages table, long cacheBytes) {
     this.table = table;
     cells = new ArrayPool(cacheBytes / 8);
     rows = new RowWriter(table);
+    labels = new LabelIndex(table, cacheBytes / 8);
     var row = table.get(RowKind.LOSSES.key());
     losses = row == null ? 0 : new Decoder(row).number();
     subjects =
@@ -80,6 +82,8 @@ final class MessageIndex {
     }
     subject.tail.put(PageId.slotOf(sequence), timeMillis, tag, bodyBytes, checksum, cells);
     subject.heldBytes += bodyBytes;
+    if (sequence >= subject.labelledFrom)
+      labels.add(subject.id, sequence, subject.label(sequence, tag));
     subjects.changed(subject);
     return sequence;
   }
@@ -129,6 +133,15 @@ final class MessageIndex {
     if (version <= subject.fencedVersion) return;
     subject.fencedVersion = version;
     subjects.changed(subject);
+  }
+
+  void indexLabels(Subject subject) {
+    subject.labelledFrom = Math.min(subject.labelledFrom, subject.last + 1);
+    subjects.changed(subject);
+  }
+
+  LabelIndex labels() {
+    return labels;
   }
 
   void seal(Subject subject) {
@@ -229,11 +242,16 @@ final class MessageIndex {
   void save() {
     subjects.writeBack();
     closedPages.writeBack();
+    labels.save();
   }
 
   private void clear(Subject subject, IndexPage page, long slots) {
     for (long rest = slots; rest != 0; rest &= rest - 1) {
-      subject.heldBytes -= page.bodyBytes(SlotPage.firstOf(rest));
+      int slot = SlotPage.firstOf(rest);
+      subject.heldBytes -= page.bodyBytes(slot);
+      long sequence = page.number * PageId.SLOTS + slot;
+      if (sequence >= subject.labelledFrom)
+        labels.remove(subject.id, sequence, subject.label(sequence, page.tag(slot)));
     }
     page.clear(slots, cells);
     if (page.number == subject.tailNumber()) return;
@@ -256,7 +274,8 @@ final class MessageIndex {
     return subject.last + 1;
   }
 
-  private IndexPage page(Subject subject, long number) {
+  /** For reading only, and only until the next call. */
+  IndexPage page(Subject subject, long number) {
     if (number >= subject.tailNumber()) return subject.tail;
     return closedPages.get(subject.id, number);
   }

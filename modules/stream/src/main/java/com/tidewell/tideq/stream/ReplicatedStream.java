@@ -34,6 +34,7 @@ public final class ReplicatedStream implements Stream {
   private final StreamMachine machine;
   private final Replica<PendingWrite> replica;
   private final Appender appender;
+  private final Labels labels;
 
   public ReplicatedStream(GroupHost host) {
     this(host, StreamSettings.defaults());
@@ -46,6 +47,7 @@ public final class ReplicatedStream implements Stream {
   /** The hosts are the nodes that run a replica now, be they members of the group or not. */
   public ReplicatedStream(GroupHost host, StreamSettings settings, Supplier<List<Integer>> hosts) {
     context = new StreamContext(host, settings, hosts);
+    labels = new Labels(this, context);
     fetcher = new BodyFetcher(context);
     mender = new Mender(context, fetcher);
     reader = new BodyReader(context, fetcher, mender);
@@ -107,6 +109,11 @@ public final class ReplicatedStream implements Stream {
         (number, content) -> new Command.AppendOnce(subject, source, number, content),
         deadlineMillis,
         done);
+  }
+
+  @Override
+  public Labels labels() {
+    return labels;
   }
 
   @Override

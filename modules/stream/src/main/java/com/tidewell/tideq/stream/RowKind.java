@@ -13,6 +13,7 @@ enum RowKind {
   DEDUP_BOUNDS('B'),
   DEDUP_ENTRIES('D'),
   EPOCH('E'),
+  LABELS('G'),
   INDEX_PAGE('I'),
   SUBJECT('J'),
   LOSSES('L'),

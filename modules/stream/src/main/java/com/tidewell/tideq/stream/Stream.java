@@ -167,6 +167,8 @@ public interface Stream {
   /** Only a replica whose {@linkplain Replica#version version} is current may write to it. */
   Inbox inbox();
 
+  Labels labels();
+
   /**
    * Gives the subject's last sequence number, and the same one to every retry of the key. A
    * doubtful key is refused during the {@linkplain AttemptTag#lockOutSeconds lock-out} that follows

@@ -140,6 +140,10 @@ final class StreamState {
           table.put(RowKind.CLOSED_THROUGH.key(id, 0), numberRow(through));
         yield new Done(through, false);
       }
+      case Command.IndexLabels(long id) -> {
+        index.indexLabels(index.subject(id));
+        yield new Done(0, false);
+      }
       case Command.Tick _ -> new Done(0, false);
     };
   }

@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A subject's replicated row. It holds the newest index page, so an append changes one row. */
 final class Subject extends RowCache.Row implements Encodable {
+  static final long NEVER = Long.MAX_VALUE;
+
+  private static final int SEALED = 1;
+  private static final int LABELLED = 2;
+  private static final int BITS_BELOW_LABEL = 24;
+
   final long id;
   long last;
 
@@ -18,6 +24,9 @@ final class Subject extends RowCache.Row implements Encodable {
   long heldBytes;
   long fencedVersion;
   boolean sealed;
+
+  /** The first message that the {@link LabelIndex} counts. */
+  long labelledFrom = NEVER;
 
   /** The page of {@link #last}. */
   IndexPage tail;
@@ -42,7 +51,9 @@ final class Subject extends RowCache.Row implements Encodable {
     subject.floor = subject.last - in.number();
     subject.heldBytes = in.number();
     subject.fencedVersion = in.number();
-    subject.sealed = in.bool();
+    int flags = in.u8();
+    subject.sealed = (flags & SEALED) != 0;
+    if ((flags & LABELLED) != 0) subject.labelledFrom = in.number();
     subject.tail = new IndexPage(PageId.of(id, subject.last));
     subject.tail.readFrom(in);
     subject.setSerials(Serials.decode(in));
@@ -51,8 +62,15 @@ final class Subject extends RowCache.Row implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.number(last).number(last - floor).number(heldBytes).number(fencedVersion).bool(sealed);
+    out.number(last).number(last - floor).number(heldBytes).number(fencedVersion);
+    out.u8((sealed ? SEALED : 0) | (labelledFrom == NEVER ? 0 : LABELLED));
+    if (labelledFrom != NEVER) out.number(labelledFrom);
     out.value(tail).value(serials);
+  }
+
+  /** See {@link Labels}. */
+  long label(long sequence, long tag) {
+    return sequence < labelledFrom ? 0 : tag >>> BITS_BELOW_LABEL;
   }
 
   long serial(long sequence) {
@@ -86,7 +104,7 @@ final class Subject extends RowCache.Row implements Encodable {
 
   @Override
   int heapBytes() {
-    return 112 + tail.heapBytes() + (spanFirst == 0 ? 0 : serials.heapBytes());
+    return 120 + tail.heapBytes() + (spanFirst == 0 ? 0 : serials.heapBytes());
   }
 
   private void setSerials(Serials next) {

@@ -79,7 +79,10 @@ final class Send extends EntryAction<SendEntry> {
     entry.obstacle = entry.sizeBytes > route.maxMessageBytes() ? tooLong(route) : noKey;
     if (entry.obstacle != null
         && (!entry.mayBeResent || entry.sizeBytes > Limits.MAX_MESSAGE_BYTES)) throw entry.obstacle;
-    long group = route.isFifo() ? keys.group(payload.groupId) : 0;
+    boolean isGrouped =
+        route.isFifo()
+            || (!payload.groupId.isEmpty() && exchange.context().backend().version().isCurrent());
+    long group = isGrouped ? keys.group(payload.groupId) : 0;
     draft.tag = SentTag.of(group, delaySeconds(draft, route));
     payload.sentWallMillis = exchange.wallMillis();
     payload.sender = exchange.account();

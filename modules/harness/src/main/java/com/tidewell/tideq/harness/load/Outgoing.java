@@ -79,7 +79,8 @@ public record Outgoing(long key, int bodyChars, boolean hasDedupId, int delaySec
     if (delaySeconds > 0) {
       request.put("DelaySeconds", delaySeconds);
     }
-    if (queue.declared().fifo()) {
+    // Every other standard queue is a fair one.
+    if (queue.declared().fifo() || queue.declared().queue() % 2 == 1) {
       request.put("MessageGroupId", "group-" + group());
     }
     return request;

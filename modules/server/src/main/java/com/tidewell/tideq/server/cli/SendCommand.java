@@ -29,7 +29,10 @@ final class SendCommand extends Subcommand implements Callable<Integer> {
       description = "Standard input if it is left out.")
   private @Nullable String body;
 
-  @Option(names = "--group", paramLabel = "ID", description = "Its group, in a FIFO queue.")
+  @Option(
+      names = "--group",
+      paramLabel = "ID",
+      description = "Its group, for FIFO order or fairness.")
   private @Nullable String group;
 
   @Option(

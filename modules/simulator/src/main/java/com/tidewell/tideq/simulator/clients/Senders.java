@@ -62,8 +62,9 @@ final class Senders {
   private Letter write(TestQueue queue, DedupKey dedupKey) {
     boolean fifo = queue.declared().fifo();
     int delaySeconds = !fifo && dice.oneIn(8) ? dice.between(1, 4) : 0;
+    boolean grouped = fifo || (Workload.hasGroups(client.world()) && !dice.oneIn(3));
     return Letter.write(
-        ++lastKey, dedupKey, fifo ? dice.between(1, GROUPS) : 0, delaySeconds, dice);
+        ++lastKey, dedupKey, grouped ? dice.between(1, GROUPS) : 0, delaySeconds, dice);
   }
 
   private void attempt(Batch batch) {

@@ -25,6 +25,9 @@ public final class Workload {
   /** The million seeds from this one on have a second tenant, which floods. */
   public static final long FIRST_FLOODING_SEED = 9_000_000;
 
+  /** In each million seeds, those from this one on give standard queues' messages groups. */
+  public static final long FIRST_GROUPED_SEED = 500_000;
+
   private final World world;
   private final Dice dice;
   private final History history;
@@ -42,6 +45,7 @@ public final class Workload {
   private @Nullable Redrives redrives;
   private @Nullable LeaseHoarder leaseHoarder;
   private @Nullable Flooder flooder;
+  private @Nullable QuietGroups quietGroups;
   private @Nullable CatalogFiller catalogFiller;
   private final Map<TestQueue, Widening> widenings = new HashMap<>();
   private int gapMicros;
@@ -58,6 +62,10 @@ public final class Workload {
     inspectors = new Inspectors(client);
     tenant = new Tenant(client);
     busyGapMicros = dice.between(20_000, 80_000);
+  }
+
+  static boolean hasGroups(World world) {
+    return world.simulation.seed() % 1_000_000 >= FIRST_GROUPED_SEED;
   }
 
   public void createQueues() {
@@ -84,6 +92,10 @@ public final class Workload {
       catalogFiller = new CatalogFiller(client);
       catalogFiller.begin();
       weigh(20, catalogFiller::act);
+    }
+    if (hasGroups(world) && world.isFinalized() && dice.oneIn(3)) {
+      quietGroups = new QuietGroups(client, tenant);
+      weigh(30, quietGroups::act);
     }
     weigh(dice.between(2, 12), senders::resend);
     weigh(dice.between(2, 12), workers::useOldReceipt);
@@ -173,6 +185,7 @@ public final class Workload {
           });
       history.add(new Event.Drained(queue.id()));
     }
+    if (quietGroups != null) quietGroups.drain();
     if (leaseHoarder != null) leaseHoarder.leave();
     if (flooder != null) flooder.drainAndCheck();
     awaitAnswers();

@@ -67,6 +67,13 @@ public final class World {
     undoneNanos.add(Range.closedOpen(backupNanos, nowNanos()));
   }
 
+  /** Whether every node is up, and on this build's version. */
+  public boolean isFinalized() {
+    return machines.stream()
+        .map(Machine::boot)
+        .allMatch(boot -> boot.isListening() && boot.node().backend(0).version().isCurrent());
+  }
+
   /** Whether a restore has undone what the nodes that ran at that time did. */
   public boolean isUndone(long nanos) {
     return undoneNanos.contains(nanos);

@@ -1,0 +1,82 @@
+package com.tidewell.tideq.simulator.clients;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Bytes;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Sends messages behind another group's backlog, and sees that the next few receives take them. */
+final class QuietGroups {
+  private static final String QUEUE = "shared";
+  private static final long NOISY = 1;
+  private static final int NOISY_BATCHES = 110;
+  private static final int BATCH = 10;
+  private static final int RECEIVES = 3;
+
+  private final Client client;
+  private long lastGroup = NOISY;
+  private boolean busy;
+
+  /** It is repeated until its call succeeds. */
+  private Runnable step = this::sendQuiet;
+
+  QuietGroups(Client client, Tenant tenant) {
+    this.client = client;
+    tenant.create(QUEUE, Tenant.rules(false, null));
+    for (int batch = 0; batch < NOISY_BATCHES; batch++) {
+      var messages = IntStream.range(0, BATCH).mapToObj(_ -> message(NOISY)).toList();
+      var _ = client.wire().insist(QUEUE, new Call.Send(messages));
+    }
+  }
+
+  void act() {
+    if (!busy) step.run();
+  }
+
+  void drain() {
+    var _ = client.wire().insist(QUEUE, new Call.Purge(Letter.newDedupKey(client.dice())));
+  }
+
+  private void sendQuiet() {
+    var send = new Call.Send(List.of(message(++lastGroup)));
+    step = () -> call(send, sent -> receive(RECEIVES, sent.sequences().getFirst()));
+  }
+
+  /** Nothing is deleted, so the backlog lasts. */
+  private void receive(int left, long serial) {
+    step =
+        left == 0
+            ? () -> call(new Call.Get(serial), this::demandReceived)
+            : () ->
+                call(
+                    new Call.Receive(
+                        BATCH, 1, 0, client.world().simulation.random().nextLong(), false),
+                    _ -> receive(left - 1, serial));
+  }
+
+  private void demandReceived(Reply.Messages found) {
+    if (found.messages().stream().anyMatch(message -> message.receiveCount() == 0))
+      throw new AssertionError("fairness: a quiet group waits behind a backlog: " + found);
+    client.world().trace.count("quiet groups served", found.messages().size());
+    sendQuiet();
+  }
+
+  private <R extends Reply> void call(Call<R> call, Consumer<R> next) {
+    busy = true;
+    client
+        .wire()
+        .call(
+            QUEUE,
+            call,
+            answer -> {
+              busy = false;
+              if (answer.ok()) next.accept(answer.get());
+            });
+  }
+
+  private Call.Outgoing message(long group) {
+    return new Call.Outgoing(Letter.newDedupKey(client.dice()), 0, group, Bytes.utf8("m"));
+  }
+}
