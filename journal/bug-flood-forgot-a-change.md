@@ -37,4 +37,19 @@ Only the last of these was built. The figures are worked out, not measured.
 Notes used to expire only in a client's call, whose signature had just vouched for the node's wall clock. The leader that removes pages has no such check, and one jump of its clock would have removed them all.
 So it also counts, on its monotonic clock, from the newest note. After all nodes have been down, a tenant that was being refused may so wait out the rest of its half hour, unless anyone else makes a change.
 
+## Measured
+
+Three nodes and the client shared 14 cores, and the disk was shared with other work. One tenant called over 192 connections, with unique IDs. Old and new alternated.
+
+| Load | Before | After |
+|---|---|---|
+| 60,000 creations | 17.4, 18.3, 16.4 s | 13.7, 14.5, 17.3 s |
+| Then 30,000 queues made and deleted | 21.2, 15.4, 21.0 s | 16.8, 15.6, 17.3 s |
+| The nodes' CPU for those | 77, 78, 94 s | 93, 90, 85 s |
+| 100,000 queues made and deleted | 80, 158 s | 114, 94 s |
+| The nodes' CPU for those | 315, 359 s | 339, 331 s |
+| A deletion from before them, retried | Deleted the next queue, both times | Did nothing |
+
+The differences are within the noise. 500,000 notes added 17.7 MB to a node's live heap, or 35 bytes each.
+
 **Tests.** `RetriedChangeTest.aFloodOfChangesMakesNoRetriedDeleteANewOne` failed before. `FloodOfChangesTest` has the refusal, the neighbour, a restart, expiry, a jump of the clocks and the upgrade.

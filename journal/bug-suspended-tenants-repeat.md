@@ -1,10 +1,10 @@
 # A suspended tenant's unmarked repeat is refused though it took effect
 
-**Open** for a call with an invocation ID. With none it is a [limit](../docs/guarantees.md#retries). A numbered retry gets 503, as it should.
+**Fixed** for a call with an invocation ID, but for a receive. With no ID it is a [limit](../docs/guarantees.md#retries). A numbered retry gets 503, as it should.
 
 **Found by** a review of the manual, which called all of it a limit and had no proof.
 
-**Cause.** The gateway refuses a suspended tenant just after it has checked the signature, before any action can [look for a trace](bug-refusal-after-unmarked-attempt.md).
+**Cause.** The gateway refused a suspended tenant just after it had checked the signature, before any action could [look for a trace](bug-refusal-after-unmarked-attempt.md).
 The repeat has no effect, so nothing is lost or undone. But its 403 says that the call did nothing, and an application that believes it may send the job again once the tenant is resumed.
 
 ## The two histories
@@ -18,12 +18,17 @@ So there is no proof for a call with an ID.
 
 ## Options
 
-None was built.
+Only the last was built.
 
 | Option | Why not |
 |---|---|
 | Answer 503 to every call of a suspended tenant that may write | It is complete, and a few lines. But the manual promises `AccessDenied`. SDKs would retry each call, so suspending a flood would multiply its calls, and a balancer that counts 5xx would take sound nodes from other tenants. |
 | Do so only for requests that were signed before the suspension | A client's clock may be 15 minutes ahead, so either some repeats are missed, or it is the first option for 15 minutes. |
-| Look for the call's trace, for 315 s after a suspension | It is the right fix. Sends and changes of the catalog have such a look-up, behind the check that refuses them. Deletes, changes of visibility, purges and move tasks each need a new call to their shard that only looks. |
+| Look for every call's trace | Deletes, changes of visibility, purges and move tasks would each need a new call to their shard that only looks. |
+| **Sends and changes of the catalog look for their traces, and other writes get 503** | Chosen, for 2,115 s after the suspension. Those look-ups were there. A tenant that can receive nothing soon has nothing to delete. |
 
-**Test.** `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotRefusedForItsTenantsSuspension` is expected to fail.
+**What is left.** A receive still gets 403, so that workers learn why they are idle. If it is a repeat, its first copy's messages stay hidden for one timeout, and their receive counts have risen.
+
+**Cost.** Meanwhile each send with an ID asks its shard, 8 at a time on a loop, and those past 256 in line get 503. A node that starts cannot tell a suspension's age, and begins the count again.
+
+**Tests.** `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotRefusedForItsTenantsSuspension` failed before, and those after it cover the other actions. `SendToDeletedQueueTest` has the cluster's side.

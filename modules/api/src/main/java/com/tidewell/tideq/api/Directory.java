@@ -140,12 +140,13 @@ public interface Directory {
 
   /**
    * Whether one of these sends may have been stored under that name, in a queue that has been
-   * deleted or changed lately. It is also true if a shard does not say at once.
+   * deleted or changed lately, or whose owner or sender has just been suspended. It is also true if
+   * a shard does not say at once.
    *
    * @param keysFor gives their keys in the queue with that first subject, during this call
    */
   CompletableFuture<Boolean> mayHaveStored(
-      long account, String name, LongFunction<List<DedupKey>> keysFor);
+      long sender, long account, String name, LongFunction<List<DedupKey>> keysFor);
 
   /** The account's queues whose names have the prefix and sort after {@code afterName}. */
   CompletableFuture<List<Queue>> list(long account, String prefix, String afterName, int max);

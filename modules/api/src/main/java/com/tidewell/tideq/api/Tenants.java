@@ -36,6 +36,12 @@ public interface Tenants {
   /** As far as this node's copy knows. */
   @Nullable Tenant withAccount(long account);
 
+  /** Whether it is suspended, and a request from before that may still have a valid signature. */
+  boolean wasSuspendedLately(long account);
+
+  /** Whether this node's copy has the note of a change that succeeded, and may be that call. */
+  boolean mayHaveSucceeded(CallStamp call);
+
   /** Answers from this node's copy if it can. Only a quorum can say NO_SUCH_KEY. */
   default CompletableFuture<Access> find(String keyId) {
     return find(keyId, 0);

@@ -7,6 +7,10 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +70,7 @@ class SendToDeletedQueueTest {
     var keys = LongStream.range(0, 10).mapToObj(i -> new DedupKey(77, i, 0)).toList();
 
     boolean isInDoubt =
-        mixed.on(1, node -> node.directory().mayHaveStored(ACCOUNT, "jobs", _ -> keys));
+        mixed.on(1, node -> node.directory().mayHaveStored(ACCOUNT, ACCOUNT, "jobs", _ -> keys));
 
     assertThat(isInDoubt).isFalse();
   }
@@ -93,6 +97,26 @@ class SendToDeletedQueueTest {
   }
 
   @Test
+  void aQueueTellsAfterItsOwnersSuspensionUntilNoSignatureFromBeforeIsValid() {
+    var key = new TenantKey("KEY", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(3, node -> node.tenants().create(new Tenant("acme", ACCOUNT), key));
+    var next = cluster.create(3, "jobs");
+    cluster.simulation.runFor(400_000);
+    cluster.finish(cluster.call(3, next, send));
+    var tenants = cluster.node(3).backend(0).tenants();
+
+    cluster.on(
+        3, node -> node.tenants().update("acme", old -> old.with(Tenant.State.SUSPENDED), null));
+
+    assertThat(cluster.finish(ask(sent))).isTrue();
+    assertThat(cluster.finish(ask(UNSENT))).isFalse();
+    cluster.simulation.runFor(2_100_000);
+    assertThat(tenants.wasSuspendedLately(ACCOUNT)).isTrue();
+    cluster.simulation.runFor(20_000);
+    assertThat(tenants.wasSuspendedLately(ACCOUNT)).isFalse();
+  }
+
+  @Test
   void eachOfABurstOfSendsGetsItsOwnAnswer() {
     var keys = IntStream.range(0, 200).mapToObj(i -> i % 2 == 0 ? sent : UNSENT).toList();
 
@@ -114,6 +138,6 @@ class SendToDeletedQueueTest {
 
   private CompletableFuture<Boolean> ask(DedupKey... keys) {
     return cluster.begin(
-        3, node -> node.directory().mayHaveStored(ACCOUNT, "jobs", _ -> List.of(keys)));
+        3, node -> node.directory().mayHaveStored(ACCOUNT, ACCOUNT, "jobs", _ -> List.of(keys)));
   }
 }

@@ -10,11 +10,13 @@ import com.tidewell.tideq.gateway.http.HttpService;
 import com.tidewell.tideq.gateway.http.MemoryBudget;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
+import com.tidewell.tideq.gateway.message.Invocation;
 import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Callers;
 import com.tidewell.tideq.gateway.tenancy.QuotaGate;
 import com.tidewell.tideq.gateway.tenancy.Usage;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -204,7 +206,7 @@ final class Dispatcher implements HttpService {
     try {
       checker.verify(signed.signature, call.bodyArray(), call.bodyLength(), caller.secret());
       call.markSigned(caller.account());
-      gate.checkStanding(caller);
+      checkStanding(call, caller);
     } catch (RuntimeException e) {
       turnAway(signed, e);
       return;
@@ -214,6 +216,18 @@ final class Dispatcher implements HttpService {
     } catch (Error fatal) {
       // Above this is Netty or a future, and either would swallow it.
       failures.stopNode(fatal);
+    }
+  }
+
+  /** A call that may repeat one from before its tenant's suspension is refused by its action. */
+  private void checkStanding(HttpCall call, Caller caller) {
+    try {
+      gate.checkStanding(caller);
+    } catch (SqsException refusal) {
+      if (refusal.error() != SqsError.ACCESS_DENIED
+          || caller.isActive()
+          || !Invocation.mayBeUnmarkedRepeat(call.headers())
+          || !backend.tenants().wasSuspendedLately(caller.account())) throw refusal;
     }
   }
 

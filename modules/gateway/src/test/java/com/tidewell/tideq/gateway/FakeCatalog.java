@@ -207,7 +207,7 @@ final class FakeCatalog implements Directory, Admin {
 
   @Override
   public CompletableFuture<Boolean> mayHaveStored(
-      long account, String name, LongFunction<List<DedupKey>> keysFor) {
+      long sender, long account, String name, LongFunction<List<DedupKey>> keysFor) {
     return completedFuture(
         keysFor.apply(lastSubject).stream()
             .anyMatch(key ->

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tenants and keys in memory. Changes other than creation are tested against the real catalog. */
 final class FakeTenants implements Tenants {
+  /** The changes that are said to have succeeded. */
+  List<CallStamp> noted = List.of();
+
   private final Vault vault = new Vault(TestNode.SECRET);
   private final Map<Long, Tenant> tenants = new HashMap<>();
   private final Map<String, TenantKey> keys = new HashMap<>();
@@ -93,6 +96,17 @@ final class FakeTenants implements Tenants {
   @Override
   public @Nullable Tenant withAccount(long account) {
     return tenants.get(account);
+  }
+
+  @Override
+  public boolean wasSuspendedLately(long account) {
+    var tenant = tenants.get(account);
+    return tenant != null && tenant.state() == Tenant.State.SUSPENDED;
+  }
+
+  @Override
+  public boolean mayHaveSucceeded(CallStamp call) {
+    return noted.stream().anyMatch(note -> note.hash() == call.hash());
   }
 
   @Override

@@ -8,7 +8,6 @@ import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -446,13 +445,75 @@ class RetriesTest {
   }
 
   @Test
-  @KnownBug("A suspended tenant's unmarked repeat gets 403 though its first copy took effect")
   void anUnmarkedRepeatOfAStoredSendIsNotRefusedForItsTenantsSuspension() {
     String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
     assertThat(node.exchange(send).status()).isEqualTo(200);
-    node.tenants.change(FakeCatalog.TENANT, tenant -> tenant.with(Tenant.State.SUSPENDED));
+    var sent = List.copyOf(node.shards.sentKeys());
+    node.catalog.formerSends = sent;
+    suspend();
 
     assertThat(node.exchange(send).status()).isEqualTo(503);
+    String other = "{'QueueUrl':'jobs','MessageBody':'new'}";
+    assertThat(node.call("SendMessage", other, attempt(BOTO, 1)).status()).isEqualTo(403);
+    assertThat(node.shards.sentKeys()).isEqualTo(sent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CreateQueue",
+        "DeleteQueue",
+        "SetQueueAttributes",
+        "TagQueue",
+        "UntagQueue",
+        "AddPermission"
+      })
+  void aSuspendedTenantsChangeIsNotMadeAndIsRefusedOnlyIfItHasNoNote(String action) {
+    String fields =
+        "{'QueueUrl':'jobs','QueueName':'new','Attributes':{'DelaySeconds':'1'},'Tags':{'a':'b'},"
+            + "'TagKeys':['a'],'Label':'a','AWSAccountIds':['444455556666'],'Actions':['*']}";
+    String change = node.request(action, fields, attempt(BOTO, 1));
+    assertThat(node.exchange(change).status()).isEqualTo(200);
+    var stamps = action.equals("CreateQueue") ? node.catalog.creations : node.catalog.stamps;
+    var made = List.copyOf(stamps);
+    suspend();
+
+    assertThat(node.exchange(change).status()).isEqualTo(403);
+    node.tenants.noted = made;
+    assertThat(node.exchange(change).status()).isEqualTo(503);
+    assertThat(stamps).isEqualTo(made);
+  }
+
+  @Test
+  void aSuspendedTenantDeletesNoQueue() {
+    suspend();
+
+    assertThat(node.call("DeleteQueue", JOBS, attempt(BOTO, 1)).status()).isEqualTo(403);
+    assertThat(node.catalog.stamps).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DeleteMessage, 503",
+    "ChangeMessageVisibilityBatch, 503",
+    "PurgeQueue, 503",
+    "StartMessageMoveTask, 503",
+    "ListQueues, 403",
+    "GetQueueUrl, 403",
+    "ReceiveMessage, 403"
+  })
+  void aSuspendedTenantsOtherCallsAreInDoubtIfTheyWriteAndHaveAnId(String action, int status) {
+    suspend();
+
+    var answer = node.call(action, JOBS, attempt(BOTO, 1));
+
+    assertThat(answer.status()).isEqualTo(status);
+    assertThat(answer.body()).contains("AccessDenied", "suspended");
+    assertThat(node.call(action, JOBS, NO_ID).status()).isEqualTo(403);
+  }
+
+  private void suspend() {
+    node.tenants.change(FakeCatalog.TENANT, tenant -> tenant.with(Tenant.State.SUSPENDED));
   }
 
   @Test

@@ -2,6 +2,8 @@ package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
   private static final long ANSWER_MILLIS = 1_500;
 
+  /** The longest life of a signature, and a dedup window. */
+  private static final long REPEATS_SECONDS = 1_800 + AttemptTag.LOCK_OUT_SECONDS;
+
   /** Beyond every revision, and yet not that of a waiter which needs a barrier. */
   private static final long UNREACHED = Long.MAX_VALUE - 1;
 
@@ -52,7 +57,8 @@ public final class Catalog {
   private final Loop home;
   private final ClusterVersion version;
   private final Tables tables = new Tables();
-  private final RevisionAges ages = new RevisionAges();
+  private final RevisionAges ages = new RevisionAges(AttemptTag.LOCK_OUT_SECONDS);
+  private final RevisionAges tenantAges = new RevisionAges(REPEATS_SECONDS);
   private final Topology topology;
   private final Revocations revocations;
   private final int self;
@@ -116,6 +122,8 @@ public final class Catalog {
               }
             });
     restMillis = Math.max(5, founders.size() / 2);
+    tables.accounts.listen(
+        (account, _, _) -> tenantAges.see(tables.accounts.revisionOf(account), home.nowMillis()));
     tables.recentCalls.listen(
         (row, _, _) -> ages.see(tables.recentCalls.revisionOf(row), home.nowMillis()));
     tables.queues.listen((_, _, entry) -> {
@@ -165,6 +173,14 @@ public final class Catalog {
   /** A few seconds old. Safe for any thread. */
   public Usage usage() {
     return usage;
+  }
+
+  /** It errs toward true after a start. The time is the monotonic clock's. Safe for any thread. */
+  public boolean wasSuspendedLately(long account, long nowMillis) {
+    var tenant = tables.accounts.get(account);
+    return tenant != null
+        && tenant.state() == Tenant.State.SUSPENDED
+        && tenantAges.mayBeYoung(tables.accounts.revisionOf(account), nowMillis);
   }
 
   public NoteBudget notes() {

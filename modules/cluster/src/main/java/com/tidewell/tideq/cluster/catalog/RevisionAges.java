@@ -1,14 +1,12 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import com.tidewell.tideq.base.AttemptTag;
 import java.util.ArrayDeque;
 
 /**
- * Tells which revisions are surely older than a dedup window, with no wall clock: those that this
+ * Tells which revisions are surely older than a window of time, with no wall clock: those that this
  * process has known of for that long. Safe for any thread.
  */
 public final class RevisionAges {
-  private static final long WINDOW_MILLIS = 1000L * AttemptTag.LOCK_OUT_SECONDS;
   private static final long STEP_MILLIS = 1_000;
 
   private record Sighting(long revision, long byMillis) {}
@@ -16,7 +14,12 @@ public final class RevisionAges {
   /** The oldest first, and at most one a step. */
   private final ArrayDeque<Sighting> young = new ArrayDeque<>();
 
+  private final long windowMillis;
   private long oldThrough;
+
+  RevisionAges(long windowSeconds) {
+    windowMillis = 1000 * windowSeconds;
+  }
 
   synchronized void see(long revision, long nowMillis) {
     age(nowMillis);
@@ -27,14 +30,14 @@ public final class RevisionAges {
     young.add(new Sighting(revision, isSameStep ? last.byMillis : nowMillis + STEP_MILLIS));
   }
 
-  /** Whether that write may be of the last dedup window. The time is the monotonic clock's. */
+  /** Whether that write may be of the last window. The time is the monotonic clock's. */
   public synchronized boolean mayBeYoung(long revision, long nowMillis) {
     age(nowMillis);
     return revision > oldThrough;
   }
 
   private void age(long nowMillis) {
-    while (!young.isEmpty() && nowMillis - young.getFirst().byMillis > WINDOW_MILLIS)
+    while (!young.isEmpty() && nowMillis - young.getFirst().byMillis > windowMillis)
       oldThrough = Math.max(oldThrough, young.removeFirst().revision);
   }
 }

@@ -104,6 +104,17 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
+  public boolean wasSuspendedLately(long account) {
+    return catalog.wasSuspendedLately(account, loop.nowMillis());
+  }
+
+  @Override
+  public boolean mayHaveSucceeded(CallStamp call) {
+    return recent.findSuccess(call) != null
+        || RecentCalls.ofCreations(loop, catalog).findSuccess(call) != null;
+  }
+
+  @Override
   public CompletableFuture<Access> find(String keyId, long pinnedBytes) {
     return Job.startPinning(
         loop,

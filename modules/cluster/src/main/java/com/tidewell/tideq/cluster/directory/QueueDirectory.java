@@ -141,9 +141,18 @@ record QueueDirectory(
 
   @Override
   public CompletableFuture<Boolean> mayHaveStored(
-      long account, String name, LongFunction<List<DedupKey>> keysFor) {
+      long sender, long account, String name, LongFunction<List<DedupKey>> keysFor) {
     var key = new QueueName(account, name);
-    return sends.mayHaveStored(calls.formerQueues(key), routes.known(key), keysFor);
+    var present = routes.known(key);
+    boolean followsSuspension =
+        catalog.wasSuspendedLately(sender, loop.nowMillis())
+            || catalog.wasSuspendedLately(account, loop.nowMillis());
+    // A queue that is being changed has no route to ask by.
+    if (followsSuspension
+        && sender == account
+        && present == null
+        && catalog.tables().queues.get(key) != null) return CompletableFuture.completedFuture(true);
+    return sends.mayHaveStored(calls.formerQueues(key), present, followsSuspension, keysFor);
   }
 
   @Override

@@ -48,16 +48,21 @@ final class SendTraces {
   }
 
   /**
-   * The present queue is asked only if it has changed lately, and so may have withdrawn a grant.
+   * The present queue is asked only after a suspension, or if it has changed lately, and so may
+   * have withdrawn a grant.
    */
   CompletableFuture<Boolean> mayHaveStored(
-      List<FormerQueue> former, @Nullable Queue present, LongFunction<List<DedupKey>> keysFor) {
+      List<FormerQueue> former,
+      @Nullable Queue present,
+      boolean followsSuspension,
+      LongFunction<List<DedupKey>> keysFor) {
     var keys = LinkedHashMultimap.<Place, DedupKey>create();
     boolean isTraceable = true;
     for (var queue : former.reversed().stream().limit(NoteRow.LAST_OF_A_NAME).toList())
       isTraceable &= place(queue, 0, keysFor, keys);
     if (present != null
-        && loop.wallMillis() / 1000 - present.modifiedSeconds() <= AttemptTag.LOCK_OUT_SECONDS)
+        && (followsSuspension
+            || loop.wallMillis() / 1000 - present.modifiedSeconds() <= AttemptTag.LOCK_OUT_SECONDS))
       isTraceable &= place(FormerQueue.of(present), present.version(), keysFor, keys);
     // Before version 7 no note of a wide queue has all its parts, and no send would be refused.
     if (!isTraceable && version.isCurrent()) return CompletableFuture.completedFuture(true);

@@ -34,6 +34,7 @@ import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
       kind = type.kind;
       action = type.action;
       checkAge();
+      SuspendedCalls.checkMayBegin(this);
       if (caller().isAdmin()) throw Actions.wrongKindOfKey();
     } catch (RuntimeException e) {
       fail(e, false);
@@ -160,7 +162,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     return !onlyLooks() && (attempts.areInDoubt() || invocation().isRetry());
   }
 
-  private boolean onlyLooks() {
+  boolean onlyLooks() {
     return action.startsWith("Get") || action.startsWith("List");
   }
 
@@ -234,6 +236,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     action = whole.substring(dot + 1);
     checkAge();
     var found = Actions.find(whole.substring(0, Math.max(dot, 0)), action, caller().isAdmin());
+    SuspendedCalls.checkMayBegin(this);
     return needsNoShard() && permit.isOneTooManyUnrouted() && http.tryPark()
         ? waitOutFlood().thenCompose(_ -> found.run(this))
         : found.run(this);
@@ -256,6 +259,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   }
 
   void fail(Throwable failure, boolean begun) {
+    if (begun) SuspendedCalls.noteFailure(this, failure);
     outcome.fail(failure, begun);
   }
 
@@ -374,7 +378,12 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
 
   /** From now on the call also needs that tenant to be active. Throws if it is not. */
   void useGrantOf(long owner) {
-    permit.useGrantOf(owner);
+    try {
+      permit.useGrantOf(owner);
+    } catch (SqsException lapsed) {
+      SuspendedCalls.noteLapsedGrant(this, owner);
+      throw lapsed;
+    }
   }
 
   boolean isInGoodStanding() {
@@ -383,7 +392,9 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
 
   /** Goes on once this node's copy of the catalog is current, and the key still works in it. */
   CompletableFuture<?> confirmStanding() {
-    return context.backend().tenants().awaitCurrent(pinnedBytes()).thenRun(permit::checkStanding);
+    var current = context.backend().tenants().awaitCurrent(pinnedBytes());
+    // A caller that came suspended is refused at its stamp.
+    return caller().isActive() ? current.thenRun(permit::checkStanding) : current;
   }
 
   long wallMillis() {
@@ -438,9 +449,11 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     return invocation().unique() && invocation().attempt() != 0 ? "" : details.toString();
   }
 
-  /** For a change of the catalog, with what it names. */
+  /** For a change of the catalog, with what it names. Throws for a suspended caller. */
   CallStamp stamp(String name, String details) {
-    return context.keys().change(invocation(), action(), name, details).arrivedAt(arrivedMillis());
+    var stamp = context.keys().change(invocation(), action(), name, details);
+    if (!caller().isActive()) throw SuspendedCalls.refuseChange(this, stamp);
+    return stamp.arrivedAt(arrivedMillis());
   }
 
   QueueName queueName() {
@@ -521,6 +534,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
    */
   @Nullable RuntimeException admitCall(long owner, boolean sends, boolean waits) {
     if (http.isAbandoned()) return new CancellationException();
+    if (!caller().isActive()) return SuspendedCalls.refusal();
     if (sends && permit.isFull(owner)) {
       return SqsError.OVER_LIMIT.because(
           "The queue's owner has reached its quota of stored bytes. Receives and deletes still work.");

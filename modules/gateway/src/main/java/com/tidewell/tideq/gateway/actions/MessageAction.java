@@ -83,10 +83,16 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     type = requested;
     try {
       Guards.checkRight(request, type.right());
-      var known = request.knownRoute(params);
+      var known = request.caller().isActive() ? request.knownRoute(params) : null;
       var name = known == null ? request.queueName(params) : null;
       read(params);
       if (!readsForEachRoute()) request.dropBody();
+      if (!request.caller().isActive()) {
+        var target = Invariant.present(name, "the name of a queue with no route");
+        request.checkPrefix(target);
+        follow(target, CompletableFuture.failedFuture(SuspendedCalls.refusal()));
+        return;
+      }
       if (known != null && tryRun(known)) return;
       var named = name != null ? name : QueueName.of(queue());
       follow(named, Routes.shared(request, named, type.permission, this::runStep));

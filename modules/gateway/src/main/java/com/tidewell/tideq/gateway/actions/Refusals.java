@@ -109,7 +109,7 @@ public final class Refusals {
     return is(failure, Refusal.NO_SUCH_QUEUE) || isError(failure, SqsError.QUEUE_DOES_NOT_EXIST);
   }
 
-  private static boolean isError(Throwable failure, SqsError error) {
+  static boolean isError(Throwable failure, SqsError error) {
     return unwrap(failure) instanceof SqsException known && known.error() == error;
   }
 }

@@ -128,11 +128,16 @@ final class Send extends EntryAction<SendEntry> {
     var exchange = exchange();
     if (exchange.mayHaveActed() || !exchange.invocation().hasId())
       return CompletableFuture.completedFuture(false);
-    boolean namedToo = isGone && name.account() == exchange.account();
+    boolean namedToo =
+        (isGone || !exchange.caller().isActive()) && name.account() == exchange.account();
     boolean isFifo = QueueName.isFifo(name.name());
     return exchange
         .directory()
-        .mayHaveStored(name.account(), name.name(), subject -> keysIn(subject, namedToo, isFifo));
+        .mayHaveStored(
+            exchange.account(),
+            name.account(),
+            name.name(),
+            subject -> keysIn(subject, namedToo, isFifo));
   }
 
   /** The queue's settings have gone with it, so these are the keys under any of them. */

@@ -77,6 +77,11 @@ public final class Caller extends KeyTable.Entry implements Prefetchable {
     return key;
   }
 
+  /** Whether its tenant was, as the call arrived. */
+  public boolean isActive() {
+    return active;
+  }
+
   public boolean isAdmin() {
     return account == AdminKeys.ACCOUNT;
   }

@@ -1,0 +1,80 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.Set;
+
+/**
+ * Chooses between 403 and 503 for a call with an ID whose tenant was suspended lately. A proxy may
+ * be repeating one that took effect before, and a 403 would deny that.
+ *
+ * <p>Such a call has no effect. A send gets no route, a change of the catalog ends as it makes its
+ * stamp, and no other action begins.
+ */
+final class SuspendedCalls {
+  /** These need a stamp before they can change anything. */
+  private static final Set<String> NOTED =
+      Set.of(
+          "CreateQueue",
+          "DeleteQueue",
+          "SetQueueAttributes",
+          "TagQueue",
+          "UntagQueue",
+          "AddPermission",
+          "RemovePermission");
+
+  private SuspendedCalls() {}
+
+  static SqsException refusal() {
+    return SqsError.ACCESS_DENIED.because("The tenant is suspended.");
+  }
+
+  /** Throws for a suspended caller, unless its action can look for a trace of the call. */
+  static void checkMayBegin(Exchange exchange) {
+    if (exchange.caller().isActive() || looksForTrace(exchange)) return;
+    throw mayHaveWritten(exchange) ? refusal().afterUnansweredAttempt() : refusal();
+  }
+
+  /** Ends a suspended caller's change of the catalog. */
+  static RefusedException refuseChange(Exchange exchange, CallStamp stamp) {
+    if (tenants(exchange).mayHaveSucceeded(stamp)) exchange.attempts().markInDoubt();
+    return new RefusedException(Refusal.TENANT_SUSPENDED);
+  }
+
+  /** For a call that is refused under that tenant's grant. A send goes on to look for its trace. */
+  static void noteLapsedGrant(Exchange exchange, long owner) {
+    if (exchange.kind() != Kind.SEND
+        && mayHaveWritten(exchange)
+        && tenants(exchange).wasSuspendedLately(owner)) exchange.attempts().markInDoubt();
+  }
+
+  /** A call that a suspension has stopped before it looked for a trace is in doubt. */
+  static void noteFailure(Exchange exchange, Throwable failure) {
+    boolean isDenied = Refusals.isError(failure, SqsError.ACCESS_DENIED);
+    boolean wasStopped =
+        exchange.caller().isActive()
+            ? Refusals.is(failure, Refusal.TENANT_SUSPENDED)
+                || (isDenied && tenants(exchange).wasSuspendedLately(exchange.account()))
+            : isDenied && NOTED.contains(exchange.action());
+    if (wasStopped && mayHaveWritten(exchange)) exchange.attempts().markInDoubt();
+  }
+
+  private static boolean looksForTrace(Exchange exchange) {
+    return exchange.kind() == Kind.SEND || NOTED.contains(exchange.action());
+  }
+
+  /** A worker must learn that it is shut out, and what a receive has claimed comes back unasked. */
+  private static boolean mayHaveWritten(Exchange exchange) {
+    return exchange.kind() != Kind.RECEIVE
+        && !exchange.onlyLooks()
+        && exchange.invocation().hasId();
+  }
+
+  private static Tenants tenants(Exchange exchange) {
+    return exchange.context().backend().tenants();
+  }
+}
