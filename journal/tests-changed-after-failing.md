@@ -439,3 +439,8 @@ With encryption on by default they cannot set themselves up. They pass with `Sqs
 
 `RetriedChangeTest.anotherAccountsFloodOfChangesPushesOutOnlyItsOwnNotes` ended by demanding that the flood's first call be made again, which was [the bug](bug-flood-forgot-a-change.md).
 It now runs twice: unchanged on a cluster that is not finalized, and on a current one, where that call must be remembered. Nobody but its author has judged the change yet.
+
+## A recorded tag that fair queues changed
+
+`StoredFormsTest` failed on one line: a standard queue's message now has its group in its tag, [once the cluster is finalized](fair-queues.md).
+The recording is untouched. The test now runs twice: against all of it on a cluster that is not finalized, and with that one tag changed on a current one. Nobody but its author has judged the change yet.
