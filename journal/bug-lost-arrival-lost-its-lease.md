@@ -28,6 +28,18 @@ Hiding it in B would have refused the worker's delete. So B now makes its move a
 
 The test for that showed **an older loss**. If B had been purged meanwhile, it told A that the message had ended, and A freed the last body. A record that had left now outweighs the floor.
 
+Two more followed from reading, and each was shown by a test first:
+
+- **If B had been deleted, the message was lost too.** B refused it, and A gave it up. Now B says which messages went with it, and A takes the others back. Having B pass the body on to C was dropped on paper: the inner call could wait for credit that the outer one holds.
+- **A deleted message came again if its source had never heard of the arrival,** since the question needs the old number. Finished records now name their moves too.
+
+## Open
+
+These are from reading, and have no test.
+
+- A message that A takes back lacks the lease that it had in C. It is still lost if A has been purged or deleted as well.
+- If the source's shard loses the move in an accepted loss of its own, while the target's loses the arrival, the message is live in its source. A lease or a delete that only the target knows of does not hold there.
+
 ## Cost
 
 A message that was sent directly pays one comparison with null in each step. A dead letter's body gains 16 bytes, and a redriven one's none. A moved message's record gains three numbers and 8 bytes.

@@ -41,6 +41,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
 - [With a visibility timeout of 0, a node that lacks a key makes dead letters](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A cluster that grows from one node acknowledges on one disk until the second has caught up](one-voter.md#a-cluster-that-grows-from-one-node)
+- [Two lost moves through a deleted queue, or a loss on both sides of a move, can still cost a lease or the message](bug-lost-arrival-lost-its-lease.md#open)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 - [A suspended tenant's unmarked repeat is refused though it took effect](bug-suspended-tenants-repeat.md)
 

@@ -430,6 +430,11 @@ Seed 3001283 failed with "the queue serves". To leave a survivor behind, the run
 All 30 refusals of that phase came from it, and the last six in a row spent the 60 s that a call may take. So the test was wrong. A first replacement added the refusals' time to the deadline. A second reader, a model, found that less strict, and proposed to go on through the other nodes within the same 60 s.
 That one is in the tree. It changed the draws, and seed 3000032 then [showed a bug in the product](bug-moved-message-came-twice.md). Both seeds are kept.
 
+## A receipt that had to be refused
+
+`UndoneMovesTest` demanded that the receipt of a lost arrival be refused, since its message came again as visible. That was [the bug](bug-lost-arrival-lost-its-lease.md).
+Its replacement demands that the message stay hidden, that the receipt delete it, and that it stay deleted.
+
 ## Scripts that look for a body on disk
 
 Three scripts outside the repository find a message's bytes by its text: those for a survivor's tail that took subjects, for one damaged body through drains, and for a lost dead letter.

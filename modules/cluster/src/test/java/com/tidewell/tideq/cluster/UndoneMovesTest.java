@@ -281,6 +281,43 @@ class UndoneMovesTest extends LostShardScenario {
     assertThat(held).extracting(message -> delete(target, message)).containsOnly(Verdict.OK);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deletesHoldThoughTheSourceNeverHeardOfTheArrivals(boolean isFifo) {
+    var settings = QueueSettings.plain(new Rules(isFifo, 345_600, 120_000, null), 30, 1 << 20);
+    healthy = queueOn(0, "source", settings);
+    lost = queueOn(SHARD, "target", settings);
+    var jobs = send(healthy, 10);
+    fallBehind(Behind.STREAM);
+    moveUnheard();
+    receive(lost, 4, 30).forEach(held -> delete(lost, held));
+    cluster.simulation.runFor(2_000);
+    recoverWithTheSourceDown();
+    var poll = cluster.call(2, queue(lost), new Call.Receive(10, 30, 20_000, 77, false));
+
+    cluster.feedAll();
+
+    assertThat(TestCluster.bodies(cluster.finish(poll))).isEqualTo(jobs.subList(4, 10));
+  }
+
+  @Test
+  void messagesThatHadLeftADeletedQueueOutlastTheLossOfBothMoves() {
+    var middle = neighbour();
+    var jobs = send(lost, 20);
+    fallBehind(Behind.STREAM);
+    move(lost, middle, /* isRedrive= */ true, 20);
+    receive(middle, 5, 900);
+    move(middle, lost, /* isRedrive= */ true, 15);
+    receive(lost, 5, 30).forEach(held -> delete(lost, held));
+    deleteQueue(middle);
+    cluster.simulation.runFor(30_000);
+
+    loseTheOthersAndRecover();
+    cluster.simulation.runFor(10_000);
+
+    assertThat(drain(lost)).isEqualTo(jobs.subList(10, 20));
+  }
+
   @Test
   void leasesAreKeptThoughTheSourceNeverHeardOfTheArrivals() {
     send(healthy, 10);

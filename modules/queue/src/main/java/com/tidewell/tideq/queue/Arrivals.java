@@ -79,9 +79,11 @@ final class Arrivals {
   }
 
   /** The survivor of a loss may have missed a queue's whole life, and so its seal. */
-  private boolean isNoQueue(long subject) {
+  static boolean isNoQueue(Shard shard, long subject) {
+    var stores = shard.stores();
     return subject == Part.NOWHERE.subject()
-        || (stream.losses() + stores.state().losses() > 0 && shard.names().isGone(subject));
+        || (stores.stream().losses() + stores.state().losses() > 0
+            && shard.names().isGone(subject));
   }
 
   private static boolean areOfDifferentAccounts(@Nullable Owner one, @Nullable Owner other) {
@@ -100,7 +102,7 @@ final class Arrivals {
     var view = shard.views().get(exchange.subject());
     if (view == null) {
       if (stream.isSealed(exchange.subject())) append.run();
-      else if (isNoQueue(exchange.subject())) isGone.run();
+      else if (isNoQueue(shard, exchange.subject())) isGone.run();
       else exchange.retry();
     } else if (areOfDifferentAccounts(source, view.profile().owner())) {
       isGone.run();

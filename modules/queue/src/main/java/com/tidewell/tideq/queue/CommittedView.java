@@ -320,7 +320,14 @@ abstract class CommittedView extends MessageWindow {
     removeInFlight(sequence);
     addFinished(sequence);
     retireBy(finishedMillis + Chores.KEEP_FINISHED_MILLIS);
-    if (!before.isAbsent()) noteGone(sequence, before.tag());
+    var groups = groups();
+    if (!before.isAbsent()) {
+      noteGone(sequence, before.tag());
+    } else if (groups != null) {
+      // Its group may know it from a search, unless this replica's stream lacks it.
+      var entry = context.stores.entry(subject, sequence);
+      if (entry != null) groups.remove(sequence, entry.tag());
+    }
   }
 
   private void keep(long sequence, MessageRecord moved) {
@@ -338,9 +345,9 @@ abstract class CommittedView extends MessageWindow {
     if (groups != null) groups.finished(sequence, tag);
   }
 
-  /** A lease under the floor. The sweeper may have passed over it while it was moving. */
+  /** A lease under the floor. The sweeper may have passed over it while it was pinned. */
   private void close(long sequence, MessageRecord before, MessageRecord lease) {
-    if (before.isMoving()) addFinished(sequence);
+    if (before.isPinned()) addFinished(sequence);
     retireBy(lease.claimedMillis() + Chores.KEEP_FINISHED_MILLIS);
   }
 

@@ -157,6 +157,11 @@ final class GroupOrder {
   void finished(long sequence, long tag) {
     stepsLeft = SEARCH_STEPS;
     search(Math.min(sequence, view.lastSequence()), false);
+    remove(sequence, tag);
+  }
+
+  /** The same with no search, so a view that is only partly loaded may call it. */
+  void remove(long sequence, long tag) {
     var group = groups.get(Tag.group(tag));
     if (group == null) return;
     group.members.rem(sequence);

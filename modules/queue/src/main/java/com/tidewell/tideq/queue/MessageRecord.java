@@ -178,7 +178,6 @@ final class MessageRecord implements Encodable {
   MessageRecord finish(long nowMillis) {
     if (kind != LEASED) claim = 0;
     kind = FINISHED;
-    broughtBy = null;
     changes.endLease();
     sinceMillis = nowMillis;
     return this;
@@ -198,6 +197,7 @@ final class MessageRecord implements Encodable {
     finish(nowMillis);
     if (mayHaveMoved) kind = FORWARDED;
     if (Tag.isMoved(tag)) claim = 0;
+    broughtBy = null;
     return this;
   }
 
@@ -274,7 +274,7 @@ final class MessageRecord implements Encodable {
     return isMoving() || isMoved();
   }
 
-  /** Final. It keeps only {@link #claim} and {@link #finishedMillis}. */
+  /** Final. It keeps only {@link #claim}, {@link #broughtBy} and {@link #finishedMillis}. */
   boolean isFinished() {
     return kind == FINISHED || kind == FORWARDED;
   }

@@ -138,7 +138,7 @@ final class Retirement {
     private long dueMillis(long key) {
       if (!record.isFinished())
         return record.isLeased() && key <= view.floor() ? nowMillis : Chores.NEVER;
-      if (mayBeAskedFor(key) && !view.isDropped())
+      if (mayBeAskedFor(key))
         return Math.max(record.finishedMillis(), followedMillis.getAsLong())
             + Chores.KEEP_FINISHED_MILLIS;
       // A deleted queue answers no repeated delete.
@@ -149,7 +149,9 @@ final class Retirement {
     /** Only its record can tell the source of a lost arrival not to send it again. */
     private boolean mayBeAskedFor(long key) {
       return record.isForwarded()
-          || (key >>> StateMachine.LEAP_BITS < stores.stream().losses() && view.takesMoves());
+          || (key >>> StateMachine.LEAP_BITS < stores.stream().losses()
+              && view.takesMoves()
+              && !view.isDropped());
     }
 
     private void retirePrefix(boolean floorRaised) {

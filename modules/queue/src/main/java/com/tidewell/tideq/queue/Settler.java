@@ -266,7 +266,7 @@ final class Settler {
           });
     }
 
-    /** A target that refuses one has been deleted, and the message with it. */
+    /** One that is refused had left its target before that was deleted, so it comes back here. */
     private void noteSent(List<Move> sent, Reply.Moves taken) {
       long arrived = taken.arrivals().stream().filter(each -> !each.isAbsent()).count();
       if (arrived > 0)
@@ -275,20 +275,20 @@ final class Settler {
             .addKeyValue("source", subject)
             .addKeyValue("target", sent.getFirst().record().target().subject())
             .log("Moved messages again that their target had lost");
-      if (arrived < sent.size())
+      long floor = stores.isLeader() ? stores.state().floor(Spaces.messages(subject)).key() : 0;
+      int givenUp = 0;
+      for (int i = 0; i < sent.size(); i++) {
+        var move = sent.get(i);
+        var arrival = taken.arrivals().get(i);
+        if (arrival.isAbsent()) move.record().sendBack(stores.stateMillis());
+        else move.record().arrive(arrival, taken.losses(), stores.stateMillis());
+        if (arrival.isAbsent() && move.sequence() <= floor) givenUp++;
+      }
+      if (givenUp > 0)
         LOG.atWarn()
-            .addKeyValue("messages", sent.size() - arrived)
+            .addKeyValue("messages", givenUp)
             .addKeyValue("source", subject)
             .log("Gave up moved messages that their target had lost, since that queue is gone");
-      for (int i = 0; i < sent.size(); i++) {
-        var arrival = taken.arrivals().get(i);
-        sent.get(i)
-            .record()
-            .arrive(
-                arrival.isAbsent() ? Arrival.SETTLED : arrival,
-                taken.losses(),
-                stores.stateMillis());
-      }
     }
 
     private void write(List<Move> moves, Runnable done) {

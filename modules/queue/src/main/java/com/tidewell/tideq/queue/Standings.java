@@ -123,8 +123,20 @@ final class Standings {
     boolean hasEnded =
         stream.inbox().isForgotten(channel, sourceLosses, move.number())
             || LossNotes.hadEnded(stores, channel.subject(), move.sequence())
-            || shard.recall().hasMovedOn(channel.subject(), move.serial());
+            || shard.recall().hasMovedOn(channel.subject(), move.serial())
+            || wentWithItsQueue(channel.subject(), move.sequence());
     return hasEnded ? Arrival.SETTLED : Arrival.ABSENT;
+  }
+
+  private boolean wentWithItsQueue(long subject, long sequence) {
+    if (sequence == 0) return false;
+    // An orphan has a profile, and may be given back.
+    boolean isDeleted =
+        stream.isSealed(subject)
+            || (Arrivals.isNoQueue(shard, subject) && stores.profile(subject).equals(Profile.NONE));
+    if (!isDeleted) return false;
+    var record = new MessageRecord();
+    return !stores.read(subject, sequence, record) || !record.isForwarded();
   }
 
   /** Every replica is a copy of the last loss's survivor, so all have what came before that. */

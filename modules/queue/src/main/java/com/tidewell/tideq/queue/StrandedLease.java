@@ -48,14 +48,15 @@ record StrandedLease(
     return null;
   }
 
-  /** For a live record whose body the stream lacks. Null if no move will bring that again. */
+  /** For a record whose body is gone. Null if it has a note, or no move can bring that again. */
   static @Nullable StrandedLease of(Stores stores, long subject, long sequence) {
     var lease = new MessageRecord();
     stores.read(subject, sequence, lease);
     var move = lease.broughtBy();
     if (move == null
         || lossesBefore(sequence) >= stores.stream().losses()
-        || move.arrivalIn(stores.stream(), subject) == sequence) return null;
+        || move.arrivalIn(stores.stream(), subject) == sequence
+        || read(stores, subject, sequence) != null) return null;
     // One that had left comes again only if its next queue has lost it too. A lease may wait there.
     if (lease.isPinned()) lease.move(lease.target(), lease.isRedrive());
     var note = new StrandedLease(subject, sequence, 0, 0, lease);
@@ -73,10 +74,10 @@ record StrandedLease(
   }
 
   /** The caller has it win or lose together with the end of the message's record. */
-  void create(Stores stores) {
+  void create(Stores stores, WriteListener listener) {
     long indexRevision = stores.state().read(Spaces.profile(subject), indexKey(), new Decoder());
     stores.putNote(subject, indexKey(), indexRevision, out -> out.number(sequence), UNHEARD);
-    put(stores, UNHEARD);
+    put(stores, listener);
   }
 
   /** The caller has it win or lose together with the message's new record. */

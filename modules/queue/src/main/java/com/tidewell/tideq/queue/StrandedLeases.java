@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 /**
  * Gives a moved message its lease, receive count and receipt again, after a loss has taken its
  * arrival from the stream. Its source sends it once more, and it gets a new sequence number. One
- * that had moved on does so again, since its lease may wait in a later queue.
+ * that had moved on does so again, since its lease may wait in a later queue. One that had ended
+ * ends again: a source that never heard of its arrival cannot ask about it first.
  *
  * <pre>
  * a record ── the recovery ──▶ waiting ── the move is made again ──▶ carried
@@ -88,7 +89,7 @@ final class StrandedLeases {
   /** The present number of a receipt's message, or {@link SequenceSet#NONE} while it is awaited. */
   long follow(long subject, long sequence, long claim) {
     var note = StrandedLease.read(stores, subject, sequence);
-    if (note == null || note.lease().claim() != claim) return sequence;
+    if (note == null || note.lease().isFinished() || note.lease().claim() != claim) return sequence;
     if (!note.isWaiting()) return follow(subject, note.carriedTo(), claim);
     carry(note, () -> {});
     return SequenceSet.NONE;

@@ -30,7 +30,8 @@ final class SubjectRepair implements Stream.Visitor {
   private static final int READS_PER_TURN = 2048;
   private static final int WRITES_PER_TURN = 128;
 
-  private record Write(long sequence, MessageRecord record, @Nullable StrandedLease stranded) {}
+  private record Write(
+      long sequence, @Nullable MessageRecord record, @Nullable StrandedLease stranded) {}
 
   private final Reconciler pass;
   private final Stores stores;
@@ -77,6 +78,7 @@ final class SubjectRepair implements Stream.Visitor {
       stores.read(subject, key, record);
       boolean isOver = record.isFinished() || (record.isLeased() && key <= floor);
       if (!isOver && stores.entry(subject, key) == null) finish(key, record);
+      else if (isOver && record.broughtBy() != null) noteEnd(key);
     }
     after = Math.max(floor, stores.stream().releasedThrough(subject));
     endTurn(this::markReleasedRuns);
@@ -121,10 +123,19 @@ final class SubjectRepair implements Stream.Visitor {
     writes.add(new Write(sequence, record.finishBodiless(stores.stateMillis()), stranded));
   }
 
+  private void noteEnd(long sequence) {
+    var stranded = StrandedLease.of(stores, subject, sequence);
+    if (stranded == null) return;
+    if (stranded.lease().isLeased()) stranded.lease().finish(stores.stateMillis());
+    writes.add(new Write(sequence, null, stranded));
+  }
+
   private void write(Write write, Consumer<Boolean> written) {
     stores.state().beginTogether();
-    if (write.stranded != null) write.stranded.create(stores);
-    stores.put(subject, write.sequence, write.record, Replica.NO_DEADLINE, ifWritten(written));
+    if (write.stranded != null)
+      write.stranded.create(stores, ifWritten(write.record == null ? written : _ -> {}));
+    if (write.record != null)
+      stores.put(subject, write.sequence, write.record, Replica.NO_DEADLINE, ifWritten(written));
     stores.state().endTogether();
   }
 
