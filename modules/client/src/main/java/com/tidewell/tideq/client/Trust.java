@@ -16,17 +16,32 @@ import java.util.Collections;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** Whose certificates an https endpoint may show: the system's authorities, and a cluster's own. */
 public final class Trust {
   private final @Nullable String authority;
+  private final boolean remembers;
   private @Nullable SslContext context;
 
   /** Takes the cluster's authority as PEM text, if it has one. */
   public Trust(@Nullable String authority) {
+    this(authority, /* remembers= */ false);
+  }
+
+  private Trust(@Nullable String authority, boolean remembers) {
     this.authority = authority;
+    this.remembers = remembers;
+  }
+
+  /**
+   * For one process that stands for thousands of clients. To check a chain at every handshake would
+   * cost it several times what the handshake costs the node.
+   */
+  public Trust checkingEachChainOnce() {
+    return new Trust(authority, /* remembers= */ true);
   }
 
   /** For other HTTP clients. */
@@ -68,9 +83,10 @@ public final class Trust {
   synchronized SslContext nettyContext() {
     try {
       if (context == null) {
+        var judge = (X509ExtendedTrustManager) managers().getTrustManagers()[0];
         context =
             SslContextBuilder.forClient()
-                .trustManager(managers())
+                .trustManager(remembers ? new RememberingTrustManager(judge) : judge)
                 .endpointIdentificationAlgorithm("HTTPS")
                 .build();
       }
