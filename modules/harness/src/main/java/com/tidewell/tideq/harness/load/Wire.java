@@ -127,8 +127,13 @@ public final class Wire implements AutoCloseable {
   }
 
   public boolean isReady(int node) {
+    return statusOf(node, "/health/ready") == 200;
+  }
+
+  /** Gives 0 if no answer comes. */
+  public int statusOf(int node, String page) {
     try {
-      var url = endpoint(node).resolve("/health/ready").toURL();
+      var url = endpoint(node).resolve(page).toURL();
       var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
       if (connection instanceof HttpsURLConnection secure) {
         secure.setSSLSocketFactory(tlsSockets);
@@ -137,9 +142,9 @@ public final class Wire implements AutoCloseable {
       connection.setReadTimeout(READY_TIMEOUT_MILLIS);
       int status = connection.getResponseCode();
       connection.disconnect();
-      return status == 200;
+      return status;
     } catch (IOException _) {
-      return false;
+      return 0;
     }
   }
 

@@ -39,11 +39,12 @@ public final class Fabric implements AutoCloseable {
   private final List<Process> lines = new CopyOnWriteArrayList<>();
   private final List<String> faultRules = new ArrayList<>();
   private final Path program;
-  private final Cores cores;
+  private final ZonedCluster.Seating seating;
   private final Report report;
 
-  Fabric(int nodes, int roundTripMicros, Cores cores, Path dir, Report report) throws IOException {
-    this.cores = cores;
+  Fabric(int nodes, int roundTripMicros, ZonedCluster.Seating seating, Path dir, Report report)
+      throws IOException {
+    this.seating = seating;
     this.report = report;
     Preconditions.checkState(
         Commands.run("ip", "-o", "link", "show", "up").isBlank(),
@@ -63,8 +64,8 @@ public final class Fabric implements AutoCloseable {
     for (int node = 1; node <= nodes; node++) {
       plugIn(node);
     }
-    for (int core = 0; core < cores.count(); core++) {
-      addLine(new Conditions(roundTripMicros / 2, 0, 0));
+    for (int core = 0; core < seating.network().count(); core++) {
+      addLine(new Conditions(roundTripMicros / 2, 0, 0), seating.network());
     }
     for (int zone = 1; zone <= ZONES && roundTripMicros > 0; zone++) {
       int table = zone % lines.size() + 1;
@@ -106,7 +107,7 @@ public final class Fabric implements AutoCloseable {
 
   /** Returns the routing table that leads into the new line. */
   @CanIgnoreReturnValue
-  private int addLine(Conditions conditions) throws IOException {
+  private int addLine(Conditions conditions, Cores cores) throws IOException {
     int table = lines.size() + 1;
     String device = "line" + table;
     shell(
@@ -132,7 +133,8 @@ public final class Fabric implements AutoCloseable {
 
   /** Applies to all that these nodes exchange with anyone else. */
   public void impair(List<Integer> nodes, Conditions conditions) throws IOException {
-    int table = addLine(conditions);
+    // On the network's cores it would slow every other link too.
+    int table = addLine(conditions, seating.clients());
     var rules = new ArrayList<String>();
     for (int node : nodes) {
       for (int other : nodes) {

@@ -47,7 +47,7 @@ public final class ZonedCluster implements AutoCloseable {
     Commands.run(spec.build().launcher(), "init", "--dir=" + dir, "--hosts=" + hostsFile);
     Path shim = dir.resolve("shim.so");
     Shim.build(shim);
-    fabric = new Fabric(spec.nodes(), roundTripMicros, seating.network(), dir, report);
+    fabric = new Fabric(spec.nodes(), roundTripMicros, seating, dir, report);
     for (int id = 1; id <= spec.nodes(); id++) {
       Path nodeDir = dir.resolve("node" + id);
       var settings = (ObjectNode) yaml.readTree(nodeDir.resolve("node.yaml"));

@@ -30,10 +30,10 @@ abstract class SlowNode implements Case {
   @Override
   public void run(Stage stage, Findings findings) throws IOException {
     var trial = Trial.start(stage, List.of(node), "");
-    boolean spared;
+    int health;
     try (var _ = slow(stage.cluster.node(node), stage.cluster.fabric())) {
       Wait.seconds(GRACE_SECONDS);
-      spared = !stage.wire.isReady(node);
+      health = stage.wire.statusOf(node, "/health/ready?spare=slow");
       Wait.seconds(seconds - GRACE_SECONDS);
     }
     long mendedMillis = System.currentTimeMillis();
@@ -52,7 +52,7 @@ abstract class SlowNode implements Case {
         "it led %.0f%% then %.1f%% at last %.0f%%",
         seen.calm().percentLedBy(node), settled.percentLedBy(node), end.percentLedBy(node));
     findings.atMost("leads regained", trial.observer.leadsGained(node, settled), 0);
-    findings.note("balancers told %s", spared ? "yes" : "no MISS");
+    findings.note("balancers get %d%s", health, health == 200 ? " MISS" : "");
     findings.note("goodput %.0f%%", 100 * settled.goodput() / stage.settings.rate());
     findings.note(
         "healthy leaders accused %d, terms +%d",
