@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Inbox} as it lies in the replicated table. None of it is kept in memory. */
 final class InboxRows {
-  private record Floor(long losses, long number) {
+  /** A channel's floor, and the highest number that it has taken. */
+  private record Bounds(long losses, long floor, long highest) {
     boolean covers(long senderLosses, long candidate) {
-      return senderLosses <= losses && candidate <= number;
+      return senderLosses <= losses && candidate <= floor;
     }
   }
 
@@ -24,14 +25,16 @@ final class InboxRows {
     this.table = table;
   }
 
+  /** A busy channel's bounds are among the unsaved changes, so a new number reads no database. */
   @Nullable Row find(Channel channel, long number) {
+    if (number > bounds(channel).highest) return null;
     var key = key(channel, number);
     var value = table.get(key);
     return value == null ? null : decode(key, value);
   }
 
   boolean isForgotten(Channel channel, long losses, long number) {
-    return floor(channel).covers(losses, number);
+    return bounds(channel).covers(losses, number);
   }
 
   List<Row> after(Channel channel, long number, int max) {
@@ -41,6 +44,10 @@ final class InboxRows {
   void add(Row row) {
     var value = new Encoder(30).number(row.sequence()).signed(row.tag()).number(row.index());
     table.put(key(row.channel(), row.number()), value.toBytes());
+    var bounds = bounds(row.channel());
+    put(
+        row.channel(),
+        new Bounds(bounds.losses, bounds.floor, Math.max(bounds.highest, row.number())));
   }
 
   void forget(Command.Forget forget) {
@@ -48,17 +55,21 @@ final class InboxRows {
     var end = RowKind.after(key(channel, forget.last()));
     for (var row : scan(key(channel, forget.first()), end, Inbox.MOST_FORGOTTEN))
       table.delete(key(channel, row.number()));
-    var floor = floor(channel);
-    if (forget.losses() < floor.losses || floor.covers(forget.losses(), forget.last())) return;
-    table.put(
-        floorKey(channel), new Encoder(20).number(forget.losses()).number(forget.last()).toBytes());
+    var bounds = bounds(channel);
+    if (forget.losses() < bounds.losses || bounds.covers(forget.losses(), forget.last())) return;
+    put(channel, new Bounds(forget.losses(), forget.last(), bounds.highest));
   }
 
-  private Floor floor(Channel channel) {
+  private Bounds bounds(Channel channel) {
     var value = table.get(floorKey(channel));
-    if (value == null) return new Floor(0, 0);
+    if (value == null) return new Bounds(0, 0, 0);
     var in = new Decoder(value);
-    return new Floor(in.number(), in.number());
+    return new Bounds(in.number(), in.number(), in.number());
+  }
+
+  private void put(Channel channel, Bounds bounds) {
+    var value = new Encoder(30).number(bounds.losses).number(bounds.floor).number(bounds.highest);
+    table.put(floorKey(channel), value.toBytes());
   }
 
   private List<Row> scan(Bytes from, Bytes to, int max) {
