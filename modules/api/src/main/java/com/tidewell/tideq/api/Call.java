@@ -334,6 +334,9 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** Asks a source up to which number no replica of it can still make a move. */
   record FindMoveFloor() implements Call<Reply.MoveFloor> {}
 
+  /** Asks a topic what waits for each of its queues. */
+  record ListBacklogs() implements Call<Reply.Backlogs> {}
+
   /** A message in the engine's own format. */
   record Moved(long number, long tag, Bytes body) {}
 

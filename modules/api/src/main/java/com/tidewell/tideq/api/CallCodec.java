@@ -56,6 +56,7 @@ final class CallCodec {
           CallHead.write(out, CallKind.FIND_ARRIVALS).number(find.sourceSubject());
       case Call.ListSubjects list ->
           CallHead.write(out, CallKind.LIST_SUBJECTS).number(list.afterSubject());
+      case Call.ListBacklogs _ -> CallHead.write(out, CallKind.LIST_BACKLOGS);
       case Call.Check _ -> CallHead.write(out, CallKind.CHECK);
       case Call.Configure configure ->
           CallHead.write(out, CallKind.CONFIGURE, configure.owner())
@@ -154,6 +155,7 @@ final class CallCodec {
       case CROWDED -> new Call.Crowded(in.signed());
       case FIND_ARRIVALS -> new Call.FindArrivals(in.number());
       case LIST_SUBJECTS -> new Call.ListSubjects(in.number());
+      case LIST_BACKLOGS -> new Call.ListBacklogs();
       case CHECK -> new Call.Check();
       case CONFIGURE -> new Call.Configure(head.owner(in), Rules.decode(in), in.bool());
       case DROP -> new Call.Drop(head.owner(in));

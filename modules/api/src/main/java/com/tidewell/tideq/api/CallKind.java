@@ -35,7 +35,8 @@ public enum CallKind {
   FIND_MOVES,
   LIST_MOVES,
   FIND_MOVE_FLOOR,
-  REPEAT_MOVES;
+  REPEAT_MOVES,
+  LIST_BACKLOGS;
 
   static final CallKind[] ALL = values();
 

@@ -148,6 +148,13 @@ public interface Directory {
   CompletableFuture<Boolean> mayHaveStored(
       long sender, long account, String name, LongFunction<List<DedupKey>> keysFor);
 
-  /** The account's queues whose names have the prefix and sort after {@code afterName}. */
+  /** The topics that deliver to the account's queues, from that owner's entry of that name on. */
+  CompletableFuture<List<Queue>> topicsDeliveringTo(
+      long account, long firstOwner, String firstName, int max);
+
+  /**
+   * The account's queues whose names have the prefix and sort after {@code afterName}. It gives
+   * topics instead if the prefix is that of their entries.
+   */
   CompletableFuture<List<Queue>> list(long account, String prefix, String afterName, int max);
 }

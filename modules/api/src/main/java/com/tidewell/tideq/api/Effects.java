@@ -26,6 +26,7 @@ public final class Effects {
           CHECK,
           MEASURE,
           LIST_SUBJECTS,
+          LIST_BACKLOGS,
           LIST_REDRIVES ->
           false;
       default -> true;

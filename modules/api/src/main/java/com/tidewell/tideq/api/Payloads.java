@@ -2,6 +2,7 @@ package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
 
 /** The one thing that a shard learns from the gateway's payloads: how large they become. */
@@ -15,13 +16,27 @@ public final class Payloads {
   /** Another payload, encrypted. The next four bytes say by how much that one grows. */
   public static final int ENCRYPTED = 4;
 
+  /**
+   * Another payload, which is shown as a topic's notification in JSON. The topic's subject and the
+   * message's serial number there come first, in eight bytes each.
+   */
+  public static final int NOTIFICATION = 5;
+
   public static final int MD5_BYTES = 16;
+
+  /** The most that a notification's markup takes, with that of ten attributes. */
+  private static final int MARKUP_BYTES = 1 << 10;
 
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int TEXTS = 3;
   private static final int FIELDS_PER_ATTRIBUTE = 3;
 
   private Payloads() {}
+
+  public static Bytes notification(long topicSubject, long serial, Bytes payload) {
+    var out = new Encoder(1 + 2 * Long.BYTES + payload.length());
+    return out.u8(NOTIFICATION).fixed64(topicSubject).fixed64(serial).raw(payload).toBytes();
+  }
 
   /** What the message counts as in an {@link Allowance}. */
   public static int allowanceFor(Bytes payload) {
@@ -37,6 +52,7 @@ public final class Payloads {
   public static int expandedBytes(Decoder in) {
     int length = in.remaining();
     int format = length == 0 ? 0 : in.u8();
+    if (format == NOTIFICATION && in.remaining() > 2 * Long.BYTES) return notificationBytes(in);
     if (format == ENCRYPTED && in.remaining() >= Integer.BYTES)
       return length + Math.clamp(in.fixed32(), 0, MAX_BODY_BYTES);
     if (format != COMPRESSED && format != COMPRESSED_ESCAPED) return length;
@@ -52,6 +68,13 @@ public final class Payloads {
       // No gateway will expand it either.
       return length;
     }
+  }
+
+  /** Escapes double a text at worst, and nothing is published that they would make too long. */
+  private static int notificationBytes(Decoder in) {
+    in.skip(2 * Long.BYTES);
+    int bytes = in.array()[in.position()] == NOTIFICATION ? in.remaining() : expandedBytes(in);
+    return Math.max(bytes, Math.min(2 * bytes, MAX_BODY_BYTES)) + MARKUP_BYTES;
   }
 
   private static void skipFields(Decoder in, long count) {

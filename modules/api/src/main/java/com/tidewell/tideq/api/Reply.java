@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -276,6 +277,9 @@ public sealed interface Reply extends Encodable {
 
   /** With the number of losses that the source's shard has accepted. */
   record MoveFloor(long number, long losses) implements Reply {}
+
+  /** A queue for which nothing waits is left out. */
+  record Backlogs(List<Backlog> backlogs) implements Reply {}
 
   /** Any call may get this. */
   record Refused(Refusal refusal) implements Reply {}

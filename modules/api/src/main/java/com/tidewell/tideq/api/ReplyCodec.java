@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ final class ReplyCodec {
               .number(taken.losses());
       case Reply.MoveFloor floor ->
           out.choice(ReplyKind.MOVE_FLOOR).number(floor.number()).number(floor.losses());
+      case Reply.Backlogs all -> out.choice(ReplyKind.BACKLOGS).list(all.backlogs());
       case Reply.Refused refused -> out.choice(ReplyKind.REFUSED).choice(refused.refusal());
       case Reply.Retry retry -> out.choice(ReplyKind.RETRY).number(retry.leader());
     }
@@ -98,6 +100,7 @@ final class ReplyCodec {
       case MOVES -> new Reply.Moves(in.list(ReplyCodec::arrival), in.number(), in.number());
       case TAKEN_MOVES -> new Reply.TakenMoves(in.list(ReplyCodec::takenMove), in.number());
       case MOVE_FLOOR -> new Reply.MoveFloor(in.number(), in.number());
+      case BACKLOGS -> new Reply.Backlogs(in.list(Backlog::decode));
       case REFUSED -> new Reply.Refused(in.choice(REFUSALS));
       case RETRY -> new Reply.Retry(in.smallNumber());
     };

@@ -24,7 +24,8 @@ public enum ReplyKind {
   SUBJECTS,
   MOVES,
   TAKEN_MOVES,
-  MOVE_FLOOR;
+  MOVE_FLOOR,
+  BACKLOGS;
 
   static final ReplyKind[] ALL = values();
 

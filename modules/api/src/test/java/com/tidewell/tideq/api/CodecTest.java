@@ -3,6 +3,7 @@ package com.tidewell.tideq.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -47,6 +48,7 @@ class CodecTest {
         new Call.ListMoves(1, 2, 3, 4),
         new Call.RepeatMoves(1, 2),
         new Call.FindMoveFloor(),
+        new Call.ListBacklogs(),
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
         new Call.Configure(new Rules(false, 60, 100, null)),
         new Call.Drop(),
@@ -131,6 +133,7 @@ class CodecTest {
         new Reply.Moves(List.of(Reply.Arrival.taken(3, 4)), 5, 6),
         new Reply.TakenMoves(List.of(new Reply.TakenMove(1, 2, 3, Reply.Arrival.SETTLED, true)), 5),
         new Reply.MoveFloor(5, 6),
+        new Reply.Backlogs(List.of(new Backlog(new Part(1, 2), 3, 4, Backlog.Obstacle.FULL))),
         new Reply.Found(List.of(Reply.Found.NOTHING, 3L)),
         new Reply.Refused(Refusal.DISK_FULL),
         new Reply.Retry(2));

@@ -233,6 +233,12 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public CompletableFuture<List<Queue>> topicsDeliveringTo(
+      long account, long firstOwner, String firstName, int max) {
+    throw new UnsupportedOperationException("topics are tested on real clusters");
+  }
+
+  @Override
   public CompletableFuture<List<Queue>> list(
       long account, String prefix, String afterName, int max) {
     listings++;

@@ -51,7 +51,11 @@ final class Arrivals {
             shard
                 .strandedLeases()
                 .expect(exchange.subject(), call.messages(), exchange.ifSure(append));
-    onceReady(exchange, call.owner(), expect, () -> answer(exchange, none));
+    onceReady(
+        exchange,
+        call.owner(),
+        () -> prepare(exchange, call, expect),
+        () -> answer(exchange, none));
   }
 
   private void appended(Exchange exchange, Call.Move call, List<StreamOutcome> outcomes) {
@@ -59,6 +63,32 @@ final class Arrivals {
     shard
         .strandedLeases()
         .arrived(exchange.subject(), call.messages(), () -> exchange.answer(reply));
+  }
+
+  /**
+   * A topic's copies have delays and groups as sent messages do, and need what a {@link Send} does.
+   */
+  private void prepare(Exchange exchange, Call.Move call, Runnable append) {
+    boolean delays = false;
+    boolean hasGroups = false;
+    for (var message : call.messages()) {
+      delays |= Tag.delaySeconds(message.tag()) > 0;
+      hasGroups |= !Tag.isMoved(message.tag()) && Tag.group(message.tag()) != 0;
+    }
+    var view = shard.views().get(exchange.subject());
+    if (view == null || view.isDropped()) {
+      if (exchange.isLoaded()) append.run();
+    } else if (hasGroups && view.shouldBecomeFair()) {
+      stores.indexGroups(view.subject(), exchange.ifSure(() -> prepare(exchange, call, append)));
+    } else if (delays && !shard.admission().mayGrow(view)) {
+      exchange.refuse(Refusal.MEMORY_SHARE_SPENT);
+    } else if (!delays || view.profile().delaysFrom() != 0) {
+      append.run();
+    } else {
+      long next = view.lastSequence() + 1;
+      stores.updateProfile(
+          view.subject(), profile -> profile.withDelaysFrom(next), exchange.ifSure(append));
+    }
   }
 
   void admit(Exchange exchange, Call.Admit call) {

@@ -3,12 +3,12 @@ package com.tidewell.tideq.queue;
 import com.tidewell.tideq.api.Reply;
 
 /** How many messages the next batch to one target may have. */
-final class BatchLimit {
-  static final int MOST = 256;
+public final class BatchLimit {
+  public static final int MOST = 256;
 
   private int messages = MOST;
 
-  int messages() {
+  public int messages() {
     return messages;
   }
 
@@ -16,7 +16,7 @@ final class BatchLimit {
    * A batch can be too large for the target's log however long it waits. With a full disk, one
    * message is enough to find out when there is room.
    */
-  void learn(int sent, Reply reply) {
+  public void learn(int sent, Reply reply) {
     if (reply instanceof Reply.Moves) {
       messages = Math.min(MOST, messages + 1 + messages / 8);
     } else if (reply instanceof Reply.Refused(var why)) {

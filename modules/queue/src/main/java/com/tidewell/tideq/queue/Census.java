@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.queue.topic.CopyCounts;
 import java.util.List;
 
 /**
@@ -9,9 +10,13 @@ import java.util.List;
  * @param lapsedLeases like the next two, all that this engine has seen as the leader
  */
 public record Census(
-    List<Figures> queues, long lapsedLeases, long refusedReceipts, long expiredMessages) {
+    List<Figures> queues,
+    long lapsedLeases,
+    long refusedReceipts,
+    long expiredMessages,
+    CopyCounts.Totals copies) {
   /**
-   * One queue's part on this shard.
+   * One queue's part on this shard. A topic's visible messages are the copies that wait in it.
    *
    * @param nearingRetention messages in the last fifth of their retention
    */

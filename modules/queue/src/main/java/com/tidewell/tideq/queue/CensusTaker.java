@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.topic.Backlog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,7 +36,8 @@ final class CensusTaker {
               found,
               mishaps.lapsedLeases.total(),
               mishaps.refusedReceipts.total(),
-              mishaps.expiredMessages.total()));
+              mishaps.expiredMessages.total(),
+              shard.fanouts().totals()));
   }
 
   private void count(QueueView view, Mishaps mishaps) {
@@ -48,11 +50,17 @@ final class CensusTaker {
     var oldest = view.oldest() > sent ? null : stores.entry(subject, view.oldest());
     if (oldest == null && lapsed + refused + expired == 0) return;
     long ageMillis = oldest == null ? 0 : Math.max(0, stores.streamMillis() - oldest.timeMillis());
+    long visible = view.visibleCount(sent);
+    if (view.isTopic()) {
+      var backlogs = shard.fanouts().backlogs(subject);
+      visible = backlogs.stream().mapToLong(Backlog::messages).sum();
+      ageMillis = backlogs.stream().mapToLong(Backlog::oldestAgeMillis).max().orElse(0);
+    }
     found.add(
         new Census.Figures(
             subject,
             sent,
-            view.visibleCount(sent),
+            visible,
             view.inFlightCount(),
             view.delayedCount(),
             ageMillis,

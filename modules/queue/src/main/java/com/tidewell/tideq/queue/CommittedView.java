@@ -35,6 +35,7 @@ abstract class CommittedView extends MessageWindow {
   private boolean dropped;
   private boolean redriving;
   private boolean takesMoves;
+  private boolean isTopic;
 
   private boolean behindTime;
 
@@ -86,6 +87,10 @@ abstract class CommittedView extends MessageWindow {
 
   boolean isDropped() {
     return dropped;
+  }
+
+  boolean isTopic() {
+    return isTopic;
   }
 
   boolean isRedriving() {
@@ -248,6 +253,7 @@ abstract class CommittedView extends MessageWindow {
     if (!Objects.equals(deadLetter, next.rules().deadLetter())) resumeMoves();
     deadLetter = next.rules().deadLetter();
     dropped = next.dropped();
+    isTopic = next.isTopic();
     takesMoves = next.arrivalsFrom() != 0;
     redriving = next.tasks().hasActive();
   }

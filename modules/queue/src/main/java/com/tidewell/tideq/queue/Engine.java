@@ -35,6 +35,14 @@ public interface Engine {
     /** Whether the subject was given out, and no queue has it any more. */
     boolean isGone(long subject);
 
+    /**
+     * Whether the queue subscribes to that topic of another tenant's, and its own tenant has spent
+     * its quota of stored bytes.
+     */
+    default boolean isSubscriberOverQuota(long topic, long queue) {
+      return false;
+    }
+
     /** Empty if no queue has the subject. */
     String nameOf(long subject);
 

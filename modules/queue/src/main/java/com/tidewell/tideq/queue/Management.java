@@ -84,9 +84,13 @@ final class Management {
             subject,
             exchange.ifDone(last ->
                 stores.updateProfile(
-                    subject,
-                    Profile::asDropped,
-                    exchange.ifSure(() -> stores.raiseFloor(subject, last, done(exchange))))));
+                    subject, Profile::asDropped, exchange.ifSure(() -> close(exchange, last)))));
+  }
+
+  /** A deleted topic still delivers what it has acknowledged. */
+  private void close(Exchange exchange, long last) {
+    boolean delivers = stores.profile(exchange.subject()).isTopic();
+    stores.raiseFloor(exchange.subject(), delivers ? 0 : last, done(exchange));
   }
 
   void listSubjects(Exchange exchange, Call.ListSubjects call) {

@@ -82,7 +82,7 @@ final class MoveCalls {
     return new Reply.Moves(arrivals.toList(), 0, streamMillis);
   }
 
-  private void call(Part target, Call<?> call, Consumer<Reply> done) {
+  void call(Part target, Call<?> call, Consumer<Reply> done) {
     courier.call(
         target,
         call,

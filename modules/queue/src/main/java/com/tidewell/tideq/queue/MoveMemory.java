@@ -13,16 +13,16 @@ import java.util.Queue;
  * only half may go to batches whose target has not just answered. A batch has at least one message,
  * so each of the few that have their turn at once may overshoot by that much.
  */
-final class MoveMemory {
+public final class MoveMemory {
   private static final long MOST_BATCH_BYTES = 2 << 20;
   private static final int TURNS_AT_ONCE = 4;
 
   /** What one lane or task holds. It belongs to that one's loop. */
-  final class Hold {
+  public final class Hold {
     private long bytes;
 
     /** Takes memory out of turn, if there is plenty. */
-    boolean takeSpare(long wantedBytes) {
+    public boolean takeSpare(long wantedBytes) {
       synchronized (MoveMemory.this) {
         if (!line.isEmpty() || usedBytes + wantedBytes > limitBytes / 2) return false;
         set(wantedBytes);
@@ -31,14 +31,14 @@ final class MoveMemory {
     }
 
     /** Runs the task on the loop, once this holds {@link #batchBytes}. */
-    void awaitTurn(Loop loop, Runnable task) {
+    public void awaitTurn(Loop loop, Runnable task) {
       synchronized (MoveMemory.this) {
         line.add(new Waiter(this, loop, task));
         set(0);
       }
     }
 
-    void set(long newBytes) {
+    public void set(long newBytes) {
       synchronized (MoveMemory.this) {
         usedBytes += newBytes - bytes;
         bytes = newBytes;
@@ -58,17 +58,17 @@ final class MoveMemory {
     this.limitBytes = limitBytes;
   }
 
-  Hold newHold() {
+  public Hold newHold() {
     return new Hold();
   }
 
   /** No message is added to a batch past this size. */
-  long batchBytes() {
+  public long batchBytes() {
     return Math.clamp(limitBytes / TURNS_AT_ONCE, 1, MOST_BATCH_BYTES);
   }
 
   /** Whether the node's last call to that shard for a move got no answer. */
-  synchronized boolean isSilent(int shard) {
+  public synchronized boolean isSilent(int shard) {
     return silentShards.contains(shard);
   }
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -37,6 +38,10 @@ record Profile(
   private static final int HELD = 1;
   private static final int HAS_TASKS = 2;
   private static final int HAS_OWNER = 4;
+
+  boolean isTopic() {
+    return owner != null && Topics.isTopic(owner.name());
+  }
 
   /** Whether that queue may have the subject. */
   boolean admits(@Nullable Owner claimant) {

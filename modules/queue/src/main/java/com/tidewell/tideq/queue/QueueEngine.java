@@ -166,6 +166,7 @@ public final class QueueEngine implements Engine {
       case Call.FindArrivals call -> lookUps.findArrivals(exchange, call);
       case Call.FindPurge call -> lookUps.findPurge(exchange, call);
       case Call.FindClaim call -> LookUps.findClaim(exchange, call);
+      case Call.ListBacklogs _ -> shard.fanouts().list(exchange);
       case Call.Count _ -> inspection.count(exchange);
       case Call.ListMessages call -> inspection.list(exchange, call);
       case Call.Get call -> inspection.get(exchange, call);

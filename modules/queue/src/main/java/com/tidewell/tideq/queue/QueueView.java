@@ -122,7 +122,7 @@ final class QueueView extends CommittedView implements Prefetchable, FairOrder.B
 
   /** Whether its groups must be indexed before it takes a message that has one. */
   boolean shouldBecomeFair() {
-    return !fifo && !isFair() && context.stores.version().isCurrent();
+    return !fifo && !isTopic() && !isFair() && context.stores.version().isCurrent();
   }
 
   /** Left to the sweeper, so that a busy queue does not learn its noisy groups again and again. */
@@ -276,7 +276,7 @@ final class QueueView extends CommittedView implements Prefetchable, FairOrder.B
     return charged;
   }
 
-  /** Sets what the receives that wait here take. */
+  /** Sets what the receives that wait here take, or a topic's deliveries. */
   void chargeWaiting(long bytes) {
     waitingBytes = bytes;
     recharge();

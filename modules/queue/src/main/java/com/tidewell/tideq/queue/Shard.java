@@ -27,6 +27,7 @@ final class Shard implements Views.Observer {
   private final StrandedLeases strandedLeases;
   private final Redriver redriver;
   private final TaskCalls tasks;
+  private final Fanouts fanouts;
   private boolean led;
   private boolean closed;
 
@@ -68,6 +69,7 @@ final class Shard implements Views.Observer {
     strandedLeases = new StrandedLeases(this);
     redriver = new Redriver(this, moveMemory);
     tasks = new TaskCalls(this);
+    fanouts = new Fanouts(this, moveCalls, moveMemory);
   }
 
   void start() {
@@ -161,6 +163,10 @@ final class Shard implements Views.Observer {
     return tasks;
   }
 
+  Fanouts fanouts() {
+    return fanouts;
+  }
+
   Mover mover() {
     return mover;
   }
@@ -202,6 +208,7 @@ final class Shard implements Views.Observer {
     mover.notice(view);
     settler.notice(view);
     if (view.isRedriving()) tasks.notice(view);
+    if (view.isTopic()) fanouts.notice(view);
   }
 
   @Override
@@ -228,6 +235,7 @@ final class Shard implements Views.Observer {
   @Override
   public void discarded(QueueView view) {
     stores.mishaps().forget(view.subject());
+    fanouts.stop(view);
     waitingRooms.dismiss(view);
   }
 
@@ -239,6 +247,7 @@ final class Shard implements Views.Observer {
       inboxSweeper.notice();
     } else {
       waitingRooms.dismissAll();
+      fanouts.stopAll();
     }
     recall.restart();
   }

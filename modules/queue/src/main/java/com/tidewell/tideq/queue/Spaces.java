@@ -9,6 +9,9 @@ final class Spaces {
   /** Beside a profile: the floor from before an earlier release began to copy the subject. */
   static final long OWN_FLOOR_KEY = 2;
 
+  /** Beside a topic's profile, just below every {@link #lossNoteKey}: see {@link Fanouts}. */
+  static final long CURSORS_KEY = lossNoteKey(0) - 1;
+
   /** Holds what concerns the whole shard. No queue has the subject 0. */
   static final long SHARD = profile(0);
 

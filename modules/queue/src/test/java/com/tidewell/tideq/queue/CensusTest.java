@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.queue.topic.CopyCounts;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,8 @@ class CensusTest {
     var census = census(shards.leader(0));
     assertThat(census.queues())
         .containsExactly(new Census.Figures(slow.part.subject(), 1, 0, 0, 0, 0, 0, 1, 1, 0));
-    assertThat(census(shards.leader(0) % 3 + 1)).isEqualTo(new Census(List.of(), 0, 0, 0));
+    assertThat(census(shards.leader(0) % 3 + 1))
+        .isEqualTo(new Census(List.of(), 0, 0, 0, new CopyCounts.Totals(0, 0, 0)));
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
@@ -51,7 +52,8 @@ final class BusyQueues {
           || reading.ofSubject()
               < Math.max(LEAST_SENDS_PER_SECOND, reading.all() / LEAST_PART_OF_SHARD)) continue;
       var queue = index.withSubject(reading.subject());
-      if (queue == null || queue.settings().rules().fifo()) continue;
+      if (queue == null || queue.settings().rules().fifo() || Topics.isTopic(queue.name()))
+        continue;
       int width = queue.parts().size();
       long perSecond = reading.ofSubject() * width;
       int advised =

@@ -103,9 +103,10 @@ final class Housekeeping {
                 job -> routes.identify(job, entry, () -> job.succeed(entry.queue()))));
   }
 
-  /** Those whose dead-letter queue has a new subject. */
+  /** Those whose dead-letter queue has a new subject, and topics whose queues have changed. */
   private Stream<Chore.Task<QueueName>> misdirectedSources() {
-    return queues.deadLetterLinks().misdirected().stream()
+    return queues
+        .misdirected()
         .map(source ->
             new Chore.Task<>(
                 source, true, job -> changes.redirect(job, source, () -> job.succeed(source))));

@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
@@ -170,10 +171,11 @@ final class LaneBackups implements Backups {
    */
   private static QueueSettings detached(QueueSettings settings) {
     var rule = settings.rules().deadLetter();
-    return rule == null
-        ? settings
-        : settings.with(
-            draft -> draft.deadLetter = new Rules.DeadLetter(Part.NOWHERE, rule.maxReceiveCount()));
+    return settings.with(draft -> {
+      if (rule != null)
+        draft.deadLetter = new Rules.DeadLetter(Part.NOWHERE, rule.maxReceiveCount());
+      QueueLink.in(settings).forEach(link -> link.broken().putInto(draft));
+    });
   }
 
   private boolean isPresent(String tenant, long account) {

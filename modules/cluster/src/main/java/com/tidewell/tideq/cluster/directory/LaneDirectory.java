@@ -58,7 +58,7 @@ public final class LaneDirectory {
             loop,
             catalog,
             tenantIndex,
-            index.deadLetterLinks(),
+            index,
             steps,
             holds,
             new ShardPicker(loop, router, index, catalog.topology()),

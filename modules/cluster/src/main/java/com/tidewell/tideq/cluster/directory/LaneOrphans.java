@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
@@ -102,7 +103,13 @@ final class LaneOrphans implements Orphans {
       String id,
       @Nullable String tenant,
       @Nullable String name,
-      Function<String, QueueSettings> defaults) {}
+      Function<String, QueueSettings> defaults) {
+    /** A topic stays a topic. */
+    String nameFor(String former) {
+      if (name == null) return former;
+      return Topics.isTopic(former) ? Topics.entryName(name) : name;
+    }
+  }
 
   private void restore(Job<Queue> job, Wish wish) {
     withOrphan(
@@ -123,7 +130,7 @@ final class LaneOrphans implements Orphans {
   }
 
   private boolean isAsWished(Queue queue, Wish wish) {
-    return (wish.name == null || wish.name.equals(queue.name()))
+    return wish.nameFor(queue.name()).equals(queue.name())
         && (wish.tenant == null
             || Objects.equals(tables.tenants.get(wish.tenant), queue.account()));
   }
@@ -132,7 +139,7 @@ final class LaneOrphans implements Orphans {
   private @Nullable Queue asQueue(Job<?> job, Orphan orphan, Wish wish) {
     var owner = orphan.owner();
     String tenant = Objects.requireNonNullElse(wish.tenant, orphan.tenant());
-    String name = Objects.requireNonNullElse(wish.name, owner == null ? "" : owner.name());
+    String name = wish.nameFor(owner == null ? "" : owner.name());
     var account = tables.tenants.get(tenant);
     if (tenant.isEmpty()) {
       job.reject("The orphan's tenant is not known. Restore that from a backup, or name one.");

@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -33,7 +34,7 @@ final class QueueChanges {
   private final Catalog catalog;
   private final Table<QueueName, QueueEntry> queues;
   private final TenantIndex tenants;
-  private final DeadLetterLinks links;
+  private final QueueIndex index;
   private final ShardPicker picker;
   private final DiskRoom disks;
   private final RecentCalls recent;
@@ -44,13 +45,13 @@ final class QueueChanges {
       Loop loop,
       Catalog catalog,
       TenantIndex tenants,
-      DeadLetterLinks links,
+      QueueIndex index,
       ChangeSteps steps,
       Holds holds,
       ShardPicker picker,
       DiskRoom disks) {
     this.disks = disks;
-    this.links = links;
+    this.index = index;
     this.tenants = tenants;
     this.loop = loop;
     this.catalog = catalog;
@@ -181,9 +182,25 @@ final class QueueChanges {
     steps.stepAsideSoon(job);
     ChangeSteps.forEach(
         job,
-        links.misdirectedTo(QueueName.of(queue)),
+        index.deadLetterLinks().misdirectedTo(QueueName.of(queue)),
         (source, next) -> redirect(job, source, next),
-        () -> job.succeed(queue));
+        () -> linkTopics(job, queue));
+  }
+
+  /**
+   * Ends a creation or a change, as {@code QueueLink} demands. A topic looks at its own links,
+   * since a queue may have changed just as it was subscribed.
+   */
+  private void linkTopics(Job<Queue> job, Queue queue) {
+    linkTopics(job, QueueName.of(queue), queue);
+  }
+
+  private <T> void linkTopics(Job<T> job, QueueName name, T result) {
+    ChangeSteps.forEach(
+        job,
+        Topics.isTopic(name.name()) ? List.of(name) : index.topicLinks().topicsOf(name),
+        (topic, next) -> redirect(job, topic, () -> steps.finish(job, queues.get(topic), next)),
+        () -> job.succeed(result));
   }
 
   /** Creations that race each other can pass the quota, since no counter is contended for. */
@@ -204,7 +221,7 @@ final class QueueChanges {
     }
     var old = entry.queue();
     if (attempt.hasSucceeded()) {
-      steps.finish(job, entry, () -> job.succeed(old));
+      steps.finish(job, entry, () -> linkTopics(job, old));
       return;
     }
     QueueSettings settings;
@@ -212,12 +229,12 @@ final class QueueChanges {
       settings = change.apply(old.settings());
     } catch (RuntimeException refused) {
       if (refused instanceof AlreadySoException && attempt.mayHaveSucceeded())
-        steps.finish(job, entry, () -> job.succeed(old));
+        steps.finish(job, entry, () -> linkTopics(job, old));
       else job.fail(refused);
       return;
     }
     if (attempt.isLate() && settings.equals(old.settings())) {
-      steps.finish(job, entry, () -> job.succeed(old));
+      steps.finish(job, entry, () -> linkTopics(job, old));
       return;
     }
     // With no ID a retry is a new call, but for the one change that destroys messages.
@@ -290,7 +307,7 @@ final class QueueChanges {
         revision -> {
           var now = queues.get(name);
           if (revision != 0) {
-            steps.finish(job, now, () -> job.succeed(QueueEntry.at(revision, queue)));
+            steps.finish(job, now, () -> linkTopics(job, QueueEntry.at(revision, queue)));
           } else if (attempt.call() == null
               && now != null
               && now.phase() != QueueEntry.Phase.DELETING
@@ -298,7 +315,7 @@ final class QueueChanges {
               && now.queue().settings().equals(queue.settings())) {
             // A write whose answer was lost conflicts with itself, and must not be made twice. A
             // noted one is known by its note.
-            steps.finish(job, now, () -> job.succeed(now.queue()));
+            steps.finish(job, now, () -> linkTopics(job, now.queue()));
           } else {
             ifRaced.run();
           }
@@ -307,7 +324,7 @@ final class QueueChanges {
 
   /** Points the source at the queue that has its dead-letter queue's name now, if need be. */
   void redirect(Job<?> job, QueueName source, Runnable next) {
-    if (links.redirected(source) == null) {
+    if (index.redirected(source) == null) {
       next.run();
       return;
     }
@@ -321,7 +338,7 @@ final class QueueChanges {
   /** Its turn ends with the write, so that a source whose shard is down holds up no other. */
   private void beginRedirection(Job<Boolean> turn, QueueName source) {
     long asOf = catalog.revision();
-    var queue = links.redirected(source);
+    var queue = index.redirected(source);
     if (queue == null) turn.succeed(true);
     else
       steps.begin(
@@ -377,7 +394,8 @@ final class QueueChanges {
   private void endDeletion(Job<Boolean> job, QueueName name, boolean found) {
     var entry = queues.get(name);
     if (!found) job.refuse(Refusal.NO_SUCH_QUEUE);
-    else if (entry == null || entry.phase() != QueueEntry.Phase.DELETING) job.succeed(true);
+    else if (entry == null || entry.phase() != QueueEntry.Phase.DELETING)
+      linkTopics(job, name, true);
     else steps.finish(job, entry, () -> endDeletion(job, name, true));
   }
 

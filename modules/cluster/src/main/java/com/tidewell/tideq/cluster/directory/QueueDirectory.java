@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
@@ -168,11 +169,22 @@ record QueueDirectory(
                     catalog.tables().queues.sorted().tailMap(from, fromPrefix).values().stream()
                         .takeWhile(entry ->
                             entry.queue().account() == account
-                                && entry.queue().name().startsWith(prefix))
+                                && entry.queue().name().startsWith(prefix)
+                                && Topics.isTopic(entry.queue().name()) == Topics.isTopic(prefix))
                         .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
                         .map(QueueEntry::queue)
                         .limit(max)
                         .toList())));
+  }
+
+  @Override
+  public CompletableFuture<List<Queue>> topicsDeliveringTo(
+      long account, long firstOwner, String firstName, int max) {
+    var first = new QueueName(firstOwner, firstName);
+    return start(job ->
+        catalog.sync(
+            job,
+            () -> job.succeed(index.topicLinks().topicsOf(account, first).limit(max).toList())));
   }
 
   private <T> CompletableFuture<T> start(Consumer<Job<T>> firstStep) {

@@ -2,9 +2,11 @@ package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.catalog.Table;
 import com.tidewell.tideq.queue.QueueMemory;
 import java.util.Collection;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is worked out from the copy's queues, once for the whole node. Any thread may read it. */
@@ -27,17 +30,18 @@ public final class QueueIndex {
   private final AtomicIntegerArray widePartsByShard;
 
   private final DeadLetterLinks deadLetterLinks;
+  private final TopicLinks topicLinks;
 
-  private QueueIndex(int shards, DeadLetterLinks deadLetterLinks) {
-    this.deadLetterLinks = deadLetterLinks;
+  private QueueIndex(int shards, Table<QueueName, QueueEntry> queues) {
+    deadLetterLinks = new DeadLetterLinks(queues);
+    topicLinks = new TopicLinks(queues);
     partsByShard = new AtomicIntegerArray(shards);
     widePartsByShard = new AtomicIntegerArray(shards);
   }
 
   /** Call it before the catalog starts. */
   public static QueueIndex of(Catalog catalog) {
-    var index =
-        new QueueIndex(catalog.topology().shards(), new DeadLetterLinks(catalog.tables().queues));
+    var index = new QueueIndex(catalog.topology().shards(), catalog.tables().queues);
     catalog.tables().queues.listen(index::changed);
     return index;
   }
@@ -75,6 +79,22 @@ public final class QueueIndex {
     return deadLetterLinks;
   }
 
+  TopicLinks topicLinks() {
+    return topicLinks;
+  }
+
+  /** The queues and topics whose entries say of another queue what is no longer so. */
+  Stream<QueueName> misdirected() {
+    return Stream.concat(deadLetterLinks.misdirected().stream(), topicLinks.misdirected().stream());
+  }
+
+  /** Such an entry as it should be, or null if it is right. */
+  @Nullable Queue redirected(QueueName name) {
+    return Topics.isTopic(name.name())
+        ? topicLinks.redirected(name)
+        : deadLetterLinks.redirected(name);
+  }
+
   /** Those with former widths. */
   Collection<QueueEntry> widened() {
     return widened.values();
@@ -98,6 +118,7 @@ public final class QueueIndex {
     if (before != null) settled.remove(before.queue());
     if (after != null && after.phase() == QueueEntry.Phase.SETTLED) settled.add(after.queue());
     deadLetterLinks.changed(name, before, after);
+    topicLinks.changed(name, before, after);
     if (after != null) {
       for (var part : after.queue().parts()) {
         bySubject.put(part.subject(), after.queue());

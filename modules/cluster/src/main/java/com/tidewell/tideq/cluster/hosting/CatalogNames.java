@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.hosting;
 
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
@@ -26,6 +27,18 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index, LongSupp
   public boolean isGone(long subject) {
     return QueueEntry.revisionOf(subject) <= revision.getAsLong()
         && index.withSubject(subject) == null;
+  }
+
+  /** A tenant's own topic never waits, or what it holds could keep the tenant full for good. */
+  @Override
+  public boolean isSubscriberOverQuota(long topicSubject, long queueSubject) {
+    var topic = index.withSubject(topicSubject);
+    var queue = index.withSubject(queueSubject);
+    if (topic == null || queue == null || topic.account() == queue.account()) return false;
+    var tenant = tables.accounts.get(queue.account());
+    return tenant != null
+        && tenant.full()
+        && QueueLink.find(topic.settings(), queue.account(), queue.name()) != null;
   }
 
   @Override

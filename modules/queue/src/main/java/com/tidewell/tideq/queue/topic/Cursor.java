@@ -1,0 +1,149 @@
+package com.tidewell.tideq.queue.topic;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a topic has come with one queue, in the topic's sequence numbers.
+ *
+ * <pre>
+ * ──── settled ────┤──── taken by a majority ────┤──── waiting ────┤──── none for this queue ────
+ *               settled                         sent              last
+ * </pre>
+ *
+ * <p>Copies go in order, so the queue always has a prefix of them, and a word about one copy holds
+ * for all before it. An older cursor is always safe: the queue knows a repeat by its number.
+ */
+final class Cursor implements Encodable {
+  /** The copies up to a point, of which the queue need be asked only about the newest. */
+  record Prefix(long through, long copies, Call.Sought newest) {}
+
+  final Part queue;
+  final long account;
+  private long settled;
+  private long sent;
+  private long last;
+
+  /** How many the queue's shard had accepted, by its latest answer. */
+  private long losses;
+
+  /** Counts of copies, for display. An expiry or a loss can leave them too high for a while. */
+  private long waiting;
+
+  private long unsettled;
+
+  /** Null exactly if every copy that was sent is settled. */
+  private Call.@Nullable Sought newest;
+
+  Cursor(Part queue, long account) {
+    this.queue = queue;
+    this.account = account;
+  }
+
+  long settled() {
+    return settled;
+  }
+
+  long sent() {
+    return sent;
+  }
+
+  long last() {
+    return last;
+  }
+
+  long losses() {
+    return losses;
+  }
+
+  long waiting() {
+    return waiting;
+  }
+
+  boolean hasWaiting() {
+    return sent < last;
+  }
+
+  boolean isDone() {
+    return settled >= last;
+  }
+
+  /** No copy may overtake those that a loss has undone. */
+  long lossesAllowed() {
+    return newest == null ? Long.MAX_VALUE : losses;
+  }
+
+  @Nullable Prefix unsettled() {
+    return newest == null ? null : new Prefix(sent, unsettled, newest);
+  }
+
+  void add(long sequence) {
+    Invariant.check(sequence > last, "message %d is addressed after %d", sequence, last);
+    if (!hasWaiting()) sent = sequence - 1;
+    last = sequence;
+    waiting++;
+    tidy();
+  }
+
+  /** The queue has taken so many copies, which were all that it had coming up to that message. */
+  void pass(long through, int copies, Call.@Nullable Sought newestOfThem) {
+    if (through <= sent) return;
+    sent = through;
+    waiting -= copies;
+    unsettled += copies;
+    if (newestOfThem != null) newest = newestOfThem;
+    tidy();
+  }
+
+  /** The messages up to that one need never be sent again, whether or not they have been. */
+  void settle(long through, long copies) {
+    if (through <= settled) return;
+    settled = Math.min(through, last);
+    sent = Math.max(sent, settled);
+    unsettled -= copies;
+    if (settled == sent) newest = null;
+    tidy();
+  }
+
+  /** Goes back to what is settled, and returns how many copies must be sent again. */
+  long rewind(long newLosses) {
+    long repeated = unsettled;
+    losses = newLosses;
+    sent = settled;
+    waiting += repeated;
+    newest = null;
+    tidy();
+    return repeated;
+  }
+
+  private void tidy() {
+    if (newest == null) settled = sent;
+    Invariant.check(settled <= sent && sent <= last, "a cursor is out of order");
+    waiting = Math.clamp(waiting, 0, last - sent);
+    unsettled = Math.clamp(unsettled, 0, sent - settled);
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.value(queue).number(account).number(settled).number(sent - settled).number(last - sent);
+    out.number(losses).number(waiting).number(unsettled).bool(newest != null);
+    if (newest != null) out.number(newest.number()).number(newest.sequence());
+  }
+
+  static Cursor decode(Decoder in) {
+    var cursor = new Cursor(Part.decode(in), in.number());
+    cursor.settled = in.number();
+    cursor.sent = cursor.settled + in.number();
+    cursor.last = cursor.sent + in.number();
+    cursor.losses = in.number();
+    cursor.waiting = in.number();
+    cursor.unsettled = in.number();
+    if (in.bool()) cursor.newest = new Call.Sought(in.number(), in.number(), 0);
+    return cursor;
+  }
+}

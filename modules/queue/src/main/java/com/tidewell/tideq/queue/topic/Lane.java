@@ -1,0 +1,266 @@
+package com.tidewell.tideq.queue.topic;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.topic.Backlog;
+import com.tidewell.tideq.api.topic.Backlog.Obstacle;
+import com.tidewell.tideq.api.topic.Publication;
+import com.tidewell.tideq.api.topic.Topics;
+import com.tidewell.tideq.queue.BatchLimit;
+import com.tidewell.tideq.queue.MoveMemory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves one queue's {@link Cursor} on. It sends one batch at a time, and beside that asks whether
+ * what it has sent is settled. It waits for no other lane, and holds no memory while it waits for a
+ * queue that has failed.
+ */
+final class Lane {
+  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+  private static final long FIRST_PAUSE_MILLIS = 20;
+  private static final long LONGEST_PAUSE_MILLIS = 1_000;
+
+  /**
+   * While a replica of the queue is away, the topic would keep all that is published. After this
+   * long a majority is enough, as it is for a send.
+   */
+  private static final long SETTLE_ANYWAY_MILLIS = 150_000;
+
+  final Cursor cursor;
+  private final Topic topic;
+  private final MoveMemory.Hold memory;
+  private final BatchLimit limit = new BatchLimit();
+  private Obstacle obstacle = Obstacle.NONE;
+  private long pauseMillis = FIRST_PAUSE_MILLIS;
+  private boolean sending;
+  private boolean stopped;
+
+  /** It stays until it is settled, since a busy queue's newest copy never is. */
+  private Cursor.@Nullable Prefix awaited;
+
+  private long awaitedSinceMillis;
+  private boolean asking;
+
+  Lane(Topic topic, Cursor cursor) {
+    this.topic = topic;
+    this.cursor = cursor;
+    memory = topic.memory().newHold();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** Returns whether nothing is left to send or to settle. */
+  boolean stopIfDone() {
+    if (cursor.isDone() && !sending) stop();
+    return stopped;
+  }
+
+  void wake() {
+    if (sending || !cursor.hasWaiting()) return;
+    sending = true;
+    topic.loop().execute(this::step);
+  }
+
+  Backlog backlog() {
+    long nowMillis = topic.stream().replica().timeMillis();
+    long[] oldestMillis = {nowMillis};
+    topic.stream()
+        .scan(
+            topic.part().subject(),
+            cursor.sent(),
+            (_, timeMillis, _, _) -> {
+              oldestMillis[0] = Math.min(timeMillis, nowMillis);
+              return false;
+            });
+    return new Backlog(cursor.queue, cursor.waiting(), nowMillis - oldestMillis[0], obstacle);
+  }
+
+  private void step() {
+    if (stopped) return;
+    cursor.settle(topic.floor(), 0);
+    if (!cursor.hasWaiting()) {
+      sending = false;
+    } else if (topic.isOverQuota(cursor.queue)) {
+      pause(Obstacle.FULL);
+    } else if (obstacle != Obstacle.NONE || topic.memory().isSilent(cursor.queue.shard())) {
+      probe();
+    } else {
+      var stretch = nextStretch();
+      if (memory.takeSpare(stretch.bytes())) read(stretch);
+      else probe();
+    }
+  }
+
+  /** Only a queue that has just answered gets a turn at memory that is short. */
+  private void probe() {
+    find(
+        List.of(),
+        reply -> {
+          if (reply instanceof Reply.Moves) memory.awaitTurn(topic.loop(), this::takeTurn);
+          else pause(Obstacle.UNAVAILABLE);
+        });
+  }
+
+  private void takeTurn() {
+    if (stopped || topic.memory().isSilent(cursor.queue.shard())) pause(Obstacle.UNAVAILABLE);
+    else read(nextStretch());
+  }
+
+  private Stretch nextStretch() {
+    long marks = Publication.marksOf(cursor.queue);
+    return new Stretch(topic, cursor.sent(), cursor.last(), marks, limit.messages());
+  }
+
+  /** A loss that is heard of meanwhile has moved the cursor back, and voids the batch. */
+  private void read(Stretch stretch) {
+    memory.set(stretch.bytes());
+    long losses = cursor.losses();
+    stretch.read(bodies -> {
+      if (stopped || cursor.losses() != losses) goOn();
+      else send(stretch.open(bodies));
+    });
+  }
+
+  private void send(Stretch.Read read) {
+    long subject = topic.part().subject();
+    var copies = new ArrayList<Call.Moved>(read.items().size());
+    for (var item : read.items()) {
+      long serial = topic.stream().serial(subject, item.sequence());
+      var copy = item.publication().copyFor(cursor.queue, subject, serial);
+      if (copy != null) copies.add(copy);
+    }
+    if (!copies.isEmpty()) {
+      send(copies, read.through());
+    } else if (read.through() > cursor.sent()) {
+      cursor.pass(read.through(), 0, null);
+      memory.set(0);
+      topic.loop().schedule(1, this::step);
+    } else {
+      pause(obstacle);
+    }
+  }
+
+  private void send(List<Call.Moved> copies, long through) {
+    long after = cursor.sent();
+    int count = copies.size();
+    long newest = copies.getLast().number();
+    // The subscription lets the topic act for the queue's account.
+    var owner = new Owner(topic.owner().id(), cursor.account, topic.owner().name());
+    call(
+        new Call.Move(owner, topic.part(), ownLosses(), cursor.lossesAllowed(), copies),
+        reply -> {
+          limit.learn(count, reply);
+          if (!(reply instanceof Reply.Moves taken)) {
+            pause(obstacleIn(reply));
+            return;
+          }
+          if (cursor.sent() >= after) noteTaken(taken.arrivals(), through, newest);
+          obstacle = Obstacle.NONE;
+          pauseMillis = FIRST_PAUSE_MILLIS;
+          goOn();
+        });
+  }
+
+  private void noteTaken(List<Reply.Arrival> arrivals, long through, long newest) {
+    int absent = 0;
+    for (var arrival : arrivals) absent += arrival.isAbsent() ? 1 : 0;
+    topic.counts().delivered += arrivals.size() - absent;
+    topic.counts().dropped += absent;
+    cursor.pass(
+        through, arrivals.size(), new Call.Sought(newest, arrivals.getLast().sequence(), 0));
+    // The queue has been deleted, and its earlier copies with it.
+    if (absent > 0) cursor.settle(through, 0);
+  }
+
+  private static Obstacle obstacleIn(Reply reply) {
+    return reply instanceof Reply.Refused(var why)
+            && (why == Refusal.DISK_FULL || why == Refusal.MEMORY_SHARE_SPENT)
+        ? Obstacle.FULL
+        : Obstacle.UNAVAILABLE;
+  }
+
+  private void goOn() {
+    memory.set(0);
+    topic.loop().execute(this::step);
+  }
+
+  /** Of a random length, or lanes that have crowded each other out would do so again. */
+  private void pause(Obstacle why) {
+    memory.set(0);
+    obstacle = why;
+    var loop = topic.loop();
+    loop.schedule(loop.random().nextLong(pauseMillis / 2, pauseMillis), this::step);
+    pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+  }
+
+  /** Asks the queue about what it has been sent, unless a question is open. */
+  void settle() {
+    cursor.settle(topic.floor(), 0);
+    if (asking) return;
+    if (awaited == null || awaited.through() <= cursor.settled()) {
+      awaited = cursor.unsettled();
+      awaitedSinceMillis = topic.loop().nowMillis();
+    }
+    var prefix = awaited;
+    if (prefix == null) return;
+    asking = true;
+    long losses = cursor.losses();
+    boolean isOverdue = topic.loop().nowMillis() - awaitedSinceMillis >= SETTLE_ANYWAY_MILLIS;
+    find(
+        List.of(prefix.newest()),
+        reply -> {
+          asking = false;
+          if (reply instanceof Reply.Moves found
+              && found.losses() == losses
+              && (isOverdue || found.arrivals().getFirst().isSettled()))
+            cursor.settle(prefix.through(), prefix.copies());
+        });
+  }
+
+  private void find(List<Call.Sought> copies, Consumer<Reply> done) {
+    call(new Call.FindMoves(topic.part(), ownLosses(), copies), done);
+  }
+
+  /** An answer counts as none if it is from before a loss that is known, or after the stop. */
+  private void call(Call<Reply.Moves> call, Consumer<Reply> done) {
+    topic.call(
+        cursor.queue,
+        call,
+        reply -> {
+          long losses = reply instanceof Reply.Moves moves ? moves.losses() : cursor.losses();
+          if (stopped || losses < cursor.losses()) {
+            done.accept(new Reply.Refused(Refusal.UNAVAILABLE));
+            return;
+          }
+          if (losses > cursor.losses()) rewind(losses);
+          done.accept(reply);
+        });
+  }
+
+  private void rewind(long losses) {
+    awaited = null;
+    long repeated = cursor.rewind(losses);
+    wake();
+    if (repeated == 0) return;
+    topic.counts().repeated += repeated;
+    LOG.atWarn()
+        .addKeyValue("topic", Topics.plainName(topic.owner().name()))
+        .addKeyValue("account", topic.owner().account())
+        .addKeyValue("target", cursor.queue.subject())
+        .addKeyValue("messages", repeated)
+        .log("Delivering again to a queue whose shard has lost data; some may come twice");
+  }
+
+  private long ownLosses() {
+    return topic.stream().replica().lossesAccepted();
+  }
+}
