@@ -7,9 +7,11 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.Refusals;
+import com.tidewell.tideq.gateway.auth.Service;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.message.Invocation;
+import com.tidewell.tideq.gateway.topic.SnsErrors;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
@@ -49,7 +51,9 @@ final class Failures {
     }
     if (begun == null) error = turnedAway(head, error);
     else if (begun.mayHaveActed()) error = error.afterUnansweredAttempt();
-    return response(Protocol.of(head), error, requestId);
+    return Service.SNS.isNamedIn(head)
+        ? response(Protocol.of(head).ofSns(), SnsErrors.translate(error), requestId)
+        : response(Protocol.of(head), error, requestId);
   }
 
   private static Response response(Protocol protocol, SqsException failure, String requestId) {

@@ -90,6 +90,7 @@ final class Actions {
         switch (service) {
           case SQS_SERVICE -> SQS.get(name);
           case Identity.SERVICE -> STS.get(name);
+          case SnsActions.SERVICE -> SnsActions.find(name);
           case ADMIN_SERVICE -> ADMIN.get(name);
           default -> null;
         };
@@ -109,7 +110,7 @@ final class Actions {
     return Map.entry(name, action);
   }
 
-  private static Map.Entry<String, Action> listing(Map.Entry<String, Action> action) {
+  static Map.Entry<String, Action> listing(Map.Entry<String, Action> action) {
     return named(
         action.getKey(),
         exchange -> exchange.reserve(PAGE_BYTES).thenCompose(_ -> action.getValue().run(exchange)));

@@ -63,6 +63,11 @@ final class Audit {
           "SourceArn",
           "DestinationArn",
           "Label",
+          "Name",
+          "TopicArn",
+          "SubscriptionArn",
+          "Endpoint",
+          "AttributeName",
           "name",
           "tenant",
           "accountId",
@@ -80,7 +85,7 @@ final class Audit {
           "shard");
 
   private static final List<String> LISTS =
-      List.of("rights", "goneNodes", "AWSAccountIds", "Actions");
+      List.of("rights", "goneNodes", "AWSAccountIds", "Actions", "AWSAccountId", "ActionName");
 
   /** An answer, and how many messages its queue held just before. */
   private record Counted(Result answer, long messages) implements Result {
@@ -211,6 +216,8 @@ final class Audit {
     for (String name : LISTS) {
       if (params.has(name)) add(facts, name, quote(text(params, name), MAX_GRANT_CHARACTERS));
     }
+    if (params.has("AttributeValue"))
+      add(facts, "AttributeValue", quoteAttribute(text(params, "AttributeValue")));
     attributes(params)
         .forEach((name, value) -> {
           if (ATTRIBUTES.contains(name)) add(facts, name, quoteAttribute(value));

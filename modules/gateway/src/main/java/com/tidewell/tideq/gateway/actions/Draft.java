@@ -12,6 +12,7 @@ import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.message.SendKey;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ final class Draft implements Encodable {
   /** The account that owns its queue. */
   long owner;
 
+  /** What is stored before the payload, if it is published. */
+  @Nullable Encodable heading;
+
   private final Workspace workspace;
   private final Encoder attributes;
   private final Encoder contentHash;
@@ -52,22 +56,44 @@ final class Draft implements Encodable {
   }
 
   void read(Params params, SendEntry entry) {
-    var body = params.bytes(BODY, payload.body);
-    if (!params.isAllowed(BODY)) {
+    readBody(params, BODY);
+    delaySeconds = params.integer("DelaySeconds", 0, Limits.MAX_DELAY_SECONDS, QUEUES_DELAY);
+    readLabels(params, entry);
+    digest(entry);
+    readTraceHeader(params, entry.systemAttributesMd5);
+    params.escaped(BODY, payload.escapedBody);
+  }
+
+  void readBody(Params params, String member) {
+    params.bytes(member, payload.body);
+    if (!params.isAllowed(member)) {
       throw SqsError.INVALID_MESSAGE_CONTENTS.because(
           "The body may contain only U+9, U+A, U+D, U+20 to U+D7FF, U+E000 to U+FFFD and U+10000 to U+10FFFF.");
     }
-    delaySeconds = params.integer("DelaySeconds", 0, Limits.MAX_DELAY_SECONDS, QUEUES_DELAY);
+  }
+
+  /** Reads its IDs and its attributes. */
+  void readLabels(Params params, SendEntry entry) {
     params.optionalId("MessageGroupId", payload.groupId);
     hasGivenDedupId = !params.optionalId("MessageDeduplicationId", payload.dedupId).isEmpty();
     entry.sizeBytes =
-        body.length() + workspace.attributeReader.read(params, "MessageAttributes", attributes);
-    workspace.attributes.digest(
-        payload.attributes.set(attributes), Attributes.ALL, entry.attributesMd5);
-    readTraceHeader(params, entry.systemAttributesMd5);
+        payload.body.length()
+            + workspace.attributeReader.read(params, "MessageAttributes", attributes);
+    payload.attributes.set(attributes);
+  }
+
+  /** For one that no receive shows. There are too few for their count to take two bytes. */
+  void addAttribute(Slice name, Slice value) {
+    if (attributes.size() == 0) attributes.u8(0);
+    attributes.value(name).text("String").value(value).array()[0]++;
+    payload.attributes.set(attributes);
+  }
+
+  void digest(SendEntry entry) {
+    var body = payload.body;
+    workspace.attributes.digest(payload.attributes, Attributes.ALL, entry.attributesMd5);
     payload.bodyMd5.set(workspace.md5.finish(body.array(), body.start(), body.length()));
     entry.bodyMd5.set(payload.bodyMd5);
-    params.escaped(BODY, payload.escapedBody);
   }
 
   /** Takes the request's trace unless it has its own. One that cannot be stored fails no send. */
@@ -94,6 +120,7 @@ final class Draft implements Encodable {
   /** Writes what is stored. */
   @Override
   public void encode(Encoder out) {
+    if (heading != null) heading.encode(out);
     if (masterKey == null) payload.encode(out);
     else payload.encrypt(out, workspace.cipher, masterKey, owner);
   }
@@ -101,6 +128,7 @@ final class Draft implements Encodable {
   /** Lets go of its request. */
   void clear() {
     payload.clear();
+    heading = null;
     attributes.release();
     contentHash.release();
   }

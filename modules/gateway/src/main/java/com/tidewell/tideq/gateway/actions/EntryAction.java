@@ -8,6 +8,7 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.topic.SnsErrors;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
@@ -23,7 +24,6 @@ import java.util.function.IntFunction;
  * one call for each part. In a batch an entry can fail alone.
  */
 abstract sealed class EntryAction<E extends Entry> extends MessageAction permits Send, UseReceipts {
-  private static final String ENTRIES = "Entries";
 
   /** Apart from the others, since most requests have no more and a list is two cache misses. */
   private final E first;
@@ -134,7 +134,7 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
       return;
     }
     writeEntries(out, "Successful", type().resultEntry, false);
-    writeEntries(out, "Failed", "BatchResultErrorEntry", true);
+    writeEntries(out, "Failed", type().errorEntry, true);
   }
 
   @Override
@@ -156,14 +156,14 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
   private void readBatch(Params params) {
     var item = workspace.item;
     int given = 0;
-    for (params.list(ENTRIES, item); item.next(); given++) {
-      if (!item.isStructure()) throw Params.wrongType(ENTRIES);
+    for (params.list(type().entries, item); item.next(); given++) {
+      if (!item.isStructure()) throw Params.wrongType(type().entries);
     }
     if (given == 0) throw SqsError.EMPTY_BATCH.because("A batch must have at least one entry.");
     if (given > Limits.MAX_BATCH_ENTRIES)
       throw SqsError.TOO_MANY_ENTRIES.because("A batch may have at most 10 entries.");
     long sizeBytes = 0;
-    for (params.list(ENTRIES, item); item.next(); ) {
+    for (params.list(type().entries, item); item.next(); ) {
       var entry = addEntry();
       readId(entry, item);
       try {
@@ -220,6 +220,7 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
       if (failure == null) {
         write(entry, out);
       } else {
+        if (type().publishes()) failure = SnsErrors.translate(failure);
         out.bool("SenderFault", failure.error().isSendersFault());
         out.text("Code", failure.error().code());
         out.text("Message", failure.getMessage());

@@ -14,6 +14,7 @@ import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WidePolls;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -29,6 +30,8 @@ import com.tidewell.tideq.gateway.message.Invocation;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Permit;
+import com.tidewell.tideq.gateway.topic.SnsErrors;
+import com.tidewell.tideq.gateway.topic.TopicName;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.Result;
@@ -36,6 +39,7 @@ import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -49,6 +53,8 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
   private static final String QUEUE_URL = "QueueUrl";
   private static final byte[] HTTPS = "https".getBytes(ISO_8859_1);
+  private static final Set<String> WITHOUT_SHARD =
+      Set.of("ListQueues", "ListTopics", "ListSubscriptions", Identity.ACTION);
   private static final int NO_SHARD = -1;
   private static final int MANY_SHARDS = -2;
 
@@ -66,6 +72,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   private long askedWaitMillis;
   private Protocol protocol = Protocol.JSON;
   private Kind kind = Kind.OTHER;
+  private boolean publishes;
   private String action = "";
   private Result result = Result.NONE;
 
@@ -92,6 +99,8 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     startMillis = nowMillis;
     askedWaitMillis = 0;
     protocol = Protocol.of(http.headers());
+    if (signature.service() == Service.SNS) protocol = protocol.ofSns();
+    publishes = false;
     calledShard = NO_SHARD;
     kind = Kind.OTHER;
     attempts.reset();
@@ -106,7 +115,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     try {
       parsed = parse();
       var target = target(parsed);
-      type = signature.service() == Service.SQS ? MessageActionType.named(protocol, target) : null;
+      type = MessageActionType.named(signature.service(), protocol, target);
       if (type == null) {
         runOnFutures(target.toString())
             .whenComplete((answer, failure) -> {
@@ -117,6 +126,8 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
       }
       kind = type.kind;
       action = type.action;
+      publishes = type.publishes();
+      if (publishes) SnsErrors.checkVersion(context.backend().version());
       checkAge();
       SuspendedCalls.checkMayBegin(this);
       if (caller().isAdmin()) throw Actions.wrongKindOfKey();
@@ -154,7 +165,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
 
   /** The actions that change nothing, and succeed with no word from a shard. */
   private boolean needsNoShard() {
-    return kind == Kind.OTHER && (action.equals("ListQueues") || action.equals(Identity.ACTION));
+    return kind == Kind.OTHER && WITHOUT_SHARD.contains(action);
   }
 
   /** Whether an attempt at this call, the client's or this node's, may have changed something. */
@@ -210,8 +221,10 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     var body = workspace.text.set(http.bodyArray(), 0, http.bodyLength());
     if (protocol == Protocol.JSON) return workspace.parser.readJson(body);
     var head = http.headers();
-    return workspace.parser.readQuery(
-        view(head.queryStart(), head.queryEnd(), workspace.otherText), body);
+    var query = view(head.queryStart(), head.queryEnd(), workspace.otherText);
+    return protocol == Protocol.QUERY
+        ? workspace.parser.readQuery(query, body)
+        : workspace.parser.readSnsQuery(query, body);
   }
 
   /** In JSON the service, a dot and the action; in the Query protocol the action alone. */
@@ -235,6 +248,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     int dot = whole.indexOf('.');
     action = whole.substring(dot + 1);
     checkAge();
+    if (whole.startsWith(SnsActions.SERVICE)) SnsErrors.checkVersion(context.backend().version());
     var found = Actions.find(whole.substring(0, Math.max(dot, 0)), action, caller().isAdmin());
     SuspendedCalls.checkMayBegin(this);
     return needsNoShard() && permit.isOneTooManyUnrouted() && http.tryPark()
@@ -293,9 +307,18 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
 
   /** The same for the queue that the request names, from its URL's bytes. */
   @Nullable QueueRoute knownRoute(Params parsed) {
+    if (publishes) {
+      var topic = queueName(parsed);
+      var entry = Slice.utf8(topic.name());
+      return context
+          .backend()
+          .directory()
+          .route(topic.account(), entry.array(), entry.start(), entry.end());
+    }
     var name = context.workspace().otherText;
     long owner = QueueName.split(queueUrl(parsed), account, name);
-    return owner < 0
+    // A topic has a route too, and no URL may lead to it.
+    return owner < 0 || name.hasAt(0, Topics.MARK)
         ? null
         : context.backend().directory().route(owner, name.array(), name.start(), name.end());
   }
@@ -335,7 +358,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   /** Throws if the key is limited to queues with other names. */
   void checkPrefix(QueueName name) {
     var scope = caller().scope();
-    if (!scope.covers(name.name())) {
+    if (!scope.covers(Topics.plainName(name.name()))) {
       throw SqsError.ACCESS_DENIED.because(
           "This key is limited to queues whose names start with " + scope.prefix());
     }
@@ -344,7 +367,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   /** Whether {@link #checkPrefix} would pass. For most keys it reads no name. */
   boolean isInScope(QueueRoute route) {
     var scope = caller().scope();
-    return scope.prefix().isEmpty() || scope.covers(route.queue().name());
+    return scope.prefix().isEmpty() || scope.covers(Topics.plainName(route.queue().name()));
   }
 
   /** A number that this loop gives to no other request. */
@@ -461,7 +484,9 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   }
 
   QueueName queueName(Params parsed) {
-    return QueueName.fromUrl(queueUrl(parsed), account);
+    return publishes
+        ? TopicName.publishedTo(parsed).entry()
+        : QueueName.fromUrl(queueUrl(parsed), account);
   }
 
   /** A request names its queue by a parameter, or else by its path. */

@@ -96,7 +96,7 @@ final class Guards {
   }
 
   /** A node that has missed a revocation learns of it on the way to the catalog. */
-  private static Action withCurrentKey(Action action) {
+  static Action withCurrentKey(Action action) {
     return exchange -> exchange.confirmStanding().thenCompose(_ -> action.run(exchange));
   }
 
@@ -115,7 +115,7 @@ final class Guards {
             });
   }
 
-  private static Action needing(Scope.Right right, Action action) {
+  static Action needing(Scope.Right right, Action action) {
     return exchange -> {
       checkRight(exchange, right);
       return action.run(exchange);

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.gateway.auth.Service;
 import com.tidewell.tideq.gateway.settings.Permission;
+import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.Slice;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,9 @@ enum MessageActionType {
   CHANGE(Kind.CHANGE_VISIBILITY, Permission.CHANGE_VISIBILITY, false),
   SEND_BATCH(Kind.SEND, Permission.SEND, true),
   DELETE_BATCH(Kind.DELETE, Permission.DELETE, true),
-  CHANGE_BATCH(Kind.CHANGE_VISIBILITY, Permission.CHANGE_VISIBILITY, true);
+  CHANGE_BATCH(Kind.CHANGE_VISIBILITY, Permission.CHANGE_VISIBILITY, true),
+  PUBLISH(Kind.SEND, Permission.PUBLISH, false),
+  PUBLISH_BATCH(Kind.SEND, Permission.PUBLISH, true);
 
   private static final MessageActionType[] ALL = values();
 
@@ -24,8 +28,14 @@ enum MessageActionType {
   final boolean isBatch;
   final String action;
 
-  /** What XML calls a batch's successful entries. */
+  /** What a request calls a batch's entries. */
+  final String entries;
+
+  /** What XML calls a batch's successful entries, and its failed ones. */
   final String resultEntry;
+
+  final String errorEntry;
+  private final Service service;
 
   private final Slice queryName;
   private final Slice target;
@@ -36,14 +46,23 @@ enum MessageActionType {
     this.isBatch = isBatch;
     action = permission.action() + (isBatch ? "Batch" : "");
     queryName = Slice.utf8(action);
-    target = Slice.utf8(Actions.SQS_SERVICE + "." + action);
-    resultEntry = action + "ResultEntry";
+    service = permission == Permission.PUBLISH ? Service.SNS : Service.SQS;
+    target = Slice.utf8(service.target() + "." + action);
+    entries = publishes() ? "PublishBatchRequestEntries" : "Entries";
+    resultEntry = publishes() ? Output.MEMBER : action + "ResultEntry";
+    errorEntry = publishes() ? Output.MEMBER : "BatchResultErrorEntry";
+  }
+
+  boolean publishes() {
+    return service == Service.SNS;
   }
 
   /** By its target in JSON, or by its name in the Query protocol. */
-  static @Nullable MessageActionType named(Protocol protocol, Slice text) {
+  static @Nullable MessageActionType named(Service signedFor, Protocol protocol, Slice text) {
+    boolean byTarget = protocol == Protocol.JSON && signedFor == Service.SQS;
     for (var type : ALL) {
-      if (text.is(protocol == Protocol.JSON ? type.target : type.queryName)) return type;
+      if (byTarget ? text.is(type.target) : type.service == signedFor && text.is(type.queryName))
+        return type;
     }
     return null;
   }
@@ -54,7 +73,7 @@ enum MessageActionType {
 
   MessageAction take(Workspace workspace) {
     return switch (kind) {
-      case SEND -> workspace.sends.take();
+      case SEND -> publishes() ? workspace.publishes.take() : workspace.sends.take();
       case RECEIVE -> workspace.receives.take();
       default -> workspace.receiptUses.take();
     };

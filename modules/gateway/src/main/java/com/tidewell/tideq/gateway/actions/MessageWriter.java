@@ -4,6 +4,7 @@ import static com.tidewell.tideq.gateway.wire.MapShape.ATTRIBUTES;
 import static com.tidewell.tideq.gateway.wire.Output.VALUE;
 
 import com.tidewell.tideq.api.MessagesFrame;
+import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -12,6 +13,7 @@ import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.topic.Notification;
 import com.tidewell.tideq.gateway.wire.Digits;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Slice;
@@ -33,6 +35,12 @@ final class MessageWriter {
   private final Predicate<Slice> isWanted = this::isWanted;
   private @Nullable WantedAttributes wanted;
   private boolean mapBegun;
+  private final Notification notification;
+
+  /** Where the open message was published, if it is shown as a notification. Otherwise 0. */
+  private long topicSubject;
+
+  private long topicSerial;
 
   MessageWriter(Attributes attributes, ArrayPool arrays, Payload payload, PayloadCipher cipher) {
     this.payload = payload;
@@ -40,6 +48,14 @@ final class MessageWriter {
     this.cipher = cipher;
     expandedBody = new Encoder(arrays);
     decrypted = new Encoder(arrays);
+    notification = new Notification(arrays);
+  }
+
+  /** What a publish is answered with, and its notifications show. */
+  static void writeIdentity(
+      Output out, Exchange exchange, long subject, long serial, boolean fifo) {
+    exchange.context().ids().write(out, "MessageId", subject, serial, null);
+    if (fifo) writeSequenceNumber(out, "SequenceNumber", serial);
   }
 
   /**
@@ -52,6 +68,12 @@ final class MessageWriter {
   /** Reads the cursor's message. It throws an SqsException if that cannot be decrypted. */
   void open(MessagesFrame.Reader message) {
     var stored = message.payload();
+    topicSubject = 0;
+    if (stored.remaining() > 0 && stored.array()[stored.position()] == Payloads.NOTIFICATION) {
+      stored.skip(1);
+      topicSubject = stored.fixed64();
+      topicSerial = stored.fixed64();
+    }
     if (PayloadCipher.isEncrypted(stored)) {
       cipher.decrypt(stored, decrypted);
       stored = plain.borrow(decrypted);
@@ -69,12 +91,17 @@ final class MessageWriter {
       long subject,
       MessagesFrame.Reader message,
       WantedAttributes asked) {
+    if (topicSubject != 0)
+      notification.wrap(
+          payload,
+          (json, ofFifo) -> writeIdentity(json, exchange, topicSubject, topicSerial, ofFifo));
     payload.bodyMd5.write(out, "MD5OfBody");
     if (payload.escapedBody.isEmpty()) out.text("Body", payload.body);
     else out.escapedText("Body", expandedBody);
     payload.body.clear();
     payload.escapedBody.clear();
     if (expandedBody.array().length > MOST_KEPT_BYTES) expandedBody.release();
+    if (topicSubject != 0) notification.release();
     wanted = asked;
     if (asked.hasSystem()) writeSystemAttributes(out, exchange, fifo, subject, message);
     attributes.write(out, payload.attributes, isWanted);
@@ -138,7 +165,7 @@ final class MessageWriter {
   }
 
   private boolean isWanted(Slice attribute) {
-    return wanted().has(attribute, names, name);
+    return !Notification.isReserved(attribute) && wanted().has(attribute, names, name);
   }
 
   private WantedAttributes wanted() {

@@ -38,7 +38,7 @@ final class QueueAccess {
     if (isGuest) exchange.useGrantOf(queue.account());
   }
 
-  private static void check(Exchange exchange, QueueSettings settings, long owner, String action) {
+  static void check(Exchange exchange, QueueSettings settings, long owner, String action) {
     var request = AccessRequest.byAccount(exchange.account(), action, exchange.isSecure());
     if (Policy.of(settings).permits(request, owner)) return;
     if (owner == exchange.account() && managesOnlyThePolicy(exchange)) return;
@@ -58,6 +58,9 @@ final class QueueAccess {
               exchange.params().texts("AttributeNames").equals(List.of(Policy.ATTRIBUTE));
           case "SetQueueAttributes" ->
               exchange.params().textMap("Attributes").keySet().equals(Set.of(Policy.ATTRIBUTE));
+          case "GetTopicAttributes" -> true;
+          case "SetTopicAttributes" ->
+              exchange.params().text("AttributeName").equals(Policy.ATTRIBUTE);
           default -> false;
         };
   }

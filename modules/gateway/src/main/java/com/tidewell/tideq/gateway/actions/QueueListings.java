@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.settings.Limits;
@@ -27,7 +28,7 @@ final class QueueListings {
       throw Params.invalid("QueueNamePrefix", "It is longer than any queue's name.");
     var page = Page.read(exchange, exchange.account());
     var scope = exchange.caller().scope();
-    if (!scope.covers(prefix) && !scope.prefix().startsWith(prefix))
+    if (Topics.isTopic(prefix) || (!scope.covers(prefix) && !scope.prefix().startsWith(prefix)))
       return completedFuture(_ -> {});
     return exchange
         .directory()

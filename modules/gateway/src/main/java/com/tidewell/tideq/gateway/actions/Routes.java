@@ -27,7 +27,23 @@ final class Routes {
     return run(exchange, name, granted(exchange, needed, step), 1);
   }
 
-  /** The same, for a step that has failed under its first route. */
+  /** The same, where the permission has the name of the caller's action. */
+  static <T> CompletableFuture<T> permitted(Exchange exchange, QueueName name, OnRoute<T> step) {
+    return unchecked(
+        exchange,
+        name,
+        queue -> {
+          QueueAccess.check(exchange, queue, exchange.action());
+          return step.run(queue);
+        });
+  }
+
+  /** For a step that decides itself who may do it. */
+  static <T> CompletableFuture<T> unchecked(Exchange exchange, QueueName name, OnRoute<T> step) {
+    return run(exchange, name, step, 1);
+  }
+
+  /** As {@link #shared}, for a step that has failed under its first route. */
   static <T> CompletableFuture<T> resume(
       Exchange exchange, QueueName name, Permission needed, OnRoute<T> step, Throwable failure) {
     return retry(exchange, name, granted(exchange, needed, step), 1, failure);

@@ -29,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** SendMessage and SendMessageBatch. */
-final class Send extends EntryAction<SendEntry> {
+sealed class Send extends EntryAction<SendEntry> permits Publish {
   /** A message's key, tags, checksum and length, with room for the call's head. */
   private static final int FRAMING_BYTES = 64;
 
@@ -47,9 +47,13 @@ final class Send extends EntryAction<SendEntry> {
   @Override
   void read(SendEntry entry, Params params) {
     var draft = workspace.newDraft(exchange().number(), entry.index);
-    draft.read(params, entry);
+    read(draft, entry, params);
     var head = exchange().headers();
     if (head.has(Header.X_AMZN_TRACE_ID)) draft.inheritTrace(head);
+  }
+
+  void read(Draft draft, SendEntry entry, Params params) {
+    draft.read(params, entry);
   }
 
   @Override
@@ -311,7 +315,7 @@ final class Send extends EntryAction<SendEntry> {
     workspace.sends.giveBack(this);
   }
 
-  private Draft draft(SendEntry entry) {
+  final Draft draft(SendEntry entry) {
     return workspace.draft(exchange().number(), entry.index);
   }
 
@@ -321,9 +325,9 @@ final class Send extends EntryAction<SendEntry> {
         : null;
   }
 
-  private static SqsException tooLong(QueueRoute route) {
+  private SqsException tooLong(QueueRoute route) {
     return Params.invalid(
-        "MessageBody",
+        type().publishes() ? "Message" : "MessageBody",
         "Message must be shorter than %d bytes, or just as long, with its attributes."
             .formatted(route.maxMessageBytes()));
   }

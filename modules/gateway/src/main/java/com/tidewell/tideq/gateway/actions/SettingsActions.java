@@ -134,7 +134,7 @@ final class SettingsActions {
         .thenApply(_ -> Result.NONE);
   }
 
-  private static String label(Exchange exchange) {
+  static String label(Exchange exchange) {
     String label = exchange.params().text("Label");
     if (!QueueName.isWord(label))
       throw Params.invalid(

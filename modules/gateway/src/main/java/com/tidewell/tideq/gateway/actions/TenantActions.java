@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.settings.Limits;
@@ -49,7 +50,10 @@ final class TenantActions {
                 .create(
                     new Tenant(name, account),
                     key,
-                    settings -> Policy.of(settings).favours(account),
+                    settings ->
+                        Policy.of(settings).favours(account)
+                            || QueueLink.in(settings).stream()
+                                .anyMatch(link -> link.account() == account),
                     issuing(exchange, name)));
   }
 

@@ -37,6 +37,7 @@ public final class Workspace {
 
   final ArrayPool arrays = new ArrayPool(SPARE_BYTES);
   final SlotPool<Send> sends = pool(() -> new Send(this));
+  final SlotPool<Publish> publishes = pool(() -> new Publish(this));
   final SlotPool<Receive> receives = pool(() -> new Receive(this));
   final SlotPool<UseReceipts> receiptUses = pool(() -> new UseReceipts(this));
   final Replies replies;
@@ -64,6 +65,7 @@ public final class Workspace {
 
   private final Output json = Protocol.JSON.newOutput();
   private final Output xml = Protocol.QUERY.newOutput();
+  private final Output snsXml = Protocol.SNS_QUERY.newOutput();
 
   private final Draft[] drafts = new Draft[Limits.MAX_BATCH_ENTRIES];
   private int draftsInUse;
@@ -100,7 +102,11 @@ public final class Workspace {
   }
 
   Output output(Protocol protocol) {
-    return protocol == Protocol.JSON ? json : xml;
+    return switch (protocol) {
+      case JSON -> json;
+      case QUERY -> xml;
+      case SNS_QUERY -> snsXml;
+    };
   }
 
   private static <A extends MessageAction> SlotPool<A> pool(Supplier<A> factory) {

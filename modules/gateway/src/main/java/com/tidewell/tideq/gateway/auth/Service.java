@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** The services of AWS that a request can be signed for. They share one endpoint. */
 public enum Service {
   SQS("sqs", "AmazonSQS"),
-  STS("sts", "AWSSecurityTokenService");
+  STS("sts", "AWSSecurityTokenService"),
+  SNS("sns", "AmazonSNS");
 
   private static final Service[] ALL = values();
 
@@ -38,6 +40,14 @@ public enum Service {
       if (from >= start && head.is(from, end, service.scopeEnd)) return service;
     }
     return null;
+  }
+
+  /** Whether a request is meant for it, by a head that may not have been checked. */
+  public boolean isNamedIn(RequestHead head) {
+    return head.has(Header.X_AMZ_TARGET)
+        ? head.getAll(Header.X_AMZ_TARGET).startsWith(target + ".")
+        : head.has(Header.AUTHORIZATION)
+            && head.getAll(Header.AUTHORIZATION).contains(new String(scopeEnd, ISO_8859_1));
   }
 
   static String signingNames() {

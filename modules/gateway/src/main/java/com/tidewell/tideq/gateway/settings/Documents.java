@@ -33,7 +33,7 @@ public final class Documents {
     }
   }
 
-  static ObjectNode parse(String attribute, String text) {
+  public static ObjectNode parse(String attribute, String text) {
     if (Bytes.utf8(text).length() > MAX_BYTES)
       throw invalid(attribute, "It may have at most " + MAX_BYTES + " bytes.");
     try {
@@ -45,7 +45,7 @@ public final class Documents {
   }
 
   /** A document may be written out again without its escapes, and must still fit in XML. */
-  static void checkEscapes(String attribute, String text) {
+  public static void checkEscapes(String attribute, String text) {
     if (!parse(attribute, text).toString().codePoints().allMatch(Characters::isAllowed))
       throw invalid(attribute, "It has an escape for a character that is not allowed.");
   }

@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import java.util.Map;
 
 /** AWS's partitions, whose names follow {@code arn:}. Tools work an ARN out from its region. */
-final class Partitions {
+public final class Partitions {
   private static final Map<String, String> BY_REGION_PREFIX =
       ImmutableMap.of(
           "cn-", "aws-cn",
@@ -17,7 +17,7 @@ final class Partitions {
 
   private Partitions() {}
 
-  static String of(String region) {
+  public static String of(String region) {
     for (var partition : BY_REGION_PREFIX.entrySet()) {
       if (region.startsWith(partition.getKey())) return partition.getValue();
     }

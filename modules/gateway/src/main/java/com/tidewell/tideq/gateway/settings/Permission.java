@@ -13,7 +13,9 @@ public enum Permission {
   GET_ATTRIBUTES("GetQueueAttributes"),
   GET_URL("GetQueueUrl"),
   LIST_SOURCES("ListDeadLetterSourceQueues"),
-  PURGE("PurgeQueue");
+  PURGE("PurgeQueue"),
+  /** On a topic. */
+  PUBLISH("Publish");
 
   private final String action;
 

@@ -23,7 +23,10 @@ public final class Policy {
   private static final int MAX_STATEMENTS = 20;
   private static final String ACTION_PREFIX = "SQS:";
   private static final List<String> SHAREABLE =
-      Stream.of(Permission.values()).map(Permission::action).toList();
+      Stream.of(Permission.values())
+          .filter(each -> each != Permission.PUBLISH)
+          .map(Permission::action)
+          .toList();
   private static final List<String> ACTIONS =
       Stream.concat(
               SHAREABLE.stream(),
@@ -68,6 +71,23 @@ public final class Policy {
                 .put("Version", "2008-10-17")
                 .put("Id", queueArn + "/SQSDefaultPolicy")
             : Documents.parse(ATTRIBUTE, current);
+    return adding(
+        policy,
+        queueArn,
+        region,
+        label,
+        accountIds,
+        actions.stream().map(action -> ACTION_PREFIX + action).toList());
+  }
+
+  /** The same for any resource. The actions begin with their service. */
+  public static Map<String, String> adding(
+      ObjectNode policy,
+      String arn,
+      String region,
+      String label,
+      List<String> accountIds,
+      List<String> actions) {
     checkLabels(policy);
     var statements = statements(policy);
     var added =
@@ -81,8 +101,8 @@ public final class Policy {
         added.putObject("Principal"),
         "AWS",
         accountIds.stream().map(id -> principal(region, id)).toList());
-    put(added, "Action", actions.stream().map(action -> ACTION_PREFIX + action).toList());
-    added.put("Resource", queueArn);
+    put(added, "Action", actions);
+    added.put("Resource", arn);
     if (statements.stream().anyMatch(statement -> hasLabel(statement, label))) {
       var taken = Params.invalid("Label", "It already exists.");
       throw statements.contains(added) ? new AlreadySoException(taken) : taken;
@@ -100,19 +120,25 @@ public final class Policy {
     return Map.of(ATTRIBUTE, kept.isEmpty() ? "" : policy.toString());
   }
 
-  static void check(String text, QueueName queue, ClusterVersion version) {
+  /** Throws unless all of it can be enforced on that resource. */
+  public static void check(String text, Resource resource) {
     var policy = Documents.parse(ATTRIBUTE, text);
     checkLabels(policy);
     var statements = statements(policy);
     if (statements.size() > MAX_STATEMENTS)
       throw SqsError.OVER_LIMIT.because(
           "A policy may have at most " + MAX_STATEMENTS + " statements.");
-    var resource = new Resource(queue.arn(""), "sqs", ACTIONS, SHAREABLE);
     try {
       AccessPolicy.of(text).check(resource);
     } catch (InvalidPolicyException e) {
       throw invalid(e.reason());
     }
+  }
+
+  static void check(String text, QueueName queue, ClusterVersion version) {
+    var resource = new Resource(queue.arn(""), "sqs", ACTIONS, SHAREABLE);
+    check(text, resource);
+    var statements = statements(Documents.parse(ATTRIBUTE, text));
     // The last release would pass over a denial for the owner, and fail every partner's call.
     if (!version.isCurrent()
         && !(AccessPolicy.of(text).hasOnlyPlainGrants(resource) && namesOnly(statements, queue)))

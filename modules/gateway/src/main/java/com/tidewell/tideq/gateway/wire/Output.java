@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract sealed class Output permits JsonOutput, XmlOutput {
   public static final String VALUE = "Value";
+
+  /** What SNS calls the items of every list. */
+  public static final String MEMBER = "member";
+
   private static final Encoder UNUSED = new Encoder(0);
 
   Encoder out = UNUSED;
@@ -108,7 +112,7 @@ public abstract sealed class Output permits JsonOutput, XmlOutput {
   }
 
   /** An empty map is left out. */
-  public final void textMap(MapShape shape, Map<String, String> entries) {
+  public void textMap(MapShape shape, Map<String, String> entries) {
     if (entries.isEmpty()) return;
     beginMap(shape);
     entries.forEach((key, value) -> {

@@ -24,10 +24,21 @@ public final class Parser {
   }
 
   public Params readQuery(Slice query, Slice body) {
+    copy(query, body);
+    form.read(queryCopy, bodyCopy);
+    return root;
+  }
+
+  public Params readSnsQuery(Slice query, Slice body) {
+    copy(query, body);
+    form.readWrapped(queryCopy, bodyCopy);
+    return root;
+  }
+
+  private void copy(Slice query, Slice body) {
     byte[] room = copy(body, query.length() + 1).array();
     System.arraycopy(query.array(), query.start(), room, 0, query.length());
-    form.read(queryCopy.set(room, 0, query.length()), bodyCopy);
-    return root;
+    queryCopy.set(room, 0, query.length());
   }
 
   /** The last request's parameters, in a copy that lasts. */

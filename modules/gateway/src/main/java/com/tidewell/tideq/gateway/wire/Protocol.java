@@ -7,7 +7,9 @@ import com.tidewell.tideq.gateway.http.RequestHead;
 /** How a request is read and its answer written. */
 public enum Protocol {
   JSON("application/x-amz-json-1.0", 2),
-  QUERY("text/xml; charset=utf-8", 5);
+  QUERY("text/xml; charset=utf-8", 5),
+  /** The Query protocol as SNS has it, with lists and maps that are not flattened. */
+  SNS_QUERY("text/xml; charset=utf-8", 5);
 
   private final String contentType;
   private final int mostBytesPerByte;
@@ -21,6 +23,11 @@ public enum Protocol {
     return head.has(Header.X_AMZ_TARGET) ? JSON : QUERY;
   }
 
+  /** The same, for a call to SNS. */
+  public Protocol ofSns() {
+    return this == QUERY ? SNS_QUERY : this;
+  }
+
   public String contentType() {
     return contentType;
   }
@@ -32,7 +39,7 @@ public enum Protocol {
 
   /** It serves for one answer after another. */
   public Output newOutput() {
-    return this == JSON ? new JsonOutput() : new XmlOutput();
+    return this == JSON ? new JsonOutput() : new XmlOutput(this == SNS_QUERY);
   }
 
   public void writeError(Encoder body, SqsException failure, String requestId) {

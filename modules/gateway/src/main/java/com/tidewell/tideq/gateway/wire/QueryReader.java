@@ -22,6 +22,10 @@ final class QueryReader {
 
   private static final Repeated[] REPEATED = repeated();
 
+  /** The collections of SNS. A client writes an empty one as its name with no value. */
+  private static final List<String> WRAPPED =
+      List.of("Attributes", "MessageAttributes", "Tags", "TagKeys", "PublishBatchRequestEntries");
+
   private final Tape tape;
   private final FieldTree tree;
   private final Params cursor;
@@ -39,12 +43,60 @@ final class QueryReader {
   }
 
   /** Overwrites both. Any query string lies in the body's array, with a gap before the body. */
-  void read(Slice query, Slice body) {
+  private void gather(Slice query, Slice body) {
     end = body.end();
     tree.reset(body.array());
     tree.gather(query.start(), query.end());
     tree.gather(body.start(), end);
+  }
+
+  /** For SQS, whose fields are like {@code Tag.1.Key}. */
+  void read(Slice query, Slice body) {
+    gather(query, body);
     shapeStructure(Tape.ROOT);
+  }
+
+  /**
+   * For SNS, whose fields are like {@code Tags.member.1.Key} and {@code Attributes.entry.1.key}.
+   */
+  void readWrapped(Slice query, Slice body) {
+    gather(query, body);
+    shapeWrapped(Tape.ROOT);
+  }
+
+  private void shapeWrapped(int node) {
+    tape.setKind(node, Tape.STRUCTURE);
+    for (int child = tape.detachChildren(node), next; child != NONE; child = next) {
+      next = tape.next(child);
+      if (tape.firstChild(child) != NONE) unwrap(child);
+      else if (isEmptyCollection(child)) continue;
+      tape.addFirst(node, child);
+    }
+  }
+
+  private boolean isEmptyCollection(int node) {
+    return isEmpty(node) && WRAPPED.stream().anyMatch(name -> tape.isNamed(node, name));
+  }
+
+  private void unwrap(int node) {
+    int wrapper = tape.firstChild(node);
+    boolean isList = tape.isNamed(wrapper, "member");
+    if (!isList && !tape.isNamed(wrapper, "entry")) {
+      shapeWrapped(node);
+      return;
+    }
+    orderItems(wrapper, isList ? "member" : "entry");
+    tape.setValue(node, wrapper);
+    if (isList) {
+      tape.setKind(node, Tape.LIST);
+      for (int item = tape.firstChild(node); item != NONE; item = tape.next(item)) {
+        if (tape.firstChild(item) != NONE) shapeWrapped(item);
+      }
+    } else if (tape.isNamed(node, "MessageAttributes")) {
+      shapeMap(node, "Name", "Value");
+    } else {
+      shapeMap(node, "key", "value");
+    }
   }
 
   private void shape(int node) {
@@ -96,7 +148,7 @@ final class QueryReader {
     tape.setName(node, name, repeated.member.length());
     orderItems(node, repeated.field);
     if (repeated.key != null) {
-      shapeMap(node, repeated.key);
+      shapeMap(node, repeated.key, "Value");
     } else {
       tape.setKind(node, Tape.LIST);
       for (int item = tape.firstChild(node); item != NONE; item = tape.next(item)) shape(item);
@@ -104,7 +156,7 @@ final class QueryReader {
     return true;
   }
 
-  private void shapeMap(int node, String key) {
+  private void shapeMap(int node, String key, String valueName) {
     tape.setKind(node, Tape.STRUCTURE);
     for (int item = tape.detachChildren(node), next; item != NONE; item = next) {
       next = tape.next(item);
@@ -112,7 +164,7 @@ final class QueryReader {
       cursor.moveTo(item).text(key, text);
       tape.setName(item, text.start(), text.length());
       text.clear();
-      int value = tape.member(item, "Value");
+      int value = tape.member(item, valueName);
       if (value == NONE) tape.setText(item, 0, 0, true);
       else tape.setValue(item, value);
       tape.addFirst(node, item);

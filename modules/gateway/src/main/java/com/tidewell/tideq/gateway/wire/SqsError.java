@@ -46,7 +46,23 @@ public enum SqsError {
   WRONG_SIGNATURE(403, "com.amazon.coral.service#SignatureDoesNotMatch", "SignatureDoesNotMatch"),
   ACCESS_DENIED(403, "com.amazon.coral.service#AccessDenied", "AccessDenied"),
   INTERNAL_FAILURE(500, "com.amazon.coral.service#InternalFailure", "InternalFailure"),
-  UNAVAILABLE(503, "com.amazon.coral.service#ServiceUnavailable", "ServiceUnavailable");
+  UNAVAILABLE(503, "com.amazon.coral.service#ServiceUnavailable", "ServiceUnavailable"),
+  SNS_NOT_FOUND(404, "com.amazonaws.sns#NotFound", "NotFound"),
+  SNS_RESOURCE_NOT_FOUND(404, "com.amazonaws.sns#ResourceNotFound", "ResourceNotFound"),
+  SNS_AUTHORIZATION(403, "com.amazonaws.sns#AuthorizationError", "AuthorizationError"),
+  SNS_INVALID_PARAMETER(400, "com.amazonaws.sns#InvalidParameter", "InvalidParameter"),
+  SNS_INVALID_STATE(400, "com.amazonaws.sns#InvalidState", "InvalidState"),
+  SNS_EMPTY_BATCH(400, "com.amazonaws.sns#EmptyBatchRequest", "EmptyBatchRequest"),
+  SNS_TOO_MANY_ENTRIES(
+      400, "com.amazonaws.sns#TooManyEntriesInBatchRequest", "TooManyEntriesInBatchRequest"),
+  SNS_ENTRY_IDS_NOT_DISTINCT(
+      400, "com.amazonaws.sns#BatchEntryIdsNotDistinct", "BatchEntryIdsNotDistinct"),
+  SNS_INVALID_ENTRY_ID(400, "com.amazonaws.sns#InvalidBatchEntryId", "InvalidBatchEntryId"),
+  SNS_BATCH_TOO_LONG(400, "com.amazonaws.sns#BatchRequestTooLong", "BatchRequestTooLong"),
+  SNS_TOPIC_LIMIT(403, "com.amazonaws.sns#TopicLimitExceeded", "TopicLimitExceeded"),
+  SNS_SUBSCRIPTION_LIMIT(
+      403, "com.amazonaws.sns#SubscriptionLimitExceeded", "SubscriptionLimitExceeded"),
+  SNS_FILTER_LIMIT(403, "com.amazonaws.sns#FilterPolicyLimitExceeded", "FilterPolicyLimitExceeded");
 
   private final int status;
   private final String type;

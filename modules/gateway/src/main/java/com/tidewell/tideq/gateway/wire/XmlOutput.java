@@ -6,11 +6,20 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.Words;
 import java.util.List;
+import java.util.Map;
 
 /** Writes answers of the Query protocol. All text has been checked for forbidden characters. */
 final class XmlOutput extends Output {
   private final JsonUnescaper unescaper = new JsonUnescaper();
   private final Slice unescaped = new Slice();
+  private final boolean ofSns;
+
+  /** The list that is open. No answer of SNS has one within another. */
+  private String list = "";
+
+  XmlOutput(boolean ofSns) {
+    this.ofSns = ofSns;
+  }
 
   @Override
   void answer(String action, Result result, Encodable requestId) {
@@ -70,7 +79,10 @@ final class XmlOutput extends Output {
   }
 
   @Override
-  public void beginList(String name) {}
+  public void beginList(String name) {
+    list = name;
+    if (ofSns) beginStructure(name);
+  }
 
   @Override
   public void beginItem(String element) {
@@ -78,7 +90,26 @@ final class XmlOutput extends Output {
   }
 
   @Override
-  public void endList() {}
+  public void endList() {
+    if (ofSns) endStructure(list);
+  }
+
+  @Override
+  public void textMap(MapShape shape, Map<String, String> entries) {
+    if (!ofSns) {
+      super.textMap(shape, entries);
+      return;
+    }
+    beginStructure(shape.member());
+    entries.forEach((key, value) ->
+        structure(
+            "entry",
+            _ -> {
+              text("key", key);
+              text("value", value);
+            }));
+    endStructure(shape.member());
+  }
 
   @Override
   public void beginMap(MapShape shape) {}
@@ -132,7 +163,9 @@ final class XmlOutput extends Output {
     tag(
         "<?xml version=\"1.0\"?><",
         subject,
-        "Response xmlns=\"http://queue.amazonaws.com/doc/2012-11-05/\">");
+        ofSns
+            ? "Response xmlns=\"http://sns.amazonaws.com/doc/2010-03-31/\">"
+            : "Response xmlns=\"http://queue.amazonaws.com/doc/2012-11-05/\">");
   }
 
   private void tag(String before, String name, String after) {

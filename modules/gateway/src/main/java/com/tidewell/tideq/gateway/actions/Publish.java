@@ -1,0 +1,88 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.api.topic.Addressee;
+import com.tidewell.tideq.api.topic.Publication;
+import com.tidewell.tideq.gateway.filter.FilterException;
+import com.tidewell.tideq.gateway.message.Payload;
+import com.tidewell.tideq.gateway.topic.Audience;
+import com.tidewell.tideq.gateway.topic.MessageStructure;
+import com.tidewell.tideq.gateway.topic.Notification;
+import com.tidewell.tideq.gateway.topic.SnsErrors;
+import com.tidewell.tideq.gateway.topic.TopicName;
+import com.tidewell.tideq.gateway.wire.Output;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Slice;
+import java.util.List;
+
+/** Publish and PublishBatch: a send to a topic's subject, which names the queues that get it. */
+final class Publish extends Send {
+  private static final int MAX_SUBJECT_LENGTH = 100;
+
+  Publish(Workspace workspace) {
+    super(workspace);
+  }
+
+  @Override
+  void read(Draft draft, SendEntry entry, Params params) {
+    draft.readBody(params, "Message");
+    if (params.has(MessageStructure.PARAMETER))
+      MessageStructure.choose(params.text(MessageStructure.PARAMETER), draft.payload.body);
+    draft.delaySeconds = 0;
+    draft.readLabels(params, entry);
+    String subject = params.optionalText("Subject");
+    if (subject != null) draft.addAttribute(Notification.SUBJECT, Slice.utf8(checked(subject)));
+    draft.digest(entry);
+  }
+
+  private static String checked(String subject) {
+    if (subject.isEmpty()
+        || subject.codePointCount(0, subject.length()) > MAX_SUBJECT_LENGTH
+        || subject.chars().anyMatch(Character::isISOControl))
+      throw SnsErrors.invalid("Subject", "It has from 1 to 100 characters, on one line.");
+    return subject;
+  }
+
+  @Override
+  int place(SendEntry entry, QueueRoute route) {
+    int part = super.place(entry, route);
+    var draft = draft(entry);
+    var payload = draft.payload;
+    draft.addAttribute(
+        Notification.TOPIC, Slice.utf8(TopicName.of(route.queue()).arn(exchange().region())));
+    var addressees = address(entry, payload, route);
+    long group = payload.groupId.isEmpty() ? 0 : exchange().context().keys().group(payload.groupId);
+    draft.tag = Publication.tagFor(addressees);
+    draft.heading = out -> Publication.begin(out, group, addressees);
+    return part;
+  }
+
+  private List<Addressee> address(SendEntry entry, Payload payload, QueueRoute route) {
+    var audience = Audience.of(route.queue(), exchange().context().backend().directory());
+    try {
+      var addressees = audience.addresseesOf(payload);
+      if (Notification.fits(payload) || addressees.stream().allMatch(Addressee::raw))
+        return addressees;
+      return bar(entry, "As a notification in JSON it would be longer than 1048576 bytes.");
+    } catch (FilterException e) {
+      return bar(entry, e.reason());
+    }
+  }
+
+  /** Under other subscriptions, an earlier request may have stored it. */
+  private static List<Addressee> bar(SendEntry entry, String reason) {
+    entry.obstacle = SnsErrors.invalid("Message", reason);
+    if (!entry.mayBeResent) throw entry.obstacle;
+    return List.of();
+  }
+
+  @Override
+  void write(SendEntry entry, Output out) {
+    MessageWriter.writeIdentity(out, exchange(), entry.subject, entry.serial, route().isFifo());
+  }
+
+  @Override
+  void giveBack() {
+    workspace.publishes.giveBack(this);
+  }
+}

@@ -1,0 +1,81 @@
+package com.tidewell.tideq.gateway.filter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class FilterTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'a': ['x', 'y']}                              | {'a': 'y'}                  | {'a': 'Y'}
+          {'a': ['x'], 'b': [true]}                      | {'a': 'x', 'b': true}       | {'a': 'x', 'b': 'true'}
+          {'a': ['x']}                                   | {'a': ['w', ['x']]}         | {'a': []}
+          {'a': [100]}                                   | {'a': 1e2}                  | {'a': '100'}
+          {'a': [null]}                                  | {'a': null}                 | {}
+          {'a': [{'prefix': 'in'}]}                      | {'a': 'invoice'}            | {'a': 'pin'}
+          {'a': [{'suffix': '.png'}]}                    | {'a': 'b.png'}              | {'a': 5}
+          {'a': [{'equals-ignore-case': 'eu'}]}          | {'a': 'EU'}                 | {'a': 'EUR'}
+          {'a': [{'wildcard': 'ab*c*ba'}]}               | {'a': 'abxcba'}             | {'a': 'abca'}
+          {'a': [{'wildcard': 'ab*ba'}]}                 | {'a': 'abba'}               | {'a': 'aba'}
+          {'a': [{'anything-but': ['x', 3]}]}            | {'a': ['x', 'y']}           | {'a': ['x', 3]}
+          {'a': [{'anything-but': 'x'}]}                 | {'a': 'y'}                  | {}
+          {'a': [{'anything-but': {'prefix': 'in'}}]}    | {'a': 'out'}                | {'a': 'inner'}
+          {'a': [{'numeric': ['>', 0, '<=', 150]}]}      | {'a': 150}                  | {'a': 0}
+          {'a': [{'numeric': ['<', 5]}]}                 | {'a': -1e999}               | {'a': 1e999}
+          {'a': [{'cidr': '10.0.0.0/24'}]}               | {'a': '10.0.0.255'}         | {'a': '10.0.1.0'}
+          {'a': [{'cidr': 'fd00::/8'}]}                  | {'a': 'fd12::1'}            | {'a': 'depot'}
+          {'a': [{'exists': true}]}                      | {'a': ''}                   | {'b': 1}
+          {'a': {'b': [{'exists': false}]}}              | {}                          | {'a': {'b': 1}}
+          {'a': {'b': [1], 'c': [2]}}                    | {'a': [{'b': 1, 'c': 2}]}   | {'a': [{'b': 1}, {'c': 2}]}
+          {'a': [1], '$or': [{'b': [2]}, {'c': [3]}]}    | {'a': 1, 'c': 3}            | {'b': 2, 'c': 3}
+          """)
+  void passesOneAndNotTheOther(String policy, String passed, String stopped) {
+    var filter = Filter.of(json(policy), true);
+
+    assertThat(filter.passes(json(passed), new Effort())).isTrue();
+    assertThat(filter.passes(json(stopped), new Effort())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'a': 'x'}",
+        "{'a': []}",
+        "{'a': [['x']]}",
+        "{'a': {'b': ['x']}}",
+        "{'a': [{'near': 'x'}]}",
+        "{'a': [{'prefix': 1}]}",
+        "{'a': [{'numeric': ['>']}]}",
+        "{'a': [{'numeric': ['!', 1]}]}",
+        "{'a': [{'cidr': '10.0.0.0/33'}]}",
+        "{'a': [{'exists': 1}]}",
+        "{'a': [{'anything-but': []}]}",
+        "{'$or': ['x']}"
+      })
+  void aPolicyOnAttributesThatMakesNoSenseIsRefused(String policy) {
+    assertThatThrownBy(() -> Filter.of(json(policy), false)).isInstanceOf(FilterException.class);
+  }
+
+  @Test
+  void theWorkOnOneMessageIsLimited() {
+    var filter = Filter.of(json("{'a': [" + "{'prefix': 'x'},".repeat(149) + "1]}"), true);
+    var message = json("{'a': [" + "'y',".repeat(100_000) + "'y']}");
+
+    assertThatThrownBy(() -> filter.passes(message, new Effort()))
+        .isInstanceOf(FilterException.class);
+  }
+
+  private static JsonNode json(String text) {
+    return JsonMapper.shared().readTree(text.replace('\'', '"'));
+  }
+}
