@@ -68,6 +68,16 @@ async function spoilEachChange(page, spoil, after) {
 }
 
 const stories = {
+  async topics(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "Topics" }).click();
+    await page.getByRole("row", { name: "invoices 2 0" }).getByRole("link").click();
+    await page.getByRole("row", { name: "audit 0 – The queue has been deleted." }).waitFor();
+    await picture(page, "topic");
+    await page.getByRole("link", { name: "billing" }).click();
+    await page.getByRole("heading", { name: "billing" }).waitFor();
+  },
+
   async repeatTooLate(page) {
     let millis = Date.now();
     await spoilEachChange(page, loseAnswer, async ({ action, press }) => {

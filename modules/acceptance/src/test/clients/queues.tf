@@ -13,6 +13,7 @@ provider "aws" {
 
   endpoints {
     sqs = var.endpoint
+    sns = var.endpoint
     sts = var.endpoint
     iam = var.endpoint
   }

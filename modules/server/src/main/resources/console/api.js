@@ -58,7 +58,8 @@ export async function signIn(accessKey, secretKey) {
   const ended = new AbortController();
 
   async function post(action, body, { id, attempt }) {
-    const target = `${isOperator ? "TideqAdmin" : "AmazonSQS"}.${action}`;
+    const service = isOperator ? "TideqAdmin" : action.includes("Topic") ? "AmazonSNS" : "AmazonSQS";
+    const target = `${service}.${action}`;
     const headers = await signedHeaders(accessKey, secret, target, body);
     try {
       const response = await fetch("/", {

@@ -5,6 +5,7 @@ import { clusterView } from "./cluster.js";
 import { field, form, h } from "./dom.js";
 import { queueView } from "./queue.js";
 import { queuesView } from "./queues.js";
+import { topicsView, topicView } from "./topics.js";
 
 let session;
 let shown = new AbortController();
@@ -35,6 +36,9 @@ function loginView() {
 function view(signal) {
   if (!session) return loginView();
   if (session.isOperator) return clusterView(session, signal);
+  if (location.hash === "#/topics") return topicsView(session, signal);
+  const topic = location.hash.match(/^#\/topics\/(arn:[\w:.-]+)$/);
+  if (topic) return topicView(session, signal, topic[1]);
   const queue = location.hash.match(/^#\/queues\/([\w.-]+)$/);
   return queue ? queueView(session, signal, queue[1]) : queuesView(session, signal);
 }

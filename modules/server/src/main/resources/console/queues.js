@@ -57,6 +57,7 @@ export function queuesView(session, signal) {
       pages.restart();
     }, 150);
   }
+  const toTopics = h("a", { href: "#/topics" }, "Topics");
   const hint = "Name starts with";
   const search = h("input", {
     type: "search",
@@ -70,7 +71,7 @@ export function queuesView(session, signal) {
   return h(
     "div",
     { class: "stack" },
-    h("div", { class: "row" }, h("h1", {}, "Queues"), search, pages.buttons),
+    h("div", { class: "row" }, h("h1", {}, "Queues"), toTopics, search, pages.buttons),
     reading.element,
     listing,
   );

@@ -37,6 +37,18 @@ class ConsoleTest {
   }
 
   @Test
+  void aTopicShowsItsSubscriptionsAndWhatIsInTheirWay(Tenant tenant) throws Exception {
+    try (var app = new Publisher(tenant)) {
+      for (String queue : List.of("billing", "audit")) {
+        tenant.createQueue(queue);
+        app.subscribe(app.createTopic("invoices"), queue);
+      }
+    }
+    tenant.sqs().deleteQueue(r -> r.queueUrl("audit"));
+    play("topics", tenant);
+  }
+
+  @Test
   void queuesArePagedAndSearchedByName(Tenant tenant) throws Exception {
     for (int i = 10; i < 40; i++) tenant.send(tenant.createQueue("depot-" + i), "ping");
     play("search", tenant);

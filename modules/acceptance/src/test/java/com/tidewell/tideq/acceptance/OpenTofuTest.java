@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -28,10 +29,11 @@ class OpenTofuTest {
     var installed = Program.install("tofu");
     var tofu = installed.resolve("bin/tofu");
     Files.writeString(clients.tofuSettings(), usingProviderIn(installed.resolve("plugins")));
-    Files.copy(SCRIPTS.resolve("queues.tf"), scratch.resolve("queues.tf"));
+    for (String file : List.of("queues.tf", "topics.tf"))
+      Files.copy(SCRIPTS.resolve(file), scratch.resolve(file));
     String endpoint = "-var=endpoint=" + tenant.endpoints().getFirst();
 
-    assertThat(clients.run(tofu, "apply", "-auto-approve", endpoint)).contains("3 added");
+    assertThat(clients.run(tofu, "apply", "-auto-approve", endpoint)).contains("8 added");
     assertThat(tenant.errorOf("ReceiveMessage", Map.of("QueueUrl", "dead")))
         .contains("AccessDenied");
     assertThat(clients.run(tofu, "plan", "-detailed-exitcode", endpoint)).contains("No changes");
@@ -39,7 +41,7 @@ class OpenTofuTest {
     String url = "https://sqs.us-east-1.tideq.invalid/" + tenant.accountId() + "/routes.fifo";
     clients.run(tofu, "import", endpoint, "aws_sqs_queue.routes", url);
     assertThat(clients.run(tofu, "plan", "-detailed-exitcode", endpoint)).contains("No changes");
-    assertThat(clients.run(tofu, "destroy", "-auto-approve", endpoint)).contains("3 destroyed");
+    assertThat(clients.run(tofu, "destroy", "-auto-approve", endpoint)).contains("8 destroyed");
     assertThat(tenant.sqs().listQueues().queueUrls()).isEmpty();
   }
 

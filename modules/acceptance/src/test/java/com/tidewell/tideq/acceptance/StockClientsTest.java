@@ -36,6 +36,13 @@ class StockClientsTest {
   }
 
   @Test
+  void aCurrentBoto3UsesEveryOperationOnTopics() throws Exception {
+    Program.install("boto3");
+    assertThat(clients.run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("topics.py")))
+        .endsWith("18 operations");
+  }
+
+  @Test
   void aCeleryWorkerRunsEachJobOnce() throws Exception {
     Program.install("boto3");
     assertThat(clients.run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("celery_jobs.py")))

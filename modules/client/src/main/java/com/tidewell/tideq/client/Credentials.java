@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class Credentials {
   private final String accessKey;
   private final String secretKey;
-  private volatile @Nullable SigningKey signingKey;
+  private volatile @Nullable SigningKey sqsKey;
+  private volatile @Nullable SigningKey snsKey;
 
   public Credentials(String accessKey, String secretKey) {
     this.accessKey = accessKey;
@@ -25,11 +26,13 @@ public final class Credentials {
     return secretKey;
   }
 
-  SigningKey signingKey(String day, MessageDigest sha256) {
-    var key = signingKey;
+  SigningKey signingKey(String day, String service, MessageDigest sha256) {
+    boolean forSns = service.equals(SigningKey.SNS);
+    var key = forSns ? snsKey : sqsKey;
     if (key == null || !key.day().equals(day)) {
-      key = SigningKey.derive(secretKey, day, sha256);
-      signingKey = key;
+      key = SigningKey.derive(secretKey, day, service, sha256);
+      if (forSns) snsKey = key;
+      else sqsKey = key;
     }
     return key;
   }

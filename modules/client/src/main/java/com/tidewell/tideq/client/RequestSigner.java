@@ -30,14 +30,16 @@ final class RequestSigner {
   private long stampedSecond = -1;
   private String timestamp = "";
   private String day = "";
+  private String service = "";
   private String scope = "";
 
   byte[] head(Call call, String host, long epochSecond) {
     if (call.target().equals(Actions.READY)) {
       return ("GET /health/ready HTTP/1.1\r\nHost: " + host + "\r\n\r\n").getBytes(ISO_8859_1);
     }
-    stamp(epochSecond);
-    boolean query = call.target().equals(Actions.QUERY);
+    boolean forSns = call.target().equals(Actions.SNS_QUERY);
+    stamp(epochSecond, forSns ? SigningKey.SNS : SigningKey.SQS);
+    boolean query = forSns || call.target().equals(Actions.QUERY);
     String contentType = query ? FORM : JSON;
     String signedNames = query ? SIGNED_FORM : SIGNED;
     String canonicalRetry = "";
@@ -98,15 +100,16 @@ final class RequestSigner {
     String toSign =
         ALGORITHM + "\n" + timestamp + "\n" + scope + "\n" + hash(canonical.getBytes(ISO_8859_1));
     return HEX.formatHex(
-        credentials.signingKey(day, sha256).hmac(toSign.getBytes(ISO_8859_1), sha256));
+        credentials.signingKey(day, service, sha256).hmac(toSign.getBytes(ISO_8859_1), sha256));
   }
 
-  private void stamp(long epochSecond) {
-    if (epochSecond != stampedSecond) {
+  private void stamp(long epochSecond, String forService) {
+    if (epochSecond != stampedSecond || !forService.equals(service)) {
+      service = forService;
       stampedSecond = epochSecond;
       timestamp = TIMESTAMP.format(Instant.ofEpochSecond(epochSecond));
       day = timestamp.substring(0, "yyyyMMdd".length());
-      scope = String.join("/", day, SigningKey.REGION, SigningKey.SERVICE, SigningKey.TERMINATOR);
+      scope = String.join("/", day, SigningKey.REGION, service, SigningKey.TERMINATOR);
     }
   }
 

@@ -12,7 +12,8 @@ import java.util.List;
  */
 final class SigningKey {
   static final String REGION = "us-east-1";
-  static final String SERVICE = "sqs";
+  static final String SQS = "sqs";
+  static final String SNS = "sns";
   static final String TERMINATOR = "aws4_request";
   private static final int BLOCK_BYTES = 64;
 
@@ -30,9 +31,9 @@ final class SigningKey {
     }
   }
 
-  static SigningKey derive(String secretKey, String day, MessageDigest sha256) {
+  static SigningKey derive(String secretKey, String day, String service, MessageDigest sha256) {
     var key = new SigningKey(day, ("AWS4" + secretKey).getBytes(UTF_8), sha256);
-    for (String part : List.of(day, REGION, SERVICE, TERMINATOR)) {
+    for (String part : List.of(day, REGION, service, TERMINATOR)) {
       key = new SigningKey(day, key.hmac(part.getBytes(UTF_8), sha256), sha256);
     }
     return key;

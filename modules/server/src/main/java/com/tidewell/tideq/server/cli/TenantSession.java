@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -60,11 +61,53 @@ final class TenantSession implements AutoCloseable {
   /** Members that are null are left out of the request. */
   @CanIgnoreReturnValue
   JsonNode call(String action, Map<String, ? extends @Nullable Object> request) {
+    return send(Actions.sqs(action), request);
+  }
+
+  /** The same for an action on topics. */
+  @CanIgnoreReturnValue
+  JsonNode callSns(String action, Map<String, ? extends @Nullable Object> request) {
+    return send(Actions.sns(action), request);
+  }
+
+  /** Follows a listing of topics or subscriptions, for as far as the stream is read. */
+  Stream<JsonNode> listSns(String action, Map<String, String> request, String member) {
+    var next = new HashMap<>(request);
+    return Stream.iterate(
+            callSns(action, request),
+            page -> !page.isMissingNode(),
+            page -> {
+              if (!page.has("NextToken")) return page.path("NextToken");
+              next.put("NextToken", page.path("NextToken").asString());
+              return callSns(action, next);
+            })
+        .flatMap(page -> page.path(member).valueStream());
+  }
+
+  Stream<String> topicArns() {
+    return listSns("ListTopics", Map.of(), "Topics")
+        .map(topic -> topic.path("TopicArn").asString());
+  }
+
+  /** Takes an ARN, or the name of one of the tenant's topics. */
+  String topicArn(String topic) {
+    if (topic.startsWith("arn:")) return topic;
+    return topicArns()
+        .filter(arn -> arn.endsWith(":" + topic))
+        .findFirst()
+        .orElseThrow(() ->
+            new UserException(
+                "there is no topic '"
+                    + topic
+                    + "'. See 'tideq topic list', or make it with 'tideq topic create'."));
+  }
+
+  private JsonNode send(String target, Map<String, ? extends @Nullable Object> request) {
     var present = new HashMap<String, Object>();
     request.forEach((name, value) -> {
       if (value != null) present.put(name, value);
     });
-    return client.call(key, Actions.sqs(action), present);
+    return client.call(key, target, present);
   }
 
   /** A request that names the queue, to add more members to. */

@@ -254,6 +254,21 @@ final class NodeMetrics {
         QueueMetrics.EXPIRED_HELP,
         shards,
         each -> each.census().expiredMessages());
+    out.counters(
+        "tideq_topic_delivered_copies",
+        "Messages that topics have put into queues.",
+        shards,
+        each -> each.census().copies().delivered());
+    out.counters(
+        "tideq_topic_dropped_copies",
+        "Those whose queue was deleted before they reached it.",
+        shards,
+        each -> each.census().copies().dropped());
+    out.counters(
+        "tideq_topic_repeated_copies",
+        "Those sent again after their queue's shard had lost data.",
+        shards,
+        each -> each.census().copies().repeated());
   }
 
   private static void disk(Families out, StorageStats disk) {

@@ -1,0 +1,130 @@
+package com.tidewell.tideq.acceptance;
+
+import static com.tidewell.tideq.acceptance.Publisher.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** One tenant's topic, and another's queue. */
+@ExtendWith(SharedCluster.class)
+class SharedTopicsTest {
+  private Tenant owner;
+  private Tenant partner;
+  private Publisher ownersApp;
+  private Publisher partnersApp;
+  private String topic;
+
+  @BeforeEach
+  void createATopicAndAQueue(Tenant first, Tenant second) {
+    owner = first;
+    partner = second;
+    ownersApp = new Publisher(owner);
+    partnersApp = new Publisher(partner);
+    topic = ownersApp.createTopic("invoices");
+    partner.createQueue("inbox");
+  }
+
+  @AfterEach
+  void close() {
+    ownersApp.close();
+    partnersApp.close();
+  }
+
+  @Test
+  void aPartnerDoesOnlyWhatTheTopicsPolicyAllows() {
+    assertRefused("NotFound", () -> partnersApp.subscribe(topic, "inbox"));
+    assertRefused("NotFound", () -> partnersApp.publish(topic, "forged"));
+    assertRefused("NotFound", () -> partnersApp.sns().deleteTopic(r -> r.topicArn(topic)));
+
+    letThePartner("Subscribe");
+    String arn = partnersApp.subscribe(topic, "inbox");
+    assertRefused("AuthorizationError", () -> partnersApp.publish(topic, "forged"));
+    assertRefused(
+        "AuthorizationError",
+        () -> partnersApp.sns().setTopicAttributes(r -> r.topicArn(topic).attributeName("Policy")));
+    letThePartner("Publish");
+    partnersApp.publish(topic, "welcome");
+
+    ownersApp.sns().removePermission(r -> r.topicArn(topic).label("Subscribe"));
+    assertThat(partnersApp.sns().listSubscriptions().subscriptions()).hasSize(1);
+    partnersApp.sns().unsubscribe(r -> r.subscriptionArn(arn));
+    assertRefused("AuthorizationError", () -> partnersApp.subscribe(topic, "inbox"));
+    assertThat(partnersApp.sns().listSubscriptions().subscriptions()).isEmpty();
+  }
+
+  @Test
+  void aPartnersQueueReceivesOnlyWhileItsPolicyAllowsThatTopic() throws Exception {
+    assertRefused("AuthorizationError", () -> ownersApp.subscribe(topic, partner.arn("inbox")));
+    letThePartner("Subscribe");
+    String arn = partnersApp.subscribe(topic, "inbox");
+
+    ownersApp.publish(topic, "under no policy");
+    assertThat(partnersApp.subscription(arn)).containsEntry("Obstacle", "denied");
+    admit(topic);
+    ownersApp.publish(topic, "allowed");
+    admit(topic + "-other");
+    ownersApp.publish(topic, "under another topic's grant");
+    ownersApp.awaitDeliveries(topic);
+
+    assertThat(partnersApp.drain("inbox")).containsExactly("allowed");
+  }
+
+  @Test
+  void aPartnerOverItsQuotaHoldsUpNobodyAndGetsAllLater(DevCluster cluster) throws Exception {
+    admit(topic);
+    owner.createQueue("billing");
+    ownersApp.subscribe(topic, "billing");
+    String arn = ownersApp.subscribe(topic, partner.arn("inbox"));
+    var _ = cluster.tideq("quota", "set", partner.name(), "--stored-mb", "1");
+    byte[] noise = new byte[300_000];
+    new Random(1).nextBytes(noise);
+    var filler =
+        Map.of(
+            "QueueUrl",
+            partner.createQueue("hoard"),
+            "MessageBody",
+            Base64.getEncoder().encodeToString(noise));
+    for (int i = 0; i < 3; i++) partner.call("SendMessage", filler);
+    var published = new ArrayList<String>();
+    DevCluster.await(
+        "the partner is full",
+        () -> {
+          published.add("invoice " + published.size());
+          ownersApp.publish(topic, published.getLast());
+          return "full".equals(ownersApp.subscription(arn).get("Obstacle"));
+        });
+
+    DevCluster.await(
+        "the other queue has all", () -> owner.counts("billing").getFirst() == published.size());
+    assertThat(partner.counts("inbox").getFirst()).isLessThan(published.size());
+    partner.sqs().deleteQueue(r -> r.queueUrl("hoard"));
+    ownersApp.awaitDeliveries(topic);
+
+    assertThat(partnersApp.drain("inbox")).isEqualTo(published);
+  }
+
+  private void letThePartner(String action) {
+    ownersApp
+        .sns()
+        .addPermission(r ->
+            r.topicArn(topic).label(action).awsAccountIds(partner.accountId()).actionNames(action));
+  }
+
+  private void admit(String topicArn) {
+    partner.set(
+        "inbox",
+        "Policy",
+        """
+        {"Statement": [{"Effect": "Allow", "Principal": {"Service": "sns.amazonaws.com"}, "Action": "sqs:SendMessage",
+                        "Condition": {"ArnEquals": {"aws:SourceArn": "%s"}}}]}\
+        """
+            .formatted(topicArn));
+  }
+}
