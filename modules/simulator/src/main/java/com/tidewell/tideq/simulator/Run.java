@@ -14,6 +14,7 @@ import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.clients.Ledger;
 import com.tidewell.tideq.simulator.clients.MoveLedger;
 import com.tidewell.tideq.simulator.clients.Redrives;
+import com.tidewell.tideq.simulator.clients.TopicLedger;
 import com.tidewell.tideq.simulator.clients.Workload;
 import com.tidewell.tideq.simulator.faults.ColdBackup;
 import com.tidewell.tideq.simulator.faults.MajorityLoss;
@@ -86,7 +87,8 @@ final class Run {
     checkHistory();
     audit.demandEqualReplicas();
     audit.demandEmptyLogs();
-    if (MajorityLoss.isPartOf(world.simulation.seed())) acceptALoss();
+    if (MajorityLoss.isPartOf(world.simulation.seed()) || (workload.hasTopics() && dice.oneIn(3)))
+      acceptALoss();
     else if (dice.oneIn(4)) restoreOneBackupAgainAndAgain();
     else if (dice.oneIn(2)) boundAStall();
   }
@@ -121,26 +123,31 @@ final class Run {
     phase("a survivor's stores are behind");
     var ledger = new Ledger(world);
     var moves = new MoveLedger(world, ledger.shard());
+    var topics = workload.hasTopics() ? new TopicLedger(world, ledger.shard()) : null;
     var loss = new MajorityLoss(world);
     int stream = Groups.stream(ledger.shard());
     int state = Groups.state(ledger.shard());
     for (int losses = dice.between(1, 3); losses > 0; losses--) {
       ledger.work(/* streamFollows= */ true, /* stateFollows= */ true);
       moves.fill();
+      if (topics != null) topics.fill();
       var behind = dice.anyOf(List.of(List.of(stream), List.of(state), List.of(stream, state)));
       loss.strikeWithASurvivorBehind(
           ledger.shard(),
           behind,
           () -> {
             ledger.work(!behind.contains(stream), !behind.contains(state));
+            if (topics != null) topics.work(!behind.contains(stream));
             moves.work(!behind.contains(stream), !behind.contains(state));
           });
+      if (topics != null) topics.disksAreLost();
       raftWatch.forgetThePast();
       loss.accept();
       for (int strikes = dice.between(0, 2); strikes > 0; strikes--) nemesis.strike();
       recover();
       ledger.demandExactly();
       moves.drain();
+      if (topics != null) topics.drain();
     }
     ledger.work(/* streamFollows= */ true, /* stateFollows= */ true);
     ledger.demandExactly();

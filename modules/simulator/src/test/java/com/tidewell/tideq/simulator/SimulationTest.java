@@ -87,6 +87,13 @@ class SimulationTest {
   }
 
   @Test
+  void topicsDeliverOnceToEachSubscriber() {
+    assertThat(passing(Shape.FIRST_TOPIC_SEED, 100).tally())
+        .containsKeys(
+            "copies owed to subscribers", "copies owed through a loss", "subscribers made anew");
+  }
+
+  @Test
   void promisesHoldWhileShardsChangeCells() {
     var _ = passing(Shape.FIRST_DIVIDED_SEED, 30);
   }

@@ -59,6 +59,15 @@ public final class Checker {
     for (QueueHistory queue : queues.values()) {
       queue.gatherMessages();
     }
+    List<TopicCheck> subscribers = new ArrayList<>();
+    for (QueueHistory queue : queues.values()) {
+      for (Event.Subscriber declared : queue.all(Event.Subscriber.class)) {
+        var topic = queues.get(declared.topic());
+        if (topic != null) {
+          subscribers.add(new TopicCheck(topic, queue, declared.modulus()));
+        }
+      }
+    }
     // Dead letters first, since a move task takes them further.
     for (boolean deadLetters : new boolean[] {true, false}) {
       for (QueueHistory source : queues.values()) {
@@ -85,5 +94,6 @@ public final class Checker {
       AvailabilityCheck.check(queue);
       queue.tallyEvidence();
     }
+    subscribers.forEach(TopicCheck::check);
   }
 }

@@ -46,16 +46,22 @@ final class FifoCheck {
       }
     }
     groups.values().forEach(group -> check(queue, group));
-    checkBatches(queue);
+    checkBatches(queue, queue);
   }
 
-  /** The entries of a batch share a call, and are recorded in their order. */
-  private static void checkBatches(QueueHistory queue) {
+  /**
+   * The entries of a batch share a call, and are recorded in their order. They were sent to the
+   * queue itself, or to its topic.
+   */
+  static void checkBatches(QueueHistory queue, QueueHistory sentTo) {
     Map<Lane, Message> latest = new HashMap<>();
-    for (Event.Send send : queue.all(Event.Send.class)) {
-      Message message = queue.message(send.key());
+    for (Event.Send send : sentTo.all(Event.Send.class)) {
+      Message message = queue.withKey(send.key());
       // With several attempts, the entries may have been stored by different ones.
-      if (send.call().ok() && message.sends().size() == 1) {
+      if (message != null
+          && send.call().ok()
+          && sentTo.message(send.key()).sends().size() == 1
+          && message.lifetime().existsBy() != Call.NEVER) {
         Message ahead = latest.put(new Lane(send.call(), send.group()), message);
         if (ahead != null && overtakes(message, ahead)) {
           queue.report(Promise.FIFO_ORDER, message, "overtook its batch's " + ahead);
@@ -64,7 +70,7 @@ final class FifoCheck {
     }
   }
 
-  private static boolean overtakes(Message message, Message ahead) {
+  static boolean overtakes(Message message, Message ahead) {
     return message.claims().stream()
         .filter(claim -> claim.call().endNanos() < ahead.lifetime().mayBeGoneFrom())
         .anyMatch(claim -> claim.keysBeforeItInReply().noneMatch(key -> key == ahead.key()));

@@ -39,5 +39,8 @@ public enum Promise {
   /** A shard without a majority answers nothing. */
   NO_ANSWER_WITHOUT_MAJORITY,
   /** A shard with a sound majority answers, whatever has become of the others. */
-  KEEPS_SERVING
+  KEEPS_SERVING,
+
+  /** A queue that is subscribed throughout a publish gets the message, if its filter passes it. */
+  EACH_SUBSCRIBER_GETS_IT
 }

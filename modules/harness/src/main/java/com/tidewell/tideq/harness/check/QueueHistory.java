@@ -55,7 +55,12 @@ final class QueueHistory {
       case Event.Request request -> Stream.of(request.call());
       case Event.Listing listing -> listing.pages().stream().map(Event.Page::call);
       case Event.Recreation recreation -> Stream.of(recreation.delete());
-      case Event.Queue _, Event.NoMajority _, Event.Healthy _, Event.Drained _ -> Stream.empty();
+      case Event.Queue _,
+          Event.Subscriber _,
+          Event.NoMajority _,
+          Event.Healthy _,
+          Event.Drained _ ->
+          Stream.empty();
     };
   }
 
@@ -69,6 +74,10 @@ final class QueueHistory {
 
   Message message(long key) {
     return byKey.computeIfAbsent(key, Message::new);
+  }
+
+  @Nullable Message withKey(long key) {
+    return byKey.get(key);
   }
 
   @Nullable Message withId(long messageId) {

@@ -82,6 +82,19 @@ public sealed interface Event {
   /** A call whose answer shows whether the fact holds. */
   record Look(Call call, String fact, boolean holds) implements Request {}
 
+  /**
+   * Declares that a queue subscribes to a topic at times. The topic is declared as a queue, and its
+   * publishes are its {@link Send}s.
+   *
+   * @param modulus the filter passes the keys that are multiples of it
+   */
+  record Subscriber(int queue, int topic, int modulus) implements Event {}
+
+  /**
+   * A subscriber's subscription begins or ends. All attempts under one invocation ID are one call.
+   */
+  record Subscription(Call call, boolean begins) implements Request {}
+
   record Count(Call call, long visible, long inFlight, long delayed) implements Request {
     public long total() {
       return visible + inFlight + delayed;

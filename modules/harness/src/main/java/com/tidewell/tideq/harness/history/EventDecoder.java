@@ -38,6 +38,8 @@ final class EventDecoder {
       case DRAINED -> new Event.Drained(small());
       case RECREATION -> new Event.Recreation(call(), call());
       case CHANGE -> new Event.Change(call(), text(), flag());
+      case SUBSCRIBER -> new Event.Subscriber(small(), small(), small());
+      case SUBSCRIPTION -> new Event.Subscription(call(), flag());
       case LOOK -> new Event.Look(call(), text(), flag());
     };
   }

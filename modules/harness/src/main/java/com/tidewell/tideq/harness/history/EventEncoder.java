@@ -20,7 +20,9 @@ final class EventEncoder {
     DRAINED,
     RECREATION,
     CHANGE,
-    LOOK
+    LOOK,
+    SUBSCRIBER,
+    SUBSCRIPTION
   }
 
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -75,6 +77,8 @@ final class EventEncoder {
         put(e.create());
       }
       case Event.Change e -> put(Tag.CHANGE, e.call(), e.fact(), e.holds());
+      case Event.Subscriber e -> put(Tag.SUBSCRIBER, e.queue(), e.topic(), e.modulus());
+      case Event.Subscription e -> put(Tag.SUBSCRIPTION, e.call(), e.begins() ? 1 : 0);
       case Event.Look e -> put(Tag.LOOK, e.call(), e.fact(), e.holds());
     }
   }

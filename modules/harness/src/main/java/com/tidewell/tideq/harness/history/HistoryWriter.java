@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * <p>The file is a magic number and then blocks: part number, length, events. All events of a queue
  * go to one part, so a reader can check a part at a time and never holds the whole history. Declare
  * a queue before its other events, and after the one that its messages move to, so that they share
- * a part.
+ * a part. A subscriber is declared as such before all else.
  */
 public final class HistoryWriter implements AutoCloseable {
   /** "TQHIST" and the format's version. */
@@ -38,6 +38,9 @@ public final class HistoryWriter implements AutoCloseable {
   public void add(Event event) {
     if (event instanceof Event.Queue queue && queue.movesTo() != Event.Queue.NONE) {
       families.put(queue.queue(), familyOf(queue.movesTo()));
+    }
+    if (event instanceof Event.Subscriber subscriber) {
+      families.put(subscriber.queue(), familyOf(subscriber.topic()));
     }
     int part = familyOf(event.queue()) % PARTS;
     EventEncoder encoder = parts.get(part);

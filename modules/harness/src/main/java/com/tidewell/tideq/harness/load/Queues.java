@@ -63,6 +63,13 @@ public final class Queues {
     return create(tenant, declare(name, destination.id(), 0), Map.of());
   }
 
+  /** Creates a queue that will subscribe to that topic, for the keys that the modulus divides. */
+  TestQueue createSubscriber(String name, int topic, int modulus) {
+    Event.Queue declared = declare(name, Event.Queue.NONE, 0);
+    history.add(new Event.Subscriber(declared.queue(), topic, modulus));
+    return create(tenant, declared, Map.of());
+  }
+
   /** A number for the events that concern no test queue. */
   int declareOther(String name) {
     Event.Queue declared = declare(name, Event.Queue.NONE, 0);

@@ -30,6 +30,7 @@ public final class Recording implements Closeable {
   private final Queues queues;
   private final Chores chores;
   private final Facts facts;
+  private final List<TopicTraffic> topics = new ArrayList<>();
 
   /** Waits for the cluster to be healthy. */
   public Recording(ClusterFile cluster, Path historyFile, Report report) throws IOException {
@@ -125,6 +126,14 @@ public final class Recording implements Closeable {
     facts.start(queues.declareOther("of changes"));
   }
 
+  /** Creates a standard topic and a FIFO one, with their queues, and starts calls on them all. */
+  public void startTopicTraffic(int publishesPerSecond) {
+    for (String suffix : List.of("", ".fifo")) {
+      topics.add(new TopicTraffic(wire, this, report, suffix));
+      topics.getLast().start(suffix.isEmpty() ? publishesPerSecond : 10);
+    }
+  }
+
   /** Many messages fail once, and become dead letters. Workers and move tasks compete for those. */
   private void startMoves(double sendsPerSecond, String suffix, int width) {
     TestQueue redriven = queues.create("redriven" + suffix);
@@ -200,6 +209,7 @@ public final class Recording implements Closeable {
   public void drain() {
     admin.awaitHealth();
     traffic.stop();
+    topics.forEach(TopicTraffic::awaitDeliveries);
     report.say("the cluster is healthy; draining");
     long since = report.nowNanos();
     List<TestQueue> all = queues.all();

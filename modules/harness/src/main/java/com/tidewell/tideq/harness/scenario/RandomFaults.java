@@ -52,7 +52,15 @@ final class RandomFaults {
   }
 
   static void run(Run run) throws IOException {
-    new RandomFaults(run).play();
+    var faults = new RandomFaults(run);
+    faults.recording.startMixedTraffic(run.size(100, 1000));
+    faults.play();
+  }
+
+  static void runOnTopics(Run run) throws IOException {
+    var faults = new RandomFaults(run);
+    faults.recording.startTopicTraffic(run.size(50, 500));
+    faults.play();
   }
 
   private void play() throws IOException {
@@ -75,7 +83,6 @@ final class RandomFaults {
             _ -> hold(cluster::killAll, cluster::startAll),
             this::damage,
             this::goBackInTime);
-    recording.startMixedTraffic(run.size(100, 1000));
     // Bulk turns the log over, so that faults meet compaction and replicas need snapshots.
     recording
         .traffic()

@@ -10,6 +10,7 @@ import java.util.Locale;
 /** Every scenario that runs on real processes. docs/fault-tests.md describes them. */
 public enum Scenario {
   RANDOM(RandomFaults::run),
+  TOPICS(RandomFaults::runOnTopics),
   STALE_READS(StaleReads::laggingFollowers),
   RETRY_STORM(RetryStorm::run),
   CLEANUP_RACE(CleanupRace::run),

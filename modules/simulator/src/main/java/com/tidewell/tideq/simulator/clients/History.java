@@ -104,6 +104,10 @@ public final class History {
             judged(job, answer, 0), job.key(), job.receipt().claim(), seconds * 1000));
   }
 
+  void subscribed(TestQueue queue, boolean begins, Answer<?> answer) {
+    add(new Event.Subscription(call(queue, answer), begins));
+  }
+
   void purged(TestQueue queue, Answer<?> answer) {
     add(new Event.Purge(call(queue, answer)));
   }

@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.harness.history.Event;
 import java.util.ArrayList;
@@ -72,8 +73,9 @@ final class Tenant {
     return new Rules(fifo, RETENTION_SECONDS, MAX_IN_FLIGHT, deadLetter);
   }
 
+  /** Without the topics. */
   List<TestQueue> queues() {
-    return queues;
+    return queues.stream().filter(queue -> !Topics.isTopic(queue.name())).toList();
   }
 
   /** Gives the queue a new version, and then looks for the old one through some other node. */

@@ -2,6 +2,7 @@ package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.simulator.world.Shape;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +47,8 @@ public final class Workload {
   private @Nullable LeaseHoarder leaseHoarder;
   private @Nullable Flooder flooder;
   private @Nullable QuietGroups quietGroups;
+  private @Nullable Publishers publishers;
+  private @Nullable PassingSubscriber passingSubscriber;
   private @Nullable CatalogFiller catalogFiller;
   private final Map<TestQueue, Widening> widenings = new HashMap<>();
   private int gapMicros;
@@ -108,6 +111,26 @@ public final class Workload {
     }
     if (world.simulation.seed() / 1_000_000 == FIRST_FLOODING_SEED / 1_000_000)
       flooder = new Flooder(client);
+    if (hasTopics()) serveTopics();
+  }
+
+  public boolean hasTopics() {
+    return Shape.hasTopics(world.simulation.seed());
+  }
+
+  private void serveTopics() {
+    publishers = new Publishers(client, tenant);
+    weigh(dice.between(10, 40), publishers::publish);
+    weigh(dice.between(1, 5), publishers::repeat);
+    weigh(dice.between(1, 4), publishers::comeOrGo);
+    weigh(dice.between(0, 1), publishers::changeADelay);
+    for (var queue : publishers.queues()) {
+      weigh(dice.between(4, 16), () -> workers.work(queue));
+      weigh(1, () -> inspectors.count(queue, () -> {}));
+      weigh(1, () -> inspectors.list(queue));
+    }
+    passingSubscriber = new PassingSubscriber(client);
+    weigh(dice.between(1, 4), passingSubscriber::act);
   }
 
   /** From now on all calls go to new queues, between which messages move. */
@@ -170,6 +193,8 @@ public final class Workload {
     tenant.tidyUp();
     if (catalogFiller != null) catalogFiller.check();
     if (redrives != null) redrives.drain();
+    if (passingSubscriber != null) passingSubscriber.finish();
+    if (publishers != null) publishers.drain();
     for (var queue : tenant.queues().reversed()) {
       var empty = new AtomicBoolean();
       world.demand(

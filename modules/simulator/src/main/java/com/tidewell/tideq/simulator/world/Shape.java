@@ -29,11 +29,18 @@ public record Shape(
   /** A million seeds from here found their cluster on the last release's version. */
   public static final long FIRST_UPGRADED_SEED = 4_000_000;
 
+  /** A million seeds from here have topics. */
+  public static final long FIRST_TOPIC_SEED = 5_000_000;
+
   /** From here on a cluster has the nodes and shards for two cells, or has once one joins. */
   public static final long FIRST_DIVIDED_SEED = 10_000_000;
 
   /** So that leads and replicas follow the little traffic and data that a run has. */
   private static final Weighing TOUCHY = new Weighing(0, 1, 1, 1 << 10);
+
+  public static boolean hasTopics(long seed) {
+    return seed / 1_000_000 == FIRST_TOPIC_SEED / 1_000_000;
+  }
 
   public static Shape draw(long seed, Dice dice) {
     boolean divided = seed >= FIRST_DIVIDED_SEED;
@@ -46,8 +53,8 @@ public record Shape(
         dice.between(1, 3),
         divided ? dice.between(4, 8) : dice.between(1, 3),
         divided ? Placement.REPLICAS : Cells.UNBOUNDED,
-        // The catalog of a 2 MB node has no room for queues on so many shards.
-        dice.powerOfTwo(divided ? 22 : 21, 25),
+        // The catalog of a 2 MB node has no room for queues on so many shards, or for topics too.
+        dice.powerOfTwo(hasTopics(seed) ? 23 : divided ? 22 : 21, 25),
         dice.oneIn(2) ? dice.between(3_000, 10_000) : NodeSpec.DEFAULT_REPLACE_AFTER_MILLIS,
         drawStorage(dice),
         raft,
