@@ -86,6 +86,7 @@ public final class BenchCommand implements Callable<Integer> {
     session.awaitStart();
     return switch (options.mode) {
       case RUN, FILL, DRAIN -> new LoadRun(session, options.mode, queues, bodies).run();
+      case TOPICS -> new TopicRun(session, queues, bodies).run();
       case IDLE -> new IdleRun(session, queues).run();
       case CALLS -> new CallsRun(session, queues, bodies).run();
     };

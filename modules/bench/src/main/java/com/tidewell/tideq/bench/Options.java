@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code tideq bench}. Nothing changes them once they are parsed. */
@@ -19,7 +20,8 @@ final class Options {
     FILL,
     DRAIN,
     IDLE,
-    CALLS
+    CALLS,
+    TOPICS
   }
 
   private static final int QUEUES_PER_TENANT = 20;
@@ -34,7 +36,8 @@ final class Options {
         "fill: only send --messages.",
         "drain: receive and delete what a fill with the same options sent.",
         "idle: hold long polls on empty queues.",
-        "calls: fill, then time each kind of call."
+        "calls: fill, then time each kind of call.",
+        "topics: publish, and receive and delete each copy."
       })
   Mode mode = Mode.RUN;
 
@@ -287,7 +290,10 @@ final class Options {
       description = "Where the tenants' keys are kept between runs (~/.cache/tideq).")
   Path keysDir = Path.of(System.getProperty("user.home"), ".cache", "tideq");
 
+  @Mixin final TopicOptions topics = new TopicOptions();
+
   int tenants() {
+    if (mode == Mode.TOPICS) return 1;
     return tenants != null ? tenants : Math.ceilDiv(queues, QUEUES_PER_TENANT);
   }
 
@@ -320,6 +326,16 @@ final class Options {
 
   /** Throws {@link IllegalArgumentException} that names the first option out of range. */
   void validate() {
+    if (mode == Mode.TOPICS) {
+      within("--subscribers", topics.subscribers, 1, queues);
+      require(
+          rate > 0
+              && queues % topics.subscribers == 0
+              && fifoGroups == 0
+              && !query
+              && body != Bodies.Kind.UTF8,
+          "--mode topics needs --rate, standard --queues that --subscribers divides, JSON and a body in ASCII");
+    }
     within("--rate", rate, 0, 100_000_000);
     rateAt.values().forEach(later -> within("--rate-at", later, 1, 100_000_000));
     require(

@@ -16,6 +16,9 @@ final class QueryProtocol {
   private static final byte[] HEX = "0123456789ABCDEF".getBytes(ISO_8859_1);
   private static final boolean[] UNRESERVED = new boolean[128];
   private static final int MAX_BYTES_PER_CHARACTER = 3;
+  private static final String SUBSCRIBER_ATTRIBUTE =
+      "&MessageAttributes.entry.1.Name=subscriber&MessageAttributes.entry.1.Value.DataType=String"
+          + "&MessageAttributes.entry.1.Value.StringValue=";
 
   static {
     for (char c = 0; c < UNRESERVED.length; c++) {
@@ -34,6 +37,20 @@ final class QueryProtocol {
   }
 
   byte[] send(BenchQueue queue, Bodies.Label label) {
+    return form("SendMessage", queue, "MessageBody=" + encode(label));
+  }
+
+  /** Its one attribute names the subscriber that it is for, unless that is negative. */
+  byte[] publish(String topicArn, int subscriber, Bodies.Label label) {
+    return ("Action=Publish&Version=2010-03-31&TopicArn="
+            + URLEncoder.encode(topicArn, UTF_8)
+            + (subscriber < 0 ? "" : SUBSCRIBER_ATTRIBUTE + subscriber)
+            + "&Message="
+            + encode(label))
+        .getBytes(ISO_8859_1);
+  }
+
+  private String encode(Bodies.Label label) {
     bodies.write(body.clear(), label);
     byte[] text = body.array();
     int length = 0;
@@ -47,7 +64,7 @@ final class QueryProtocol {
         encoded[length++] = HEX[c & 15];
       }
     }
-    return form("SendMessage", queue, "MessageBody=" + new String(encoded, 0, length, ISO_8859_1));
+    return new String(encoded, 0, length, ISO_8859_1);
   }
 
   static byte[] receive(BenchQueue queue, int visibilitySeconds, int waitSeconds) {
