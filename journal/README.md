@@ -23,6 +23,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [A slot for each call](a-slot-for-each-call.md)
 - [Actions in place](actions-in-place.md)
 - [Denials and conditions in policies](denials-and-conditions.md)
+- [Topics](topics.md), their [filter policies](filter-policies.md) and their [cost](topic-costs.md)
 - [The forms of a request](forms-of-a-request.md)
 - [What is left in the gateway](what-is-left-in-the-gateway.md)
 - [What a request costs in the gateway](the-cost-of-a-request.md), overtaken by [Actions in place](actions-in-place.md)

@@ -1,0 +1,18 @@
+# The cost of topics
+
+**Decision.** An inbox keeps each channel's highest number beside its floor, so that a new copy reads no database. Filters are walked one by one, with no index.
+
+The goals: at 5,000 publishes a second to three queues each, a publish-to-receive p99 within 50 ms, and a copy that costs less CPU than a direct send.
+All runs had three nodes on nine cores and the generator on five, on a machine whose other cores, caches and disk were busy (a load of 30 to 105 on 32 cores).
+
+## The floor
+
+Three copies are four appends, each on three replicas, and one client's call. Three sends are three appends and three calls. So a copy is cheaper exactly if the topic's append,
+with the inbox's rows, costs less than two calls: their HTTP, signatures, digests, compression and encryption. Its latency has three commits where a send's has two, and on average half of one more, since a lane sends one batch at a time.
+
+## What was found
+
+- **The first runs measured the compiler.** With 6 s of warm-up and all cases on one cluster, a stored copy took 196 µs and a send 129, and p99 was over 2 s. In a profile, compiling was 37% of all CPU. Each case now has a minute's warm-up and its own cluster.
+- **The inbox read the database twice for each copy,** on each replica: for the number's row and for the channel's floor. Both nearly always missed. That was 13.4% of all CPU, or 40 µs a copy.
+  Now every append rewrites the floor's row with the highest number, so that row is found in memory and rules the other out. A copy with its receive and delete went from 295 to 274 µs, in one run each.
+- **1,000 filters take 6.6% of the CPU,** or 37 µs a publish. An index by exact value was planned, and is not worth its code at that.
