@@ -1,5 +1,6 @@
 package com.tidewell.tideq.base;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
@@ -15,6 +16,10 @@ import java.util.function.LongSupplier;
  * <p>Readings compare only if they have the same origin. A node starts with its own, and takes any
  * older one that it hears of. Where time may have passed that nobody can measure, there is a gap,
  * and moments before it {@linkplain #isOlderThan count as too old}.
+ *
+ * <p>A frame of another count that is behind in the time of day may only be late. It is dropped,
+ * which is as safe as its loss. Delay cannot put a frame ahead, so if the counts truly disagree, the
+ * other side finds out from the first frame that it gets.
  */
 public final class ClusterClock {
   /**
@@ -53,6 +58,9 @@ public final class ClusterClock {
   public static final class Sender {
     /** Its {@link #nowMillis} in some frame that has been heard: the latest, but for races. */
     private volatile long latestMillis = NEVER;
+
+    /** Since when all its frames have been dropped as late, by the monotonic clock. */
+    private volatile long droppedMillis = NEVER;
   }
 
   /** Without it, rounding alone would have two nodes push each other ahead. */
@@ -152,9 +160,10 @@ public final class ClusterClock {
         day.missedMillis());
   }
 
-  /** Call it before the frame's messages are delivered. */
-  public void hear(Sender sender, Reading peer) {
-    hear(
+  /** Returns whether the frame's messages may be delivered. */
+  @CanIgnoreReturnValue
+  public boolean hear(Sender sender, Reading peer) {
+    return hear(
         sender,
         peer.origin,
         peer.millis,
@@ -170,12 +179,12 @@ public final class ClusterClock {
   }
 
   /** Hears an encoded {@link Reading}, and makes no object unless it is news. */
-  public void hear(Sender sender, Decoder in) {
-    hear(
+  public boolean hear(Sender sender, Decoder in) {
+    return hear(
         sender, in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
   }
 
-  private void hear(
+  private boolean hear(
       Sender sender,
       long origin,
       long millis,
@@ -185,16 +194,41 @@ public final class ClusterClock {
       long missedMillis) {
     var known = count;
     // A later frame has told all that this one knew, and its delay would look like a sleep.
-    if (origin > known.origin && sendersMillis < sender.latestMillis) return;
+    if (origin > known.origin && sendersMillis < sender.latestMillis) return true;
     long own = monotonicMillis.getAsLong();
     boolean isNoNews =
         own - heardMillis < CallLimits.SLACK_MILLIS
             && origin == known.origin
             && millis <= known.at(own) + TOLERANCE_MILLIS
             && peersGapMillis <= known.gapMillis;
-    if (!isNoNews)
-      learn(new Reading(origin, millis, peersGapMillis, sendersMillis, wallMillis, missedMillis));
+    if (!isNoNews) {
+      var peer = new Reading(origin, millis, peersGapMillis, sendersMillis, wallMillis, missedMillis);
+      if (origin != known.origin && dropsAsLate(sender, peer, own)) return false;
+      learn(peer);
+    }
     if (sendersMillis > sender.latestMillis) sender.latestMillis = sendersMillis;
+    return true;
+  }
+
+  /** A sender that stays behind has a slow clock, and may never be spoken to until it is heard. */
+  private boolean dropsAsLate(Sender sender, Reading peer, long own) {
+    boolean bringsAGap =
+        peer.gapMillis > 0 && peer.millis - peer.gapMillis < CallLimits.SLACK_MILLIS;
+    var day = timeOfDay.sample(own);
+    boolean isBehind =
+        peer.sendersMillis < own + offsetMillis
+            && peer.wallMillis < day.millis() - CallLimits.SLACK_MILLIS;
+    if (bringsAGap || !isBehind || agrees(peer, own, day)) {
+      sender.droppedMillis = NEVER;
+      return false;
+    }
+    if (sender.droppedMillis == NEVER) sender.droppedMillis = own;
+    return own - sender.droppedMillis < CallLimits.PROMPT_MILLIS;
+  }
+
+  private boolean agrees(Reading peer, long own, TimeOfDay.Sample day) {
+    return Math.abs(own + offsetMillis - peer.sendersMillis) <= CallLimits.SLACK_MILLIS
+        || day.explains(new TimeOfDay.Sample(peer.wallMillis, peer.missedMillis));
   }
 
   /** Other threads skip this once they see its count, so the count is published last. */
@@ -239,10 +273,7 @@ public final class ClusterClock {
    */
   private Count merge(Count known, Reading peer, long own, TimeOfDay.Sample day) {
     var peers = new Count(peer.origin, own - peer.millis, peer.gapMillis);
-    boolean agree =
-        Math.abs(own + offsetMillis - peer.sendersMillis) <= CallLimits.SLACK_MILLIS
-            || day.explains(new TimeOfDay.Sample(peer.wallMillis, peer.missedMillis));
-    return agree ? older(known, peers) : withGap(older(known, peers), own);
+    return agrees(peer, own, day) ? older(known, peers) : withGap(older(known, peers), own);
   }
 
   private static Count older(Count one, Count other) {

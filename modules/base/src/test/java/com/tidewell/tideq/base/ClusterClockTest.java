@@ -140,6 +140,21 @@ class ClusterClockTest {
     assertThat(gateway.doubts(arrived)).isTrue();
   }
 
+  @Test
+  void aPeerThatStaysBehindIsHeardInTheEndAndOnlyWithAGap() {
+    talk(5_000, gateway, leader);
+    var slow = new Machine(-2_000);
+    var sender = new ClusterClock.Sender();
+    long arrived = gateway.clock.nowMillis();
+
+    assertThat(gateway.clock.hear(sender, slow.clock.reading())).isFalse();
+    talk(CallLimits.PROMPT_MILLIS, gateway, leader);
+    assertThat(gateway.doubts(arrived)).isFalse();
+
+    assertThat(gateway.clock.hear(sender, slow.clock.reading())).isTrue();
+    assertThat(gateway.doubts(arrived)).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 900, -900})
   void aRestartCostsTheOthersNothing(long skewMillis) {

@@ -57,7 +57,6 @@ class ClockStepTest {
   }
 
   @Test
-  @KnownBug("A late packet from a node that has just restarted can fail its peers' calls")
   void aLateFirstFrameThatNoOtherHasOvertakenMakesNoGap() {
     assertThat(lateFrameMakesAGap(false)).isFalse();
   }

@@ -45,8 +45,7 @@ public final class SimHost {
       }
       receiver.stamped(stamp.position());
       if (receiver.isStale()) return;
-      process.clusterClock().hear(clock, stamp.clock());
-      deliver(peer, parcels);
+      if (process.clusterClock().hear(clock, stamp.clock())) deliver(peer, parcels);
     }
 
     void proceed() {

@@ -103,7 +103,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
   private void deliverMessages(Channel channel, int from) {
     if (peersClock == null) peersClock = mesh.peer(from).clockOf(peersProcess());
-    mesh.group().clusterClock().hear(peersClock, batch.clock());
+    if (!mesh.group().clusterClock().hear(peersClock, batch.clock())) return;
     mesh.peer(from).hasActiveThreads(batch.threads());
     int passedBytes = 0;
     while (batch.next()) {
