@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster;
 
+import com.tidewell.tideq.api.Refusal;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,37 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class BorrowedCopyTest {
+  @Test
+  void aNodeThatReachesOnlyAQueuesLeaderGetsTheNewRouteFromIt() {
+    var cluster = new TestCluster(1, 6, 2);
+    var queues = cluster.queueOnEachShard(1);
+    cluster.simulation.runFor(15_000);
+    var catalog = cluster.hosts(Admin.CATALOG);
+    var queue =
+        queues.stream()
+            .filter(each -> !catalog.contains(cluster.leader(TestCluster.shardOf(each))))
+            .findFirst()
+            .orElseThrow();
+    var own = cluster.hosts(TestCluster.shardOf(queue));
+    int gateway = cluster.running().stream().filter(id -> !own.contains(id)).findFirst().orElseThrow();
+    int leader = cluster.leader(TestCluster.shardOf(queue));
+    for (int id : cluster.running()) {
+      if (id == leader) continue;
+      cluster.network.cut(gateway, id);
+      cluster.network.cut(id, gateway);
+    }
+    cluster.simulation.runFor(15_000);
+    var changed =
+        cluster.on(
+            leader,
+            node -> node.directory().update(ACCOUNT, queue.name(), _ -> TestCluster.settings(77)));
+
+    var refusal = cluster.refusal(cluster.call(gateway, queue, cluster.sendOf("job")));
+
+    assertThat(refusal).isEqualTo(Refusal.STALE_ROUTE);
+    assertThat(cluster.lookUp(gateway, queue.name()).version()).isEqualTo(changed.version());
+  }
+
   @Test
   void anOldCopyIsNotTakenThoughWipedNodesHaveBorrowedIt() {
     var cluster = new TestCluster(1, 6, 2);

@@ -77,7 +77,7 @@ public final class Revocations {
     return works ? null : Refusal.TENANT_SUSPENDED;
   }
 
-  /** Tells a node that has accepted a bad key that this one knows more. */
+  /** Has this node and that one compare their copies, since one has proved to be behind. */
   public void inform(int node) {
     var known = sources;
     if (known != null) home.execute(() -> known.gossip.inform(node));

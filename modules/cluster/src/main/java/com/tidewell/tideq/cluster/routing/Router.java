@@ -124,8 +124,15 @@ public final class Router implements Calls {
         .onLinkParted(node -> tellRoutes(route -> route.linkParted(node, clock.nowMillis())));
   }
 
+  /** The queue's leaders may be the only nodes within reach that have a newer route to lend. */
   public void refreshWith(Refresher refresher) {
-    shared.outcomes().refreshWith(refresher);
+    shared.outcomes().refreshWith((context, done) -> {
+      for (var part : context.queue().parts()) {
+        int leader = forwardsToNode(part.shard());
+        if (leader != 0) revocations.inform(leader);
+      }
+      refresher.refresh(context, done);
+    });
   }
 
   @Override
