@@ -1,6 +1,6 @@
 # A receive was empty while a message waited
 
-**Fixed for reservations of up to a second.**
+**Fixed for reservations of up to a second,** and **a limit** beyond. As a poll's time ends, a claim that will commit looks like one that will fail. In the first history the empty answer is right, and a delivery would give the job to two workers.
 
 **Found by** the fault harness, 16 times in its recordings. Its rule was then dropped, and [the cases were not traced](widening-the-recorded-workload.md).
 

@@ -1,6 +1,6 @@
 # A late receive claimed jobs for nobody
 
-**Fixed in part.** It is open beyond a shard's last 1,024 retries.
+**Fixed.**
 
 **Found by** an independent tester of the clients, just after [our fix for unnumbered repeats](bug-dotnet-unnumbered-repeats.md) had widened it: 100 of 100 jobs stayed hidden for a timeout.
 
@@ -11,6 +11,6 @@ So they were let in after their retries, and their plain polls pushed every tena
 
 **Test.** `RetriedReceiveTest.lateAttemptClaimsNothingThoughItMayBeARepeatAndOthersHavePolledMeanwhile` failed before.
 
-**What remains.** Two attempts with one number have no order. A shard keeps its last 1,024 retries, and only in memory. `lateAttemptClaimsNothingAfterManyOtherRetries` is expected to fail.
+**What that missed.** A shard kept only its last 1,024 retries. They are now [dedup keys](retried-receives.md#remembering-retries), and `lateAttemptClaimsNothingAfterManyOtherRetries` makes 100,000. Two attempts with one number still have no order.
 
 **Cost.** One byte a receive.

@@ -1,6 +1,6 @@
 # A late receive claimed for nobody after a failover
 
-**Fixed** while one replica that heard of the retry still runs. **Open** after all restart at once, and on a part that was added since. Nothing is lost.
+**Fixed** for failovers and restarts, by [notes in the stream](retried-receives.md#remembering-retries), which have replaced the first fix below. **Open** on a part that was added since. Nothing is lost.
 
 **Found by** reading, and then shown in simulation: a retry is answered, the leader dies, and the first attempt claims a job from the next. It was not shown on real processes.
 
@@ -16,16 +16,9 @@
 We read eight of them against their faults: four followed a restart of all nodes, and four a node's restart or isolation. Another tester showed it with a rolling restart, in 12 of 12 receives.
 Now a replica swaps its list with each leader that is new to it. `lateAttemptClaimsNothingFromALeaderThatWasDownAtTheRetry` and `lateAttemptClaimsNothingAfterTheReplicasWereKilledInTurn` failed before.
 
-**What remains.** The job stays hidden for one timeout in these cases. The first two have tests that are expected to fail.
-
-| Case | Why |
-|---|---|
-| All replicas restart at once | The retry of an empty poll writes nothing, so the disks are as if there had been none. Only the rejected write would tell. |
-| The queue is widened in between, as that tester also showed | A new part has not heard of the retry. See below. |
-| The attempt arrives in a new leader's first round trip | It does not wait for the lists. |
+**What remains.** A part that was added in between has not heard of the retry, so the job stays hidden for one timeout. Its test is expected to fail.
 
 **Tried for a widening.** For 315 s, each receive under a unique ID first asked the first part whether it had been retried, unless that part was known to have stalled. The tester's script then passed.
 But every receive then waits for the shard that the widening is meant to relieve. With the first of three parts not answering, and not yet known for it, 21 of 21 receives were held up, against 9 without the change.
 We took it out, as the bug loses nothing. Handing the list of retries to the new parts would cost receives nothing, and was not built.
 
-**Cost.** A message of about 12 bytes to each other replica, for each retried receive. At a change of leader, up to 12 KB each way for each follower. Peer protocol 7.

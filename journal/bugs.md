@@ -9,7 +9,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A source whose shard is down held up a move task that returns messages to several](bug-dead-source-holds-up-a-task.md)
 - [A device with no room stalls its node](bug-device-with-no-room.md)
 - [A node that only offered its bodies stayed unready](bug-drained-node-stayed-unready.md)
-- [A receive was empty while a message waited](bug-empty-while-a-message-waited.md)
 - [The example worker waited on a hung node for longer than its lease](bug-example-worker-outwaited-lease.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bug-failed-reads-and-syncs.md)
 - [A late change of visibility won once four more had followed its retry](bug-fifth-change-forgets.md)
@@ -18,11 +17,8 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [What the harness and the simulator left out](bug-harness-blind-spots.md)
 - [With no invocation ID, a change that the network held undid a newer one](bug-held-change-with-no-id.md)
 - [A deletion that was given up ran 40 s later](bug-late-catalog-write.md)
-- [A late packet from a restarted node failed a call in a sound cluster](bug-late-first-frame-makes-a-gap.md)
-- [A late receive claimed jobs for nobody](bug-late-receive-claimed-for-nobody.md)
 - [Markers of deleted queues stay for ever](bug-markers-stay.md)
 - [Starting a move task needed the catalog's majority](bug-move-task-needed-the-catalog.md)
-- [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bug-named-receive-has-no-order.md)
 - [A node that had woken refused new heartbeats as late](bug-new-change-refused-after-pause.md)
 - [A new leader of the catalog let a full tenant send again](bug-new-leader-cleared-a-full-mark.md)
 - [Pages could take every open file](bug-pages-took-the-open-files.md)
@@ -53,11 +49,15 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
 - [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
 - [A machine that is restored with its memory can lose sends](bug-restored-with-memory.md)
+- [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bug-named-receive-has-no-order.md)
+- [A receive was empty while a message waited](bug-empty-while-a-message-waited.md)
 - [Three retries that no node can recognise](bug-retries-that-no-header-tells.md)
 - [The SDKs for PHP and Kotlin stored a send twice when a node died](bug-silent-resends.md)
 
 ## Fixed
 
+- [A late receive claimed jobs for nobody](bug-late-receive-claimed-for-nobody.md)
+- [A late packet from a restarted node failed a call in a sound cluster](bug-late-first-frame-makes-a-gap.md)
 - [After a flood of changes, a retry undid a newer one](bug-flood-forgot-a-change.md)
 - [After a full survivor's recovery, a moved message came again after its delete, or was in two queues](breaking-the-recovery.md#fixed)
 - [A copy of a cluster talked to the original](bug-copy-reaches-original.md)

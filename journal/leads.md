@@ -10,19 +10,16 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Stalls and refusals
 
-- A poll whose answer was thrown away may not be repeated at once on a busy shard, since `RetransmitPolicy.picksToRepeat` allows one repeat in 500 ms.
 - A move task can fail while moves wait for a dead shard. A new one to a sound destination should then move nothing.
 - A stale membership in mid-move may give "no loss to accept" while nobody can be elected.
 - `examples/worker.py` exits when a receive runs out of retries, as one of four workers did in a full restart.
-- Five calls in recorded runs got a quick 503 that said "No majority" on sound nodes. The four that were traced had raced their own earlier attempt.
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](bug-stalls-of-earlier-builds.md).
 - `GetMessage` searches a dead-letter queue at [about 4.6 million messages a second](bug-long-walks.md), so past some 45 million it should get 503.
 - If one loop stands still for a second while memory for requests is half spent, another may take its uploads for stalled.
-- In a tester's recorded run, a FIFO receive's third attempt got messages of its first two, and seven stayed hidden. Two ways for both to claim are fixed since: [a named receive](bug-named-receive-has-no-order.md), and [a failover](bug-retries-forgotten-at-a-failover.md). A live retry of a receive also got 503 once.
 - A node just cut from the catalog once served no new key for 12 s. In 20 simulated runs, 12 with a busy catalog, it took under a second.
 - With syncs of 1.5 s on all disks, a heartbeat once took over 10 s.
 - With syncs of 1.5 s, a wide purge got its 503 after 13 s. A retried `SetQueueAttributes` got one after 0.2 s, 8 s after a full restart.
-- An unready node that was cut from the catalog and its neighbours took over 10 s to mend a stale route, and up to 22 s to learn of a resume.
+- An unready node that was cut from the catalog and its neighbours took up to 22 s to learn of a resume.
 - `shard verify` failed once after a run with many faults, and its output was not kept. In 1,100 more it showed no difference, and once `UNCHECKED` during a move.
 - On a quiet node a dead part may take long to count as down, and two short stalls with no call between them count as one.
 - Two small replacements may be able to fill a shard's majority. A node that is short of room may copy segments round and round under a very small `maxDiskMb`.

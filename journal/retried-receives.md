@@ -19,8 +19,29 @@ under 40 polls and retries as an SDK does: before the fix it left a job hidden i
 | The router sent twice. The first answer is empty and is passed on, and the second attempt claims | Only the latest attempt may answer a receive, as with a visibility change |
 | In a wide queue, the retry finds messages at another part first | It asks every part with `FindClaim`, and starts where the claim is |
 
-The test found a sixth once elections had changed its timing: a dead gateway's last request arrives *after* the retry. A shard now
-remembers the last 1,024 receives that clients retried, and refuses their first attempts. With that, 1,500 seeds pass.
+The test found a sixth once elections had changed its timing: a dead gateway's last request arrives *after* the retry. A shard then
+remembered the last 1,024 receives that clients retried, and refused their first attempts. With that, 1,500 seeds pass.
+
+## Remembering retries
+A storm of 100,000 clients overflows 1,024 notes a hundredfold, and a restart of all replicas forgot them all. Three kinds of message kept the replicas' lists alike.
+
+| Option | Verdict |
+|---|---|
+| A larger list, with a budget | Reasoned about only. Replicas would swap megabytes at each election, and a full restart would still forget. |
+| A record in the state store | Reasoned about only. It needs a new form, a sweeper and a budget of its own. |
+| **A dedup key in the stream for each earlier attempt** | Chosen. That table is replicated, off the heap, shared fairly and expired by log time. The key is written as a mark, which release 0.2 applies alike, so nothing waits for the upgrade's end. The lists and their messages are gone. |
+
+We had rejected a write, since "every retry of an empty poll would wait for a commit". It does, but a turn's retries share that commit. First attempts write nothing, and pay one probe of the table's index. Neither cost was timed by itself.
+
+A retry is not noted while its tenant's sends are refused for want of that memory, nor by a leader of release 0.2. A state leader whose own stream replica lags may not have applied a note yet.
+
+Three leads ended here:
+
+| Lead | Outcome |
+|---|---|
+| Quick 503s that said "No majority" | They were attempts that their retries had ended, and now say so. |
+| A poll whose answer was thrown away was not repeated on a busy shard | True: other calls' answers put off its trial for ever, and nothing could overtake it before its wait was over. It now counts as answerable from that moment. |
+| A FIFO receive's third attempt got the messages of two | That needs two attempts to claim, and so a forgotten retry. The run cannot be repeated. |
 
 ## Options not built
 - **Hand the first attempt's messages to both.** The first could then renew a lease that the worker has just deleted, fail, and start over with a new claim.

@@ -449,3 +449,13 @@ It now runs twice: unchanged on a cluster that is not finalized, and on a curren
 
 `StoredFormsTest` failed on one line: a standard queue's message now has its group in its tag, [once the cluster is finalized](fair-queues.md).
 The recording is untouched. The test now runs twice: against all of it on a cluster that is not finalized, and with that one tag changed on a current one. Nobody but its author has judged the change yet.
+
+## Late receives
+
+Nobody but their author has judged these changes yet.
+
+| Change | Why | Now |
+|---|---|---|
+| `RetriedReceiveTest`, `ReceiveOrderTest` | They demanded `UNAVAILABLE` for an attempt that its retry had ended, whose text blames the majority. | They demand `OVERTAKEN`, which is a 503 too. |
+| `lateAttemptOfANamedReceiveWithNoIdClaimsNothing` | It was expected to fail, and demanded [the impossible](bug-named-receive-has-no-order.md). | Its successor demands the remedy. |
+| `RetriedReceivesTest` | It tested the merging of lists that are gone. | Deleted. |

@@ -84,7 +84,7 @@ class ReceiveOrderTest {
     cluster.send(leader, queue, "job");
 
     assertThat(TestCluster.bodies(cluster.finish(newer))).containsExactly("job");
-    assertThat(cluster.refusal(older)).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(older)).isEqualTo(Refusal.OVERTAKEN);
   }
 
   private void killOthersOf(Queue queue) {

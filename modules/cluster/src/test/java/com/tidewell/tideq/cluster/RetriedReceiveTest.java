@@ -87,7 +87,7 @@ class RetriedReceiveTest {
     assertThat(bodies(cluster.finish(retry.reply))).containsExactly("one");
     assertThat(cluster.drain(leader, queue)).containsExactly("two");
     cluster.process(gateway).resume();
-    assertThat(cluster.refusal(first.reply)).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(first.reply)).isEqualTo(Refusal.OVERTAKEN);
   }
 
   @Test
@@ -114,7 +114,7 @@ class RetriedReceiveTest {
     for (int i = 0; i < 1_200; i++) cluster.finish(numbered(100 + i, 1));
     cluster.send(leader, queue, "job");
 
-    assertThat(cluster.refusal(numbered(7, 1))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(numbered(7, 1))).isEqualTo(Refusal.OVERTAKEN);
 
     assertThat(bodies(cluster.finish(numbered(7, 3)))).containsExactly("job");
   }
@@ -126,7 +126,7 @@ class RetriedReceiveTest {
     cluster.send(leader, queue, "job");
 
     assertThat(cluster.refusal(numbered(7, AttemptStamp.of(1 << 10, 1))))
-        .isEqualTo(Refusal.UNAVAILABLE);
+        .isEqualTo(Refusal.OVERTAKEN);
     assertThat(bodies(cluster.finish(numbered(7, AttemptStamp.of(2 << 10, 1)))))
         .containsExactly("job");
   }
@@ -139,7 +139,7 @@ class RetriedReceiveTest {
     leader = leader % 3 + 1;
     cluster.send(leader, queue, "job");
 
-    assertThat(cluster.refusal(numbered(7, 1))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(numbered(7, 1))).isEqualTo(Refusal.OVERTAKEN);
     assertThat(cluster.drain(leader, queue)).containsExactly("job");
   }
 
@@ -196,7 +196,6 @@ class RetriedReceiveTest {
   }
 
   @Test
-  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
   void lateAttemptClaimsNothingAfterAllReplicasHaveRestartedAtOnce() {
     start(1);
     cluster.finish(numbered(7, 2));
@@ -209,24 +208,63 @@ class RetriedReceiveTest {
   }
 
   @Test
-  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
   void lateAttemptClaimsNothingAfterManyOtherRetries() {
     start(1);
     cluster.finish(numbered(7, 2));
-    for (int i = 0; i < 1_200; i++) cluster.finish(numbered(100 + i, 2));
+    for (int first = 100; first < 100_100; first += 500) {
+      var retries = IntStream.range(first, first + 500).mapToObj(id -> numbered(id, 2)).toList();
+      retries.forEach(cluster::finish);
+    }
     cluster.send(leader, queue, "job");
 
     assertThatALateAttemptLeavesTheJob(1);
   }
 
   @Test
-  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
-  void lateAttemptOfANamedReceiveWithNoIdClaimsNothing() {
+  void whatALateAttemptWithNoIdClaimsGoesToTheNextCallWithItsName() {
     start(1);
     cluster.finish(numbered(7, AttemptStamp.anonymous(2 << 10)));
     cluster.send(leader, queue, "job");
 
-    assertThatALateAttemptLeavesTheJob(AttemptStamp.anonymous(1 << 10));
+    var late = cluster.finish(numbered(7, AttemptStamp.anonymous(1 << 10)));
+    var next = cluster.finish(numbered(7, AttemptStamp.anonymous(3 << 10)));
+
+    assertThat(bodies(late)).as("it may be a new call").containsExactly("job");
+    assertThat(bodies(next)).containsExactly("job");
+  }
+
+  @Test
+  void thirdAttemptEndsBothEarlierOnesThoughNeitherHasArrived() {
+    start(1);
+    cluster.finish(numbered(7, 3));
+    cluster.kill(leader);
+    leader = leader % 3 + 1;
+    cluster.send(leader, queue, "job");
+
+    assertThat(cluster.refusal(numbered(7, 2))).isEqualTo(Refusal.OVERTAKEN);
+    assertThatALateAttemptLeavesTheJob(1);
+  }
+
+  @Test
+  void pollWhoseAnswerWasThrownAwayIsRepeatedOnABusyShard() {
+    start(1);
+    var other = cluster.create(1, "other");
+    int gateway = leader % 3 + 1;
+    var poll = poll(gateway, 7, 20_000, false);
+    cluster.simulation.runFor(100);
+    cluster.network.cut(gateway, leader);
+    cluster.network.partLink(gateway, leader);
+    cluster.simulation.runFor(10);
+    cluster.network.heal();
+
+    cluster.send(leader, queue, "job");
+    for (int i = 0; i < 20; i++) {
+      cluster.finish(cluster.call(gateway, other, new Call.Count()));
+      cluster.simulation.runFor(100);
+    }
+
+    assertThat(poll.reply).isDone();
+    assertThat(bodies(cluster.finish(poll.reply))).containsExactly("job");
   }
 
   private void assertThatALateAttemptLeavesTheJob(long stamp) {
@@ -261,8 +299,8 @@ class RetriedReceiveTest {
     cluster.finish(cluster.call(leader, queue, new Call.FindClaim(8, 2)));
     cluster.send(leader, queue, "job");
 
-    assertThat(cluster.refusal(waiting.reply)).isEqualTo(Refusal.UNAVAILABLE);
-    assertThat(cluster.refusal(numbered(8, 1))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(waiting.reply)).isEqualTo(Refusal.OVERTAKEN);
+    assertThat(cluster.refusal(numbered(8, 1))).isEqualTo(Refusal.OVERTAKEN);
     assertThat(bodies(cluster.finish(numbered(8, 2)))).containsExactly("job");
   }
 

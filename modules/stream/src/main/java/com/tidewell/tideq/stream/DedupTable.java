@@ -120,6 +120,11 @@ final class DedupTable {
     return !slices.isEmpty() && findSuspectRows(hashOf(append));
   }
 
+  /** The same for a mark. */
+  boolean mayHaveMark(long subject, long high, long low) {
+    return findSuspectRows(hash(scopedHigh(subject, high), scopedLow(Use.MARK, subject, low)));
+  }
+
   /** A table of the same stream for another window. */
   DedupTable sibling(Pages table, DedupWindow window) {
     return new DedupTable(table, share, window);

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -144,6 +145,26 @@ public final class ReplicatedStream implements Stream {
     } else {
       context.loop().execute(() -> done.accept(BUSY));
     }
+  }
+
+  @Override
+  public void note(
+      long subject,
+      long version,
+      long high,
+      long low,
+      long deadlineMillis,
+      Consumer<StreamOutcome> done) {
+    var key = new Key(high, low, AttemptTag.ANY);
+    if (crowding.hasRoomForSends(subject))
+      mark(subject, version, key, null, /* mayBegin= */ true, Long.MAX_VALUE, deadlineMillis, done);
+    else context.loop().execute(() -> done.accept(BUSY));
+  }
+
+  @Override
+  public boolean hasNote(long subject, long high, long low) {
+    return context.state().dedup().mayHaveMark(subject, high, low)
+        && lastMark(subject, new Key(high, low, AttemptTag.ANY)) != null;
   }
 
   @Override

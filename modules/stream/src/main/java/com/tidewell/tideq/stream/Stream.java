@@ -192,6 +192,21 @@ public interface Stream {
   /** The latest mark in the window that has this key's hash. */
   @Nullable Marked lastMark(long subject, Key key);
 
+  /**
+   * Keeps a 128-bit hash for one dedup window. It is a mark, but has only the room that appends
+   * have, and fails as busy beyond that.
+   */
+  void note(
+      long subject,
+      long version,
+      long high,
+      long low,
+      long deadlineMillis,
+      Consumer<StreamOutcome> done);
+
+  /** It makes no object to say no. */
+  boolean hasNote(long subject, long high, long low);
+
   /** Refuses appends and marks with a lower version from now on. Gives the last sequence number. */
   void fence(long subject, long version, Consumer<StreamOutcome> done);
 

@@ -43,6 +43,9 @@ final class OpenCall extends Attempt implements Responder {
   /** See {@link com.tidewell.tideq.api.Call.Receive#stamp}. */
   long clientsStamp;
 
+  /** See {@link com.tidewell.tideq.api.Call.Receive#attempt}. */
+  long clientsAttempt;
+
   /** See {@link CallHead#arrivedMillis}. */
   long arrivedMillis;
 
@@ -75,6 +78,8 @@ final class OpenCall extends Attempt implements Responder {
     isReceive = head.kind() == CallKind.RECEIVE;
     hasPayload = head.kind().hasPayload();
     expectsLargeReply = head.expectsLargeReply();
+    clientsAttempt = head.attempt();
+    clientsStamp = head.stamp();
     arrivedMillis = head.arrivedMillis();
     isWaiting = false;
     isLastTry = false;

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.routing;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
@@ -22,12 +24,6 @@ import java.util.function.Supplier;
  * is with the engine at a time, or both could take effect.
  */
 final class OpenCalls {
-  /** Hears of each retry of a receive, as {@link RetriedReceives#note} takes it. */
-  interface RetryListener {
-    void retried(long callKey, int number);
-  }
-
-  private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
   private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
   private static final Reply OVERTAKEN = new Reply.Refused(Refusal.OVERTAKEN);
 
@@ -41,7 +37,6 @@ final class OpenCalls {
   private final FlowControl flow;
   private final BiConsumer<Attempt, Encodable> answers;
   private final Supplier<Reply> retry;
-  private final RetryListener onRetry;
   private final Pool<OpenCall> spares;
   private final Decoder resumed = new Decoder();
 
@@ -53,6 +48,9 @@ final class OpenCalls {
 
   private final RetriedReceives retried;
 
+  /** How often the leader has changed. */
+  private int leaderChanges;
+
   OpenCalls(
       Engine engine,
       ShardTransport transport,
@@ -60,10 +58,8 @@ final class OpenCalls {
       CreditPolicy credit,
       BiConsumer<Attempt, Encodable> answers,
       Supplier<Reply> retry,
-      RetriedReceives retried,
-      RetryListener onRetry) {
+      RetriedReceives retried) {
     this.retried = retried;
-    this.onRetry = onRetry;
     this.engine = engine;
     this.transport = transport;
     this.backlog = backlog;
@@ -90,16 +86,15 @@ final class OpenCalls {
     call.begin(this, ask, head);
     if (call.isExclusive) exclusive.put(call.id, call);
     if (head.waitMillis() > 0) call.waitUntilMillis = nowMillis() + head.waitMillis();
-    if (head.kind() == CallKind.FIND_CLAIM) {
-      long key = keyOf(ask.subject, head);
-      if (isOvertaken(key, head.stamp())) {
-        end(call, OVERTAKEN);
-        return;
-      }
-      endEarlier(key, head.stamp());
+    if (!admit(call, head)) {
+      end(call, OVERTAKEN);
+      return;
     }
-    if (call.isReceive && !admit(call, ask.subject, head)) {
-      end(call, UNAVAILABLE);
+    if (retried.needsNotes(call)) {
+      call.keep(ask);
+      var noting = new Noting(call);
+      call.pending = noting;
+      retried.noteEarlier(call, noting);
       return;
     }
     var bytes = ask.call;
@@ -129,6 +124,7 @@ final class OpenCalls {
 
   /** A call was checked against the term in which it came, so it must not start in another. */
   void returnWaiting() {
+    leaderChanges++;
     for (var call : backlog.removeAll()) end(call, retry.get());
   }
 
@@ -146,21 +142,22 @@ final class OpenCalls {
    * A client's retry through another gateway ends its earlier attempts, whichever comes first. They
    * could otherwise claim messages that nobody gets.
    */
-  private boolean admit(OpenCall call, long subject, CallHead head) {
-    long key = keyOf(subject, head);
+  private boolean admit(OpenCall call, CallHead head) {
+    if (!call.isReceive && head.kind() != CallKind.FIND_CLAIM) return true;
+    long key = head.attempt() ^ HashCommon.mix(call.subject);
     call.attemptKey = key;
     call.isRetry = call.number == 1 && head.isReplay();
     if (head.isWatch()) return true;
-    long stamp = head.stamp();
-    call.clientsStamp = stamp;
-    if (isOvertaken(key, stamp)) return false;
-    var twin = receives.put(key, call);
-    if (twin != null && givesWay(call, twin)) {
+    if (retried.isOvertaken(call.subject, head.attempt(), head.stamp())) return false;
+    var twin = call.isReceive ? receives.put(key, call) : receives.get(key);
+    if (twin == null) return true;
+    if (call.isReceive && givesWay(call, twin)) {
       receives.put(key, twin);
       return false;
     }
-    if (twin != null && head.isReplay()) dismiss(twin, UNAVAILABLE);
-    endEarlier(key, stamp);
+    // A wide queue's retry may claim in one part only, but its earlier attempts could in any.
+    if (head.isReplay() || AttemptStamp.precedes(twin.clientsStamp, head.stamp()))
+      dismiss(twin, OVERTAKEN);
     return true;
   }
 
@@ -172,26 +169,6 @@ final class OpenCalls {
         AttemptStamp.call(call.clientsStamp) != AttemptStamp.call(twin.clientsStamp)
             && call.arrivedMillis > twin.arrivedMillis;
     return twin.isRetry && !call.isRetry && !isNewerCall;
-  }
-
-  private boolean isOvertaken(long key, long stamp) {
-    return AttemptStamp.number(stamp) < retried.numberOf(key ^ AttemptStamp.call(stamp));
-  }
-
-  /** A wide queue's retry may claim in one part only, but its earlier attempts could in any. */
-  private void endEarlier(long key, long stamp) {
-    int number = AttemptStamp.number(stamp);
-    long callKey = key ^ AttemptStamp.call(stamp);
-    if (number <= 1 || number <= retried.numberOf(callKey)) return;
-    retried.note(callKey, number, nowMillis());
-    onRetry.retried(callKey, number);
-    var earlier = receives.get(key);
-    if (earlier != null && AttemptStamp.precedes(earlier.clientsStamp, stamp))
-      dismiss(earlier, UNAVAILABLE);
-  }
-
-  private static long keyOf(long subject, CallHead head) {
-    return head.attempt() ^ HashCommon.mix(subject);
   }
 
   /** The engine has answered. If that is only for want of room, the call waits for some. */
@@ -262,5 +239,30 @@ final class OpenCalls {
     call.end();
     spares.giveBack(call);
     backlog.roomCameBack();
+  }
+
+  /** A retry's wait for its notes. Once it is cancelled, its slot may be another call's. */
+  private final class Noting implements Engine.Pending, Consumer<Boolean> {
+    private final int changesBefore = leaderChanges;
+    private @Nullable OpenCall waiting;
+
+    Noting(OpenCall call) {
+      waiting = call;
+    }
+
+    @Override
+    public void cancel() {
+      waiting = null;
+    }
+
+    @Override
+    public void accept(Boolean isSettled) {
+      var call = waiting;
+      if (call == null) return;
+      call.pending = null;
+      if (!isSettled || changesBefore != leaderChanges) end(call, retry.get());
+      else if (call.hasRoom()) resume(call, /* isLastTry= */ false);
+      else await(call, /* wasTurnedDown= */ false);
+    }
   }
 }

@@ -81,6 +81,9 @@ final class PendingCall implements Calls.Ticket {
   /** When the latest attempt was sent. */
   long sentMillis;
 
+  /** Since when a shard that has the latest attempt has had no reason to keep its answer. */
+  long answerableMillis;
+
   /** When to send it again. */
   long dueMillis;
 
@@ -188,11 +191,6 @@ final class PendingCall implements Calls.Ticket {
     return heavyIn == null && (parks() || wasHeavy) ? 0 : account;
   }
 
-  /** Since when a shard that has the latest attempt has had no reason to keep its answer. */
-  long answerableMillis() {
-    return sentMillis + waitLeftMillis(sentMillis);
-  }
-
   int waitLeftMillis(long nowMillis) {
     return (int) Math.max(0, startMillis + fullWaitMillis - nowMillis);
   }
@@ -207,6 +205,7 @@ final class PendingCall implements Calls.Ticket {
     else if (kind.isDated()) CallHead.date(encoded, keyBytes, clock.shared(arrivedMillis));
     attempts++;
     sentMillis = nowMillis;
+    answerableMillis = nowMillis + waitMillis;
     int waitedMillis = fullWaitMillis - waitMillis;
     long ageMillis = Math.max(0, lead.heardMillis - arrivedMillis - waitedMillis);
     Deadlines.set(ask, lead, ageMillis, kind, waitMillis);

@@ -26,7 +26,7 @@ final class RetransmitPolicy {
    * silence. That trial's answer then overtakes the rest.
    */
   boolean picksToRepeat(PendingCall call, long nowMillis) {
-    if (answeredSentMillis > call.answerableMillis() + REORDER_MILLIS) return true;
+    if (answeredSentMillis > call.answerableMillis + REORDER_MILLIS) return true;
     if (nowMillis < trialMillis) return false;
     trialMillis = nowMillis + TRIAL_GAP_MILLIS;
     return true;

@@ -1,64 +1,83 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.base.Encodable;
-import com.tidewell.tideq.base.Encoder;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import com.tidewell.tideq.api.AttemptStamp;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.raft.Proposal;
+import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** The highest attempt numbers of the receives that clients have retried lately on one shard. */
+/**
+ * The attempts at receives that their clients have given up, on one shard.
+ *
+ * <p>Invariant: a retry begins only once the stream has a note of its call's earlier attempts, and
+ * an attempt with a note never begins. Notes are dedup keys, so they outlast any failover or
+ * restart, and no number of other retries pushes one out. A tenant that has spent its share of that
+ * memory gets none, since its receives must go on.
+ */
 final class RetriedReceives {
-  private static final int MOST = 1_024;
+  /** As many keys as a batch of sends may add, and as many attempts as any SDK makes by default. */
+  private static final int MOST_NOTES_PER_RETRY = 10;
 
-  /** Older ones are not worth passing on: an SDK's call is over by then. */
-  private static final long PASSED_ON_MILLIS = 1000L * AttemptTag.LOCK_OUT_SECONDS;
+  private record Note(long subject, long attempt, long stamp) {}
 
-  /** What one replica tells another. An age lets that one keep the newest of both. */
-  record Retry(long callKey, int number, long ageMillis) implements Encodable {
-    @Override
-    public void encode(Encoder out) {
-      out.fixed64(callKey).number(number).number(ageMillis);
-    }
+  private final Stream stream;
 
-    static Retry decode(Decoder in) {
-      return new Retry(in.fixed64(), in.smallNumber(), in.number());
-    }
+  /** Those that this replica has proposed and not yet applied. */
+  private final Set<Note> underWay = new HashSet<>();
+
+  RetriedReceives(Stream stream) {
+    this.stream = stream;
   }
 
-  private record Noted(long callKey, int number, long atMillis) {}
-
-  /** The oldest first. */
-  private final Long2ObjectLinkedOpenHashMap<Noted> byCall = new Long2ObjectLinkedOpenHashMap<>();
-
-  /** 0 if no retry of that call is known. */
-  int numberOf(long callKey) {
-    var noted = byCall.isEmpty() ? null : byCall.get(callKey);
-    return noted == null ? 0 : noted.number;
+  boolean isOvertaken(long subject, long attempt, long stamp) {
+    return stream.hasNote(subject, attempt, stamp)
+        || (!underWay.isEmpty() && underWay.contains(new Note(subject, attempt, stamp)));
   }
 
-  void note(long callKey, int number, long atMillis) {
-    byCall.putAndMoveToLast(
-        callKey, new Noted(callKey, Math.max(number, numberOf(callKey)), atMillis));
-    if (byCall.size() > MOST) byCall.removeFirst();
+  /** Whether the call is a retry whose earlier attempts are still to be noted. */
+  boolean needsNotes(OpenCall call) {
+    int number = AttemptStamp.number(call.clientsStamp);
+    return number > 1 && !stream.isSealed(call.subject) && !has(noteOf(call, number - 1));
   }
 
-  List<Retry> recent(long nowMillis) {
-    return byCall.values().stream()
-        .map(noted ->
-            new Retry(noted.callKey, noted.number, Math.max(0, nowMillis - noted.atMillis)))
-        .filter(retry -> retry.ageMillis <= PASSED_ON_MILLIS)
-        .toList();
+  /** Gives false if the call is to be repeated, and never answers inside this call. */
+  void noteEarlier(OpenCall retry, Consumer<Boolean> done) {
+    int number = AttemptStamp.number(retry.clientsStamp);
+    var missing =
+        IntStream.range(Math.max(1, number - MOST_NOTES_PER_RETRY), number)
+            .mapToObj(earlier -> noteOf(retry, earlier))
+            .filter(note -> !has(note))
+            .toList();
+    underWay.addAll(missing);
+    Gather.<Note, StreamOutcome>all(
+        missing,
+        (note, noted) ->
+            stream.note(
+                note.subject,
+                retry.version,
+                note.attempt,
+                note.stamp,
+                retry.streamDeadlineMillis,
+                noted),
+        outcomes -> {
+          missing.forEach(underWay::remove);
+          done.accept(outcomes.stream().noneMatch(RetriedReceives::isInDoubt));
+        });
   }
 
-  void merge(List<Retry> told, long nowMillis) {
-    var all = new ArrayList<>(byCall.values());
-    for (var retry : told)
-      all.add(new Noted(retry.callKey, retry.number, nowMillis - retry.ageMillis));
-    all.sort(Comparator.comparingLong(Noted::atMillis));
-    byCall.clear();
-    for (var noted : all) note(noted.callKey, noted.number, noted.atMillis);
+  private boolean has(Note note) {
+    return stream.hasNote(note.subject, note.attempt, note.stamp);
+  }
+
+  private static Note noteOf(OpenCall call, int number) {
+    return new Note(call.subject, call.clientsAttempt, AttemptStamp.of(call.clientsStamp, number));
+  }
+
+  private static boolean isInDoubt(StreamOutcome outcome) {
+    return outcome instanceof StreamOutcome.Failed(var why) && why != Proposal.Failure.BUSY;
   }
 }

@@ -320,8 +320,10 @@ final class Route {
     if (!latest && call.needsLatestAnswer()) {
       // It may have claimed messages. The latest attempt would have got them too, unless it is
       // lost.
-      if (call.parks() && call.sentTo != 0)
+      if (call.parks() && call.sentTo != 0) {
+        call.answerableMillis = Math.min(call.answerableMillis, now);
         postpone(call, Math.min(call.dueMillis, now + QUIET_MILLIS));
+      }
       return;
     }
     var kind = ReplyKind.peek(reply);
@@ -405,7 +407,7 @@ final class Route {
   private boolean mayBeLost(PendingCall call, long now) {
     if (!lead.isUsable(now) || isHeldByLink(call) || clock.isBeforeGap(call.arrivedMillis))
       return false;
-    long waitedMillis = now - call.answerableMillis();
+    long waitedMillis = now - call.answerableMillis;
     return now - lead.backlogMillis > RESEND_MILLIS
         || waitedMillis > Backlog.MAX_WAIT_MILLIS + RESEND_MILLIS;
   }

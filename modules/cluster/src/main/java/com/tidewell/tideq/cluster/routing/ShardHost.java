@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.tidewell.tideq.stream.Stream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
@@ -46,7 +47,6 @@ public final class ShardHost {
   private final Int2IntOpenHashMap dismissals = new Int2IntOpenHashMap();
 
   private final Repeats repeats = new Repeats();
-  private final RetriedReceives retried = new RetriedReceives();
 
   private Runnable stopWatchingLinks = () -> {};
   private Runnable stopWatchingKeys = () -> {};
@@ -56,6 +56,7 @@ public final class ShardHost {
       int shard,
       ShardTransport transport,
       Engine engine,
+      Stream stream,
       Replica<?> state,
       Topology topology,
       Revocations revocations) {
@@ -77,8 +78,7 @@ public final class ShardHost {
             credit,
             this::answer,
             this::retry,
-            retried,
-            this::tellOfRetry);
+            new RetriedReceives(stream));
   }
 
   public void start() {
@@ -113,14 +113,7 @@ public final class ShardHost {
         ask.call.forget();
       }
       case CANCEL -> calls.cancel(message.fixed64());
-      case RETRIED ->
-          retried.note(message.fixed64(), message.smallNumber(), transport.loop().nowMillis());
-      case FOLLOWERS_RETRIES -> {
-        var known = retried.recent(transport.loop().nowMillis());
-        if (!known.isEmpty()) transport.earlierRetries(from, shard, ToShard.LEADERS_RETRIES, known);
-        mergeRetries(message);
-      }
-      case LEADERS_RETRIES -> mergeRetries(message);
+      case RETRIED, FOLLOWERS_RETRIES, LEADERS_RETRIES -> {}
       case CALLER_LOST -> {
         int gateway = message.smallNumber();
         dismissOrphans(call -> call.node == gateway && call.via == from);
@@ -189,24 +182,6 @@ public final class ShardHost {
       refusesKey(poll, revocations.objection(poll.key()));
   }
 
-  /** One of the other replicas may lead by the time that an earlier attempt arrives. */
-  private void tellOfRetry(long callKey, int number) {
-    for (int node : topology.placement(shard).hosts())
-      if (node != transport.peers().self()) transport.retried(node, shard, callKey, number);
-  }
-
-  /** Either of the two may have been down or cut off at a retry, or have restarted since. */
-  private void swapRetriesWithLeader() {
-    int leader = state.leader();
-    if (leader == 0 || leader == transport.peers().self()) return;
-    var known = retried.recent(transport.loop().nowMillis());
-    transport.earlierRetries(leader, shard, ToShard.FOLLOWERS_RETRIES, known);
-  }
-
-  private void mergeRetries(Decoder message) {
-    retried.merge(message.list(RetriedReceives.Retry::decode), transport.loop().nowMillis());
-  }
-
   private void linkLost(int node) {
     dismissOrphans(call -> call.firstHop() == node);
   }
@@ -245,7 +220,6 @@ public final class ShardHost {
   private void leaderChanged() {
     term = state.status().term();
     calls.returnWaiting();
-    swapRetriesWithLeader();
     if (!state.isLeader()) return;
     forgetOldWatchers();
     // All of them are about to send what they have held through the outage.

@@ -70,19 +70,6 @@ public final class ShardTransport {
     send(node, via, Ports.shard(shard), out -> out.choice(ToShard.CANCEL).fixed64(id), false);
   }
 
-  void retried(int node, int shard, long callKey, int number) {
-    send(
-        node,
-        0,
-        Ports.shard(shard),
-        out -> out.choice(ToShard.RETRIED).fixed64(callKey).number(number),
-        false);
-  }
-
-  void earlierRetries(int node, int shard, ToShard kind, List<RetriedReceives.Retry> retries) {
-    send(node, 0, Ports.shard(shard), out -> out.choice(kind).list(retries), false);
-  }
-
   void probe(int node, int via, int shard) {
     var caller = new Caller(peers.self(), lane, via);
     send(node, via, Ports.shard(shard), out -> out.choice(ToShard.PROBE).value(caller), true);

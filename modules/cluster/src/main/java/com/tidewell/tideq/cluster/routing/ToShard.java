@@ -12,15 +12,10 @@ enum ToShard {
    * Asks who leads, and to be told if this replica soon comes to lead. A {@link Caller} follows.
    */
   PROBE,
-  /** From the leader: a client has retried a receive. Its call's key and its number follow. */
+  // Release 0.2 passes its retried receives on in these three. They are ignored.
   RETRIED,
-
-  /** To a leader that is new to the sender: its list of {@link RetriedReceives.Retry}. */
   FOLLOWERS_RETRIES,
-
-  /** The answer to that, with the leader's list. */
   LEADERS_RETRIES,
-
   /** From a relay: it has lost its link with a node whose calls it passed on. That node follows. */
   CALLER_LOST;
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.tidewell.tideq.stream.Stream;
 import com.google.common.reflect.Reflection;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallHead;
@@ -201,7 +202,7 @@ final class LoadModel {
     if (id == LEADER) {
       var host =
           new ShardHost(
-              0, transport, new ModelEngine(), leader(), catalog.topology(), catalog.revocations());
+              0, transport, new ModelEngine(), streamWithNoNotes(), leader(), catalog.topology(), catalog.revocations());
       loop.execute(host::start);
     }
     return new Host(process, loop, router, flow);
@@ -413,5 +414,9 @@ final class LoadModel {
         refused++;
       }
     }
+  }
+
+  private static Stream streamWithNoNotes() {
+    return Reflection.newProxy(Stream.class, (_, _, _) -> false);
   }
 }
