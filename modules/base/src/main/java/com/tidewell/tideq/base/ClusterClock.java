@@ -18,8 +18,8 @@ import java.util.function.LongSupplier;
  * and moments before it {@linkplain #isOlderThan count as too old}.
  *
  * <p>A frame of another count that is behind in the time of day may only be late. It is dropped,
- * which is as safe as its loss. Delay cannot put a frame ahead, so if the counts truly disagree, the
- * other side finds out from the first frame that it gets.
+ * which is as safe as its loss. Delay cannot put a frame ahead, so if the counts truly disagree,
+ * the other side finds out from the first frame that it gets.
  */
 public final class ClusterClock {
   /**
@@ -202,7 +202,8 @@ public final class ClusterClock {
             && millis <= known.at(own) + TOLERANCE_MILLIS
             && peersGapMillis <= known.gapMillis;
     if (!isNoNews) {
-      var peer = new Reading(origin, millis, peersGapMillis, sendersMillis, wallMillis, missedMillis);
+      var peer =
+          new Reading(origin, millis, peersGapMillis, sendersMillis, wallMillis, missedMillis);
       if (origin != known.origin && dropsAsLate(sender, peer, own)) return false;
       learn(peer);
     }

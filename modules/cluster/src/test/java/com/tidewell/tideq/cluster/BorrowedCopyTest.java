@@ -1,12 +1,12 @@
 package com.tidewell.tideq.cluster;
 
-import com.tidewell.tideq.api.Refusal;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -24,14 +24,15 @@ class BorrowedCopyTest {
             .findFirst()
             .orElseThrow();
     var own = cluster.hosts(TestCluster.shardOf(queue));
-    int gateway = cluster.running().stream().filter(id -> !own.contains(id)).findFirst().orElseThrow();
+    int gateway =
+        cluster.running().stream().filter(id -> !own.contains(id)).findFirst().orElseThrow();
     int leader = cluster.leader(TestCluster.shardOf(queue));
     for (int id : cluster.running()) {
       if (id == leader) continue;
       cluster.network.cut(gateway, id);
       cluster.network.cut(id, gateway);
     }
-    cluster.simulation.runFor(15_000);
+    cluster.simulation.runFor(3_000);
     var changed =
         cluster.on(
             leader,

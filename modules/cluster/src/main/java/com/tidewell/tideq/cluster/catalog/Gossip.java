@@ -103,7 +103,8 @@ final class Gossip {
 
   private void hear(int node, News news) {
     hear(node, news.accessRevision);
-    if (contact.isAway() && copy.isOlderThan(news.wholeRevision)) borrowing.borrowFrom(node);
+    boolean needsAnyChange = contact.isAway() || informed.contains(node);
+    if (needsAnyChange && copy.isOlderThan(news.wholeRevision)) borrowing.borrowFrom(node);
   }
 
   /** That node's copy is whole, and its latest change of access has that revision. */

@@ -140,7 +140,13 @@ public final class LaneHost {
             workspace);
     var door =
         new ShardHost(
-            shard, transport, engine, stream, state.replica(), catalog.topology(), catalog.revocations());
+            shard,
+            transport,
+            engine,
+            stream,
+            state.replica(),
+            catalog.topology(),
+            catalog.revocations());
     door.start();
     var local =
         new LocalShard(

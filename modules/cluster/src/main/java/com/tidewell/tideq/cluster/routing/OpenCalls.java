@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster.routing;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
@@ -16,8 +14,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that one engine has not answered. Of a receive or a visibility change only one attempt

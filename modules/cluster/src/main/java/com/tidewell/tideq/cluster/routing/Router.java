@@ -124,15 +124,25 @@ public final class Router implements Calls {
         .onLinkParted(node -> tellRoutes(route -> route.linkParted(node, clock.nowMillis())));
   }
 
-  /** The queue's leaders may be the only nodes within reach that have a newer route to lend. */
   public void refreshWith(Refresher refresher) {
-    shared.outcomes().refreshWith((context, done) -> {
-      for (var part : context.queue().parts()) {
-        int leader = forwardsToNode(part.shard());
-        if (leader != 0) revocations.inform(leader);
-      }
-      refresher.refresh(context, done);
-    });
+    shared
+        .outcomes()
+        .refreshWith((context, done) -> {
+          var parts = context.queue().parts();
+          var overdue = loop.schedule(FAILOVER_MILLIS, () -> parts.forEach(this::compareCopies));
+          refresher.refresh(
+              context,
+              outcome -> {
+                overdue.cancel();
+                done.accept(outcome);
+              });
+        });
+  }
+
+  /** The part's leader may be the only node within reach that has a newer route to lend. */
+  private void compareCopies(Part part) {
+    int leader = forwardsToNode(part.shard());
+    if (leader != 0) revocations.inform(leader);
   }
 
   @Override

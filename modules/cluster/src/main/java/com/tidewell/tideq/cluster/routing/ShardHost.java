@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.stream.Stream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
@@ -13,6 +12,7 @@ import com.tidewell.tideq.cluster.catalog.Revocations;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.function.Predicate;

@@ -6,7 +6,6 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.base.Ports;
-import java.util.List;
 
 /**
  * One loop's way to and from shards. Messages for this node take the same way as all others, so

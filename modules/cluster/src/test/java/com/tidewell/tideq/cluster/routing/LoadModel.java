@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.stream.Stream;
 import com.google.common.reflect.Reflection;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallHead;
@@ -28,6 +27,7 @@ import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.simkit.SimNetwork;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
+import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -202,7 +202,13 @@ final class LoadModel {
     if (id == LEADER) {
       var host =
           new ShardHost(
-              0, transport, new ModelEngine(), streamWithNoNotes(), leader(), catalog.topology(), catalog.revocations());
+              0,
+              transport,
+              new ModelEngine(),
+              streamWithNoNotes(),
+              leader(),
+              catalog.topology(),
+              catalog.revocations());
       loop.execute(host::start);
     }
     return new Host(process, loop, router, flow);
