@@ -139,14 +139,7 @@ public final class LaneHost {
             sizes.engine(),
             workspace);
     var door =
-        new ShardHost(
-            shard,
-            transport,
-            engine,
-            stream,
-            state.replica(),
-            catalog.topology(),
-            catalog.revocations());
+        new ShardHost(shard, transport, engine, stream, state.replica(), catalog.revocations());
     door.start();
     var local =
         new LocalShard(

@@ -9,7 +9,6 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.catalog.Revocations;
-import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.Stream;
@@ -29,7 +28,6 @@ public final class ShardHost {
   private final ShardTransport transport;
   private final Engine engine;
   private final Replica<?> state;
-  private final Topology topology;
   private final Revocations revocations;
   private final SendMeter sends = new SendMeter();
   private final WorkMeter work = new WorkMeter();
@@ -58,10 +56,8 @@ public final class ShardHost {
       Engine engine,
       Stream stream,
       Replica<?> state,
-      Topology topology,
       Revocations revocations) {
     this.revocations = revocations;
-    this.topology = topology;
     this.shard = shard;
     this.transport = transport;
     this.engine = engine;

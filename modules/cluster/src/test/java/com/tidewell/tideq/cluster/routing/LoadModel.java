@@ -207,7 +207,6 @@ final class LoadModel {
               new ModelEngine(),
               streamWithNoNotes(),
               leader(),
-              catalog.topology(),
               catalog.revocations());
       loop.execute(host::start);
     }
