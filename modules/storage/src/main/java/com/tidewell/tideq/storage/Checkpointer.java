@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>Each group in turn saves and is cut, on its own loop, so no two loops pause together.
+ *       Unless something waits for the checkpoint, the cuts are spread out, in the background.
  *   <li>The log is synced past every cut. Otherwise pages could show records that a crash loses.
  *   <li>All cuts and the new head enter the database as one batch, which is flushed.
  *   <li>A note of that is synced in the log, so pages that fall back are noticed.
@@ -36,6 +37,9 @@ final class Checkpointer {
 
   private static final int TIMES_LONGER_WHEN_BUSY = 4;
 
+  /** Cuts this far apart delay no call twice: journal/checkpoints-in-rounds.md. */
+  private static final long CUT_GAP_MILLIS = 25;
+
   private final StorageSettings settings;
   private final Loop worker;
   private final LoopLog log;
@@ -49,6 +53,7 @@ final class Checkpointer {
   private final AtomicLong unsavedPageBytes = new AtomicLong();
   private volatile long savingPageBytes;
   private volatile boolean changed;
+  private volatile boolean awaited;
   private volatile long dueAtSyncedBytes;
   private final ClusterVersion version;
   private volatile CheckpointHead head;
@@ -56,6 +61,7 @@ final class Checkpointer {
   private List<Runnable> waiters = new ArrayList<>();
   private boolean running;
   private long lastStartMillis;
+  private long busyGapMillis;
   private long syncedBytesAtTick;
   private int heldRounds;
 
@@ -81,6 +87,7 @@ final class Checkpointer {
     this.groups = groups;
     this.reclaimer = reclaimer;
     this.dueAtSyncedBytes = settings.checkpointBytes();
+    this.busyGapMillis = settings.checkpointMillis() * TIMES_LONGER_WHEN_BUSY;
     this.lastStartMillis = worker.nowMillis();
   }
 
@@ -88,7 +95,7 @@ final class Checkpointer {
   void noteChange(int pageBytes) {
     if (!changed) changed = true;
     if (pageBytes > 0 && unsavedPageBytes.addAndGet(pageBytes) > settings.unsavedPageBytes() / 2)
-      request();
+      bringForward();
   }
 
   /** Whether changed pages take more of the heap than their share. Safe for any thread. */
@@ -98,11 +105,16 @@ final class Checkpointer {
 
   /** Safe for any thread. */
   void noteSync() {
-    if (buffer.syncedBytes() >= dueAtSyncedBytes) request();
+    if (buffer.syncedBytes() >= dueAtSyncedBytes) bringForward();
   }
 
-  /** Has a checkpoint begin soon. Safe for any thread. */
+  /** Has a checkpoint taken as soon as can be. Safe for any thread. */
   void request() {
+    awaited = true;
+    bringForward();
+  }
+
+  private void bringForward() {
     if (!requested.get() && requested.compareAndSet(false, true))
       worker.execute(this::startIfRequested);
   }
@@ -117,7 +129,7 @@ final class Checkpointer {
   void tick(boolean shortOfRoom) {
     boolean busy = buffer.syncedBytes() - syncedBytesAtTick >= BUSY_BYTES_PER_TICK;
     syncedBytesAtTick = buffer.syncedBytes();
-    long gapMillis = settings.checkpointMillis() * (busy ? TIMES_LONGER_WHEN_BUSY : 1);
+    long gapMillis = busy ? busyGapMillis : settings.checkpointMillis();
     boolean due = shortOfRoom || worker.nowMillis() - lastStartMillis >= gapMillis;
     if (due && !running && (changed || oneMoreOwed)) start();
   }
@@ -132,13 +144,19 @@ final class Checkpointer {
 
   private void start() {
     running = true;
+    // The other half is for the flush, so that it ends before the next checkpoint is due.
+    long spreadMillis = awaited ? 0 : (worker.nowMillis() - lastStartMillis) / 2;
+    awaited = false;
     lastStartMillis = worker.nowMillis();
-    dueAtSyncedBytes = buffer.syncedBytes() + settings.checkpointBytes();
+    // Replicas write the same bytes, and would otherwise all flush at the same moment.
+    double jitter = worker.random().nextDouble(0.75, 1.25);
+    dueAtSyncedBytes = buffer.syncedBytes() + (long) (jitter * settings.checkpointBytes());
+    busyGapMillis = (long) (jitter * settings.checkpointMillis() * TIMES_LONGER_WHEN_BUSY);
     savingPageBytes = unsavedPageBytes.getAndSet(0);
     requested.set(false);
     oneMoreOwed = changed;
     changed = false;
-    var round = new Round(waiters);
+    var round = new Round(waiters, spreadMillis);
     waiters = new ArrayList<>();
     round.cutNext();
   }
@@ -151,9 +169,11 @@ final class Checkpointer {
     private final Groups.Census census = groups.census();
     private final List<GroupCut> cuts = new ArrayList<>();
     private final List<Runnable> forcedBy;
+    private final long gapMillis;
 
-    Round(List<Runnable> forcedBy) {
+    Round(List<Runnable> forcedBy, long spreadMillis) {
       this.forcedBy = forcedBy;
+      gapMillis = Math.min(CUT_GAP_MILLIS, spreadMillis / Math.max(1, census.attached().size()));
     }
 
     void cutNext() {
@@ -162,12 +182,19 @@ final class Checkpointer {
         return;
       }
       var group = census.attached().get(cuts.size());
-      group.loop().execute(() -> cut(group));
+      if (isUrgent()) group.loop().execute(() -> cut(group));
+      else group.loop().execute(() -> group.loop().inBackground(() -> cut(group)));
     }
 
     private void cut(Group group) {
-      cuts.add(group.cut());
-      cutNext();
+      var cut = group.cut();
+      cuts.add(cut);
+      if (cut.row() == null || isUrgent()) cutNext();
+      else group.loop().schedule(gapMillis, this::cutNext);
+    }
+
+    private boolean isUrgent() {
+      return gapMillis == 0 || requested.get() || room.isShort();
     }
 
     private void write() {
