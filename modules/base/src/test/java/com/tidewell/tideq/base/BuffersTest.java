@@ -42,6 +42,25 @@ class BuffersTest {
   }
 
   @Test
+  void aPooledArrayForABodyIsAtMostAQuarterTooLarge() {
+    for (int bytes = 2_049; bytes <= 16 << 10; bytes++)
+      assertThat(ArrayPool.capacityFor(bytes)).isBetween(bytes, bytes + bytes / 4);
+    assertThat(new ArrayPool(0).take(4_200)).hasSize(ArrayPool.capacityFor(4_200));
+  }
+
+  @Test
+  void sizesThatAreNoLongerUsedMakeRoomForThoseThatAre() {
+    var pool = new ArrayPool(64 << 10);
+    pool.giveBack(pool.take(64 << 10));
+    for (int i = 0; i < 100; i++) pool.giveBack(pool.take(4_000));
+
+    byte[] kept = pool.take(4_000);
+    pool.giveBack(kept);
+
+    assertThat(pool.take(4_000)).isSameAs(kept);
+  }
+
+  @Test
   void anArrayPoolKeepsNoMoreThanItsLimit() {
     var pool = new ArrayPool(5_000);
     byte[] kept = pool.take(4_000);
