@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.base.Loop;
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.SharedQuota;
 /**
  * How much one shard's engine takes on before it refuses calls.
  *

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.state.StateStore;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.api.Part;
 
 /** The parts of one shard's engine, and the wiring by which a committed change reaches them. */

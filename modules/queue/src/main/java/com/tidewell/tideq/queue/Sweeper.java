@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.Quota;
 import com.google.common.math.LongMath;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.stream.StreamOutcome;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.Quota;
 /**
  * Builds a queue's view from the stores, reading only the records of unreleased messages.
  *

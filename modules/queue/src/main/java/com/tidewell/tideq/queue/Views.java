@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.state.Change;
 import com.tidewell.tideq.state.Revisioned;

@@ -88,7 +88,7 @@ final class Leadership {
   }
 
   boolean hasRoomFor(int commandBytes) {
-    return log.unappliedBytes() < group.settings.pendingBytes()
+    return log.hasRoom()
         && !(isBulk(commandBytes) && group.storage.isBackedUp())
         && !followers.needRightOfWay(log.lastIndex());
   }

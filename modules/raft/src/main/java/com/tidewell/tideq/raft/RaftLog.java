@@ -17,7 +17,7 @@ final class RaftLog {
   private final Runnable takeSync = this::takeSync;
   private final WindowLimit limit;
   private LogWindow window;
-  private UnappliedEntries unapplied = new UnappliedEntries();
+  private UnappliedEntries unapplied;
   private long appliedIndex;
   private long appliedTimeMillis;
   private long lastTimeMillis;
@@ -36,6 +36,7 @@ final class RaftLog {
     this.group = group;
     this.onSynced = onSynced;
     limit = group.node.newWindowLimit();
+    unapplied = new UnappliedEntries(group.node.newPendingQuota());
     window = new LogWindow(0, 0);
     appliedMembership = founders;
     membership = founders;
@@ -85,6 +86,15 @@ final class RaftLog {
     return unapplied.bytes();
   }
 
+  /** Whether a leader may add to what is unapplied. A follower takes what it is sent. */
+  boolean hasRoom() {
+    return unapplied.bytes() < group.settings.pendingBytes() && !unapplied.isQuotaSpent();
+  }
+
+  void close() {
+    unapplied.abandon();
+  }
+
   /** The newest in the log, committed or not. */
   Membership membership() {
     return membership;
@@ -124,7 +134,8 @@ final class RaftLog {
   /** Drops every entry, and goes on from a checkpoint or a snapshot. */
   void reset(Point point) {
     awaitedIndex = 0;
-    unapplied = new UnappliedEntries();
+    unapplied.abandon();
+    unapplied = new UnappliedEntries(group.node.newPendingQuota());
     window = new LogWindow(point.index(), point.term());
     appliedIndex = point.index();
     appliedTimeMillis = point.timeMillis();

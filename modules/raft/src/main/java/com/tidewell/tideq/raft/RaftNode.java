@@ -1,5 +1,7 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.SharedQuota;
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Invariant;
@@ -23,6 +25,7 @@ public final class RaftNode {
   private final Semaphore spareWindowEntries;
   private final Map<Loop, Ticker> tickers = new ConcurrentHashMap<>();
   private final Map<Loop, Scratch> scratches = new ConcurrentHashMap<>();
+  private final SharedQuota pendingBytes;
 
   /** Call it on the housekeeping loop, before any peer is heard. It attaches storage group -1. */
   public RaftNode(int self, Storage storage, Loop housekeepingLoop, RaftSettings settings) {
@@ -32,6 +35,7 @@ public final class RaftNode {
     this.witness = new Witness(storage, housekeepingLoop);
     this.snapshotSlots = new Semaphore(settings.concurrentSnapshots());
     this.spareWindowEntries = new Semaphore(settings.spareWindowEntries());
+    this.pendingBytes = new SharedQuota(settings.nodePendingBytes(), settings.shards());
   }
 
   /** The peers of which a node that has not started keeps sightings. */
@@ -71,6 +75,10 @@ public final class RaftNode {
   /** Only ever tried, never waited for. */
   Semaphore snapshotSlots() {
     return snapshotSlots;
+  }
+
+  Quota newPendingQuota() {
+    return pendingBytes.newPart();
   }
 
   WindowLimit newWindowLimit() {

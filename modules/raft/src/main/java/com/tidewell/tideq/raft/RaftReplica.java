@@ -235,6 +235,7 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
     core.puller.pause();
     core.verifier.close();
     checkpointer.close();
+    core.log.close();
   }
 
   private ReplicaStatus.Member member(int node) {

@@ -17,6 +17,8 @@ package com.tidewell.tideq.raft;
  * @param inFlightBytes how much may be unacknowledged per follower
  * @param bulkBytesPerSecond the pace of one snapshot or one verification
  * @param concurrentSnapshots how many snapshots a node pulls at a time
+ * @param nodePendingBytes how much all of a node's groups may hold unapplied
+ * @param shards among how many of them the half of that is divided that is not for borrowing
  */
 public record RaftSettings(
     int heartbeatMillis,
@@ -30,12 +32,14 @@ public record RaftSettings(
     int batchBytes,
     long inFlightBytes,
     long bulkBytesPerSecond,
-    int concurrentSnapshots) {
+    int concurrentSnapshots,
+    long nodePendingBytes,
+    int shards) {
 
   public static RaftSettings defaults() {
     return new RaftSettings(
         100, 600, 3_000, 2_000, 1 << 18, 1 << 23, 1L << 30, 8 << 20, 256 << 10, 4 << 20, 32 << 20,
-        4);
+        4, Long.MAX_VALUE, 1);
   }
 
   /** The same, with windows and buffers that let that many groups share that much heap. */
@@ -66,7 +70,13 @@ public record RaftSettings(
         batchBytes,
         inFlightBytes,
         bulkBytesPerSecond,
-        concurrentSnapshots);
+        concurrentSnapshots,
+        nodePendingBytes,
+        shards);
+  }
+
+  public RaftSettings withSharedBuffers(long nodeBytes, int amongShards) {
+    return new RaftSettings(heartbeatMillis, electionMillis, requestMillis, stallMillis, windowEntries, spareWindowEntries, windowBytes, pendingBytes, batchBytes, inFlightBytes, bulkBytesPerSecond, concurrentSnapshots, nodeBytes, amongShards);
   }
 
   public RaftSettings withBuffers(long pending, int batch, long inFlight) {
@@ -82,6 +92,8 @@ public record RaftSettings(
         batch,
         inFlight,
         bulkBytesPerSecond,
-        concurrentSnapshots);
+        concurrentSnapshots,
+        nodePendingBytes,
+        shards);
   }
 }

@@ -36,7 +36,7 @@ final class Scratch {
   long prefetched;
 
   Scratch(RaftSettings settings) {
-    entryArrays = new ArrayPool(settings.pendingBytes() / 2);
+    entryArrays = new ArrayPool(settings.pendingBytes() / 8);
     newEntryArray = entryArrays::take;
     catchUpWindow = new CatchUpWindow(settings.batchBytes());
     appendIn = new Append(entryArrays);

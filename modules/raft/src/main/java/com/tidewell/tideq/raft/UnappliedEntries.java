@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.base.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -8,11 +9,26 @@ final class UnappliedEntries {
   private static final int MIN_CAPACITY = 16;
   private static final int PREFETCHED_BYTES = 64;
 
+  private final Quota quota;
   private byte[] @Nullable [] ring = new byte[MIN_CAPACITY][];
   private int first;
   private int count;
   private int mostLately;
   private long bytes;
+
+  /** The quota is charged for their arrays, whether or not it is spent. */
+  UnappliedEntries(Quota quota) {
+    this.quota = quota;
+  }
+
+  boolean isQuotaSpent() {
+    return quota.isSpent();
+  }
+
+  /** Gives their memory back to the quota. None may be added or removed after this. */
+  void abandon() {
+    quota.giveBack(bytes);
+  }
 
   /** The memory that their arrays take. */
   long bytes() {
@@ -39,6 +55,7 @@ final class UnappliedEntries {
     ring[slot(count++)] = encoded;
     mostLately = Math.max(mostLately, count);
     bytes += encoded.length;
+    quota.take(encoded.length);
   }
 
   byte[] removeFirst() {
@@ -63,6 +80,7 @@ final class UnappliedEntries {
     ring[slot(position)] = null;
     count--;
     bytes -= encoded.length;
+    quota.giveBack(encoded.length);
     return encoded;
   }
 

@@ -162,6 +162,23 @@ class ReplicationTest {
   }
 
   @Story
+  void leaderBorrowsRoomUpToTheNodesBudgetAndGivesItBack(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withSharedBuffers(32 << 10, 16), 0);
+    int leader = trio.leader();
+
+    for (int burst = 0; burst < 3; burst++) {
+      var outcomes = new ArrayList<Proposal<Integer>>();
+      for (int i = 0; i < 40; i++)
+        trio.replica(leader)
+            .propose(Ledger.command(i, 800), NO_DEADLINE, Outcomes.ofOne(outcomes::add));
+      trio.simulation.runUntil(() -> outcomes.size() == 40);
+
+      // Each takes 1 KiB. One is the group's own, and half of the budget is for lending.
+      assertThat(outcomes).filteredOn(Applied.class::isInstance).hasSize(1 + 16);
+    }
+  }
+
+  @Story
   void everyReplicaLearnsWhetherAMajorityHasRoom(long seed) {
     var trio = new Trio(seed);
     trio.write(1, 5);

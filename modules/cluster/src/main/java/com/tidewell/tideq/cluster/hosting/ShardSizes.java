@@ -7,7 +7,7 @@ import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.queue.BodyMemory;
 import com.tidewell.tideq.queue.EngineLimits;
 import com.tidewell.tideq.queue.QueueMemory;
-import com.tidewell.tideq.queue.SharedQuota;
+import com.tidewell.tideq.base.SharedQuota;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.stream.DedupBudget;
 import com.tidewell.tideq.stream.StreamSettings;
@@ -59,9 +59,12 @@ public record ShardSizes(
   public static RaftSettings raft(NodeSpec spec) {
     int shards = spec.shardsPerNode();
     var settings = RaftSettings.defaults().withHeap(spec.memory().bytes(Share.WINDOWS), 2 * shards);
-    long pendingBytes = Math.min(spec.memory().bytes(Share.UNAPPLIED) / shards, 32 << 20);
-    long inFlightBytes = Math.clamp(pendingBytes, 2L * settings.batchBytes(), 16 << 20);
-    return settings.withBuffers(pendingBytes, settings.batchBytes(), inFlightBytes);
+    long nodeBytes = spec.memory().bytes(Share.UNAPPLIED);
+    // One group may borrow about half of what there is to lend.
+    long pendingBytes = Math.min(nodeBytes / Math.min(shards, 4), 32 << 20);
+    long inFlightBytes = Math.clamp(nodeBytes / shards, 2L * settings.batchBytes(), 16 << 20);
+    return settings.withBuffers(pendingBytes, settings.batchBytes(), inFlightBytes)
+.withSharedBuffers(nodeBytes, shards);
   }
 
   /** Simulated nodes are smaller than any real one, but their calls are not. */

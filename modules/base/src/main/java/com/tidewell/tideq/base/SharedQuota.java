@@ -1,4 +1,4 @@
-package com.tidewell.tideq.queue;
+package com.tidewell.tideq.base;
 
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -16,7 +16,7 @@ public final class SharedQuota {
     leftToLend = new AtomicLong(limit / 2);
   }
 
-  Quota newPart() {
+  public Quota newPart() {
     return new Part();
   }
 
@@ -27,17 +27,17 @@ public final class SharedQuota {
     }
 
     @Override
-    boolean isSpent() {
+    public boolean isSpent() {
       return super.isSpent() && leftToLend.get() <= 0;
     }
 
     @Override
-    void take(long amount) {
+    public void take(long amount) {
       giveBack(-amount);
     }
 
     @Override
-    void giveBack(long amount) {
+    public void giveBack(long amount) {
       long repaid = Math.min(0, left() + amount) - Math.min(0, left());
       super.giveBack(amount);
       if (repaid != 0) leftToLend.addAndGet(repaid);

@@ -1,4 +1,4 @@
-package com.tidewell.tideq.queue;
+package com.tidewell.tideq.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
