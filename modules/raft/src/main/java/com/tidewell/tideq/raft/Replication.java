@@ -123,6 +123,8 @@ final class Replication {
 
   /** To take a part of it would only use up the room that the node's other groups need. */
   private boolean canBecomeLevel(Progress follower) {
+    // A new leader may hear a rejection first, which says nothing of the disk.
+    if (retainsCommands && follower.incarnation == 0) return false;
     if (!follower.exhausted || !retainsCommands) return true;
     long lackedBytes =
         follower.mode != Mode.SNAPSHOT && follower.nextIndex > log.baseIndex()

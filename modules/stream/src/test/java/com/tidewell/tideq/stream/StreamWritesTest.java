@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.tidewell.tideq.stream.SimulatedStream.body;
 import static com.tidewell.tideq.stream.SimulatedStream.message;
 import static com.tidewell.tideq.stream.SimulatedStream.messages;
@@ -279,8 +280,9 @@ class StreamWritesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 10_000})
-  void anExhaustedReplicaSpendsNothingOnMoreThanItCanHold(long behindMillis) {
+  @CsvSource({"1, 0", "1, 10000", "2, 0", "3, 0", "4, 0", "5, 0", "6, 0", "7, 0", "8, 0"})
+  void anExhaustedReplicaSpendsNothingOnMoreThanItCanHold(long seed, long behindMillis) {
+    var cluster = new SimulatedStream(seed);
     int small = cluster.follower();
     int leader = cluster.leader();
     cluster.appendAll(ORDERS, 1, 5);
