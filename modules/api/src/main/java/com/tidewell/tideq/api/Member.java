@@ -25,6 +25,7 @@ public record Member(int id, String peer, String endpoint, String zone, String m
   }
 
   public Member atAddressesOf(Member other) {
+    if (peer.equals(other.peer) && endpoint.equals(other.endpoint)) return this;
     return new Member(id, other.peer, other.endpoint, zone, machine, role);
   }
 

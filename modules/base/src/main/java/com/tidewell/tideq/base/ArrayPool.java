@@ -4,9 +4,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Byte arrays that one loop uses again and again, in sizes that are powers of two. The sizes of usual bodies have four steps to each doubling, so that one of 4 KiB with its head takes 5 and not 8. Larger ones than
- * {@link #MAX_POOLED_BYTES} are made to measure and not kept: beside the work of filling one, its
- * allocation is cheap.
+ * Byte arrays that one loop uses again and again, in sizes that are powers of two. The sizes of
+ * usual bodies have four steps to each doubling, so that one of 4 KiB with its head takes 5 and not
+ * 8. Larger ones than {@link #MAX_POOLED_BYTES} are made to measure and not kept: beside the work
+ * of filling one, its allocation is cheap.
  */
 public final class ArrayPool {
   public static final int MAX_POOLED_BYTES = 256 << 10;

@@ -23,6 +23,11 @@ public final class Invariant {
 
   /** Like the general form, but boxes nothing while the invariant holds. */
   @FormatMethod
+  public static void check(boolean holds, String format, long a) {
+    if (!holds) throw broken(format, a);
+  }
+
+  @FormatMethod
   public static void check(boolean holds, String format, long a, long b) {
     if (!holds) throw broken(format, a, b);
   }

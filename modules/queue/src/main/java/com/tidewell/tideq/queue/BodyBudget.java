@@ -1,8 +1,8 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Quota;
 
 /**
  * The bodies that one shard holds for replies. Large replies have a budget of their own, so that

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.base.SharedQuota;
+
 /** The memory for the bodies that all shards of a node have read. Any loop may use it. */
 public final class BodyMemory {
   final SharedQuota smallReplies;

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.base.SharedQuota;
+
 /**
  * How much one shard's engine takes on before it refuses calls.
  *

@@ -1,11 +1,11 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Prefetchable;
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.function.Consumer;

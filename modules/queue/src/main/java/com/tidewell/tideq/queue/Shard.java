@@ -1,7 +1,7 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.base.Quota;
 
 /** The parts of one shard's engine, and the wiring by which a committed change reaches them. */
 final class Shard implements Views.Observer {

@@ -1,8 +1,8 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.base.Quota;
 import com.google.common.math.LongMath;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;

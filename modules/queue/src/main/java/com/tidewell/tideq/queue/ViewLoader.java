@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.base.Quota;
+
 /**
  * Builds a queue's view from the stores, reading only the records of unreleased messages.
  *

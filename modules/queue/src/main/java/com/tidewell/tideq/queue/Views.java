@@ -1,7 +1,7 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.base.Prefetchable;
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.state.Change;
 import com.tidewell.tideq.state.Revisioned;
 import com.tidewell.tideq.state.StateStore;

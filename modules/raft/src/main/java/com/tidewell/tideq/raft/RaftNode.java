@@ -1,12 +1,12 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.base.SharedQuota;
-import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.Quota;
+import com.tidewell.tideq.base.SharedQuota;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Inspector;
 import com.tidewell.tideq.storage.Storage;

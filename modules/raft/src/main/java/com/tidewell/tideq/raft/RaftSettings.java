@@ -38,8 +38,20 @@ public record RaftSettings(
 
   public static RaftSettings defaults() {
     return new RaftSettings(
-        100, 600, 3_000, 2_000, 1 << 18, 1 << 23, 1L << 30, 8 << 20, 256 << 10, 4 << 20, 32 << 20,
-        4, Long.MAX_VALUE, 1);
+        100,
+        600,
+        3_000,
+        2_000,
+        1 << 18,
+        1 << 23,
+        1L << 30,
+        8 << 20,
+        256 << 10,
+        4 << 20,
+        32 << 20,
+        4,
+        Long.MAX_VALUE,
+        1);
   }
 
   /** The same, with windows and buffers that let that many groups share that much heap. */
@@ -76,7 +88,21 @@ public record RaftSettings(
   }
 
   public RaftSettings withSharedBuffers(long nodeBytes, int amongShards) {
-    return new RaftSettings(heartbeatMillis, electionMillis, requestMillis, stallMillis, windowEntries, spareWindowEntries, windowBytes, pendingBytes, batchBytes, inFlightBytes, bulkBytesPerSecond, concurrentSnapshots, nodeBytes, amongShards);
+    return new RaftSettings(
+        heartbeatMillis,
+        electionMillis,
+        requestMillis,
+        stallMillis,
+        windowEntries,
+        spareWindowEntries,
+        windowBytes,
+        pendingBytes,
+        batchBytes,
+        inFlightBytes,
+        bulkBytesPerSecond,
+        concurrentSnapshots,
+        nodeBytes,
+        amongShards);
   }
 
   public RaftSettings withBuffers(long pending, int batch, long inFlight) {

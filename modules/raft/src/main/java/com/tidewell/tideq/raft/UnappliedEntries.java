@@ -1,7 +1,7 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Quota;
 import org.jspecify.annotations.Nullable;
 
 /** The encoded entries that wait to be applied, oldest first, in a ring that grows and shrinks. */

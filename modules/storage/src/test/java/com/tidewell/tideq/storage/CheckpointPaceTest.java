@@ -36,7 +36,10 @@ class CheckpointPaceTest {
 
   @Test
   void nodesThatWriteTheSameBytesCheckpointAtDifferentPlaces() {
-    var places = LongStream.range(0, 8).map(CheckpointPaceTest::recordsUntilThirdCheckpoint).summaryStatistics();
+    var places =
+        LongStream.range(0, 8)
+            .map(CheckpointPaceTest::recordsUntilThirdCheckpoint)
+            .summaryStatistics();
 
     assertThat(places.getMax() - places.getMin()).isGreaterThan(10);
   }

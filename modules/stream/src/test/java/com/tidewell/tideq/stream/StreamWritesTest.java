@@ -1,6 +1,5 @@
 package com.tidewell.tideq.stream;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static com.tidewell.tideq.stream.SimulatedStream.body;
 import static com.tidewell.tideq.stream.SimulatedStream.message;
 import static com.tidewell.tideq.stream.SimulatedStream.messages;
@@ -19,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamWritesTest {

@@ -2,12 +2,12 @@ package com.tidewell.tideq.cluster.hosting;
 
 import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.base.NodeMemory.Share;
+import com.tidewell.tideq.base.SharedQuota;
 import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.queue.BodyMemory;
 import com.tidewell.tideq.queue.EngineLimits;
 import com.tidewell.tideq.queue.QueueMemory;
-import com.tidewell.tideq.base.SharedQuota;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.stream.DedupBudget;
 import com.tidewell.tideq.stream.StreamSettings;
@@ -63,8 +63,9 @@ public record ShardSizes(
     // One group may borrow about half of what there is to lend.
     long pendingBytes = Math.min(nodeBytes / Math.min(shards, 4), 32 << 20);
     long inFlightBytes = Math.clamp(nodeBytes / shards, 2L * settings.batchBytes(), 16 << 20);
-    return settings.withBuffers(pendingBytes, settings.batchBytes(), inFlightBytes)
-.withSharedBuffers(nodeBytes, shards);
+    return settings
+        .withBuffers(pendingBytes, settings.batchBytes(), inFlightBytes)
+        .withSharedBuffers(nodeBytes, shards);
   }
 
   /** Simulated nodes are smaller than any real one, but their calls are not. */
