@@ -106,6 +106,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Overload and budgets
 
+- [Admission by the length of a turn, in place of pacing](admission.md)
+- [A bounded share for handshakes](handshakes.md)
 - [Credit in place of limits and resends](credit.md)
 - [When one part is slow](one-slow-part.md)
 - [Quotas and keys without a shared counter](quotas-across-nodes.md)

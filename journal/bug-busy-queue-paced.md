@@ -1,6 +1,6 @@
 # A tenant's ordinary busy queue was paced for minutes
 
-**Fixed where the nodes can tell it from a flood. Impossible otherwise, unless floods go unpaced too.**
+**Fixed:** [admission](admission.md) has replaced pacing, and need not tell a backlog from a flood. `AdmissionTest.aNewTenantWithFewConnectionsWorksOffABurst` now passes. The rest is the story of a first, partial fix.
 
 **Found by** the run on [27 nodes](the-peak-on-27-nodes.md#pacing-held-back-the-queue-that-most-needed-widening), where sends took up to 34 s.
 

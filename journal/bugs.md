@@ -4,7 +4,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
-- [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
 - [A deletion that got 503 took sends of 45 s later](bug-cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bug-dead-source-holds-up-a-task.md)
 - [A device with no room stalls its node](bug-device-with-no-room.md)
@@ -58,6 +57,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 - [A late receive claimed jobs for nobody](bug-late-receive-claimed-for-nobody.md)
 - [A late packet from a restarted node failed a call in a sound cluster](bug-late-first-frame-makes-a-gap.md)
+- [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
 - [After a flood of changes, a retry undid a newer one](bug-flood-forgot-a-change.md)
 - [After a full survivor's recovery, a moved message came again after its delete, or was in two queues](breaking-the-recovery.md#fixed)
 - [A copy of a cluster talked to the original](bug-copy-reaches-original.md)

@@ -1,5 +1,7 @@
 # Credit in place of limits and resends
 
+**Today** [admission](admission.md) has replaced the pacing of this entry.
+
 **Decision.** A shard's leader states a window of bytes on every answer. Calls without credit wait at their router, in turns by tenant, and calls that find no room wait at the leader.
 Heavy tenants are paced by the load that leaders report. [The manual](../docs/flow-control.md) has the rules. It replaces the limiter, the shield and the search for bystanders of [fair-sharing.md](fair-sharing.md),
 the lines for links, and resends to a busy shard.

@@ -459,3 +459,9 @@ Nobody but their author has judged these changes yet.
 | `RetriedReceiveTest`, `ReceiveOrderTest` | They demanded `UNAVAILABLE` for an attempt that its retry had ended, whose text blames the majority. | They demand `OVERTAKEN`, which is a 503 too. |
 | `lateAttemptOfANamedReceiveWithNoIdClaimsNothing` | It was expected to fail, and demanded [the impossible](bug-named-receive-has-no-order.md). | Its successor demands the remedy. |
 | `RetriedReceivesTest` | It tested the merging of lists that are gone. | Deleted. |
+
+## The tests of pacing
+
+`PacingTest` became `AdmissionTest` when [pacing was removed](admission.md). Its limits on latency and refusals are unchanged, and a flood must now keep 95% of the model's capacity, where it had to keep 25%.
+Five tests of the pacer's own rules are gone: two of the usual rate, and one each of the flood ratio, the five minutes and the reprieve. So are the assertions that pacing had begun, and a burst that lasted until then now lasts 3 s.
+`LoadModel`'s engine was a queue beside the loop, and now costs the loop its time, as a real one does. Its count of calls that waited is now of credit alone. Nobody but its author has judged the change yet.

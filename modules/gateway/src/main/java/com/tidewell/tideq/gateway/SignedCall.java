@@ -97,7 +97,9 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   public void fail(Throwable failure, boolean begun) {
     permit.end();
     var answer = failures.answer(call.headers(), call.id(), failure, begun ? exchange : null);
-    if ((begun && Refusals.is(failure, Refusal.OVERLOADED)) || isOfUnroutedFlood())
+    if (begun && Refusals.is(failure, Refusal.OVERLOADED))
+      permit.answerOverloaded(call.holdRefusal(answer));
+    else if (isOfUnroutedFlood())
       permit.answerLater(call.holdRefusal(answer));
     else call.respond(answer);
   }

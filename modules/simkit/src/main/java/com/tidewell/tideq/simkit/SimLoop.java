@@ -92,6 +92,11 @@ final class SimLoop implements Loop {
   }
 
   private void turn() {
+    long busyMicros = process.freeAtMicros() - simulation.nowMicros();
+    if (busyMicros > 0) {
+      simulation.afterMicros(busyMicros, this::turn);
+      return;
+    }
     for (int n = tasks.size(); n > 0 && process.isRunning(); n--) tasks.remove().run();
     endTurn();
     if (hasBackgroundWork() && process.isRunning()) background.remove().run();

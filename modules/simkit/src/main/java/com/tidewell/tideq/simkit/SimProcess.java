@@ -30,6 +30,7 @@ public final class SimProcess {
   private boolean alive = true;
   private boolean paused;
   private double load;
+  private long busyUntilMicros;
   private boolean hasSpareTime = true;
 
   public SimProcess(Simulation simulation) {
@@ -96,7 +97,17 @@ public final class SimProcess {
     return hasSpareTime;
   }
 
-  /** What its loops report. Simulated work takes no time, so a test must say. */
+  /** Charges for work, which otherwise takes no time. Its loops begin no turn until that is done. */
+  public void spend(long micros) {
+    busyUntilMicros = freeAtMicros() + micros;
+  }
+
+  /** When all work that has been charged for is done, by the simulation's clock. */
+  public long freeAtMicros() {
+    return Math.max(busyUntilMicros, simulation.nowMicros());
+  }
+
+  /** What its loops report, which a test must say. */
   public void setLoad(double share) {
     load = share;
   }

@@ -11,17 +11,11 @@ final class Ask implements Encodable {
   /** The one in which the addressee said that it leads. */
   long term;
 
-  /** The calling tenant's, or 0 if the call says nothing of who competes for the shard. */
+  /** The calling tenant's, or 0 for a call that waits for no turn. */
   long account;
-
-  /** See {@link TenantRates}. */
-  boolean isHeavy;
 
   /** Whether its router asks to be counted: see {@link Credit#isCounted}. */
   boolean isRouterBusy;
-
-  /** See {@link Pacer#isOverrun}. */
-  boolean isRouterOverrun;
 
   long subject;
   long version;
@@ -42,9 +36,9 @@ final class Ask implements Encodable {
     attempt.read(in);
     term = in.number();
     account = in.fixed64();
-    isHeavy = in.bool();
+    var _ = in.bool();
     isRouterBusy = in.bool();
-    isRouterOverrun = in.bool();
+    var _ = in.bool();
     subject = in.number();
     version = in.number();
     streamDeadlineMillis = in.fixed64();
@@ -56,7 +50,8 @@ final class Ask implements Encodable {
   @Override
   public void encode(Encoder out) {
     attempt.encode(out.choice(ToShard.ASK));
-    out.number(term).fixed64(account).bool(isHeavy).bool(isRouterBusy).bool(isRouterOverrun);
+    // Nodes of 0.2.0 read the two constants as signs of a flood.
+    out.number(term).fixed64(account).bool(false).bool(isRouterBusy).bool(false);
     out.number(subject).number(version);
     out.fixed64(streamDeadlineMillis).fixed64(stateDeadlineMillis);
     out.number(key.remaining()).raw(key.array(), key.position(), key.remaining());

@@ -43,16 +43,16 @@ public final class Budget {
     return new Budget(requestBytes, freeBytes, freeForStalledBytes);
   }
 
-  /** Heavy tenants are refused before the gateway, which knows no tenants, refuses large calls. */
-  boolean admitsHeavy(long tenantsBytes, int moreBytes, boolean sends) {
+  /** The largest holders are refused before the gateway, which knows no tenants, refuses large calls. */
+  boolean isFair(long tenantsBytes, int moreBytes, boolean sends) {
     long limit = sends ? requestBytes - requestBytes / 8 : requestBytes;
     return tenantsBytes == 0
         || FairShare.admits(tenantsBytes + moreBytes, usedBytes() + moreBytes, limit);
   }
 
-  /** Whether holding more calls back by choice could get some refused. */
-  boolean isScarce() {
-    return usedBytes() > requestBytes / 2;
+  /** Whether every tenant is still far from its share. */
+  boolean isPlentiful() {
+    return usedBytes() < requestBytes / 16;
   }
 
   /**

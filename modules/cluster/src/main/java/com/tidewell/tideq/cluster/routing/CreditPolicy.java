@@ -21,13 +21,10 @@ final class CreditPolicy {
   /** A shorter queue makes for small batches, and costs goodput. */
   private static final long SATURATED_MILLIS = 200;
 
-  /** For a flood that pacing cannot hold back, whose goodput matters less than others' delay. */
-  private static final long FLOODED_MILLIS = 20;
+  /** A node this busy has work waiting. */
+  private static final double SATURATED_LOAD = 0.9;
 
   private static final long SAMPLE_MILLIS = 100;
-
-  /** A router whose credit has just been cut sends nothing for a while. */
-  private static final int FLOODED_SAMPLES = 10;
 
   private final Loop loop;
   private final int roomBytes;
@@ -40,9 +37,6 @@ final class CreditPolicy {
   private long sampleMillis;
   private long sentBytes;
   private long otherBytes;
-
-  /** For so many more samples the shard counts as flooded. */
-  private int floodedSamples;
 
   // For all routers together.
   private int mostSendBytes = Integer.MAX_VALUE;
@@ -59,10 +53,6 @@ final class CreditPolicy {
     if (routers == 0) loop.schedule(COUNTED_MILLIS, this::recount);
     counted.add(key(node, lane));
     routers = counted.size();
-  }
-
-  void noteFlood() {
-    floodedSamples = FLOODED_SAMPLES;
   }
 
   void answered(boolean isSend, int creditBytes) {
@@ -86,16 +76,15 @@ final class CreditPolicy {
   }
 
   private void endSample(long nowMillis) {
-    boolean isSaturated = 100 * loop.load() >= Contention.SATURATED_PERCENT;
+    boolean isSaturated = loop.load() >= SATURATED_LOAD;
     double part =
-        (double) (floodedSamples > 0 ? FLOODED_MILLIS : SATURATED_MILLIS)
+        (double) SATURATED_MILLIS
             / Math.abs(nowMillis - sampleMillis);
     mostSendBytes = isSaturated ? (int) (part * sentBytes) : Integer.MAX_VALUE;
     mostOtherBytes = isSaturated ? (int) (part * otherBytes) : Integer.MAX_VALUE;
     sampleMillis = nowMillis;
     sentBytes = 0;
     otherBytes = 0;
-    floodedSamples = Math.max(0, floodedSamples - 1);
   }
 
   private void recount() {

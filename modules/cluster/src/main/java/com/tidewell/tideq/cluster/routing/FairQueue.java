@@ -1,30 +1,67 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Pool;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Waiting calls, in a line for each tenant. The lines take turns, by deficit round robin. */
-final class FairQueue {
+/**
+ * Waiting calls, in a line for each tenant. The lines take turns, by deficit round robin. A new
+ * line goes first, as a sparse flow does in FQ-CoDel.
+ */
+final class FairQueue<T> {
   /** Receives and deletes go first, but a tenant's empty polls must not shut out its own sends. */
   private static final int MOST_AHEAD_OF_A_SEND = 15;
 
+  /** A body of this size costs about as much again as a call without one. */
+  private static final int BYTES_PER_WEIGHT = 16 << 10;
+
   private static final int MAX_SPARE_LINES = 4;
 
-  /** Calls in the order of their arrival, linked through themselves. */
-  static final class Chain {
-    final FairQueue queue;
-    private @Nullable PendingCall first;
-    private @Nullable PendingCall last;
+  /** What a call has, so as to wait with nothing allocated. */
+  static final class Place<T> {
+    final T call;
 
-    private Chain(FairQueue queue) {
+    /** For the queue's owner to keep. */
+    long sinceMillis;
+
+    int sinceTurn;
+
+    private int weight;
+    private @Nullable Chain<T> chain;
+    private @Nullable Place<T> previous;
+    private @Nullable Place<T> next;
+
+    Place(T call) {
+      this.call = call;
+    }
+
+    boolean isInLine() {
+      return chain != null;
+    }
+
+    int weight() {
+      return weight;
+    }
+  }
+
+  /** Calls in the order of their arrival. */
+  private static final class Chain<T> {
+    final FairQueue<T> queue;
+    @Nullable Place<T> first;
+    @Nullable Place<T> last;
+
+    Chain(FairQueue<T> queue) {
       this.queue = queue;
     }
 
-    private void link(@Nullable PendingCall previous, @Nullable PendingCall next) {
+    void link(@Nullable Place<T> previous, @Nullable Place<T> next) {
       if (previous == null) first = next;
       else previous.next = next;
       if (next == null) last = previous;
@@ -32,27 +69,32 @@ final class FairQueue {
     }
   }
 
-  /** One that has emptied stays until its turn comes, so that leaving takes no search. */
+  /** One that has emptied stays until its turn comes, so no tenant is new twice in a round. */
   private final class Line {
-    final Chain sends = new Chain(FairQueue.this);
-    final Chain others = new Chain(FairQueue.this);
+    final Chain<T> sends = new Chain<>(FairQueue.this);
+    final Chain<T> others = new Chain<>(FairQueue.this);
     long account;
     int aheadOfSend;
 
     /** The turns that it must let pass, for a large call that it has been served. */
     int debt;
 
-    @Nullable PendingCall next() {
+    @Nullable Place<T> next() {
       boolean sendIsDue = sends.first != null && aheadOfSend >= MOST_AHEAD_OF_A_SEND;
       return sendIsDue || others.first == null ? sends.first : others.first;
     }
   }
 
   private final Long2ObjectMap<Line> byAccount = new Long2ObjectOpenHashMap<>(2);
-  private final ArrayDeque<Line> turns = new ArrayDeque<>(2);
+  private final ArrayDeque<Line> newLines = new ArrayDeque<>(2);
+  private final ArrayDeque<Line> oldLines = new ArrayDeque<>(2);
   private final Pool<Line> spares = new Pool<>(MAX_SPARE_LINES, Line::new);
   private int size;
-  private long weight;
+
+  /** How many turns a call of that size takes. */
+  static int weightOf(int bytes) {
+    return 1 + bytes / BYTES_PER_WEIGHT;
+  }
 
   int size() {
     return size;
@@ -62,59 +104,84 @@ final class FairQueue {
     return size == 0;
   }
 
-  /** Of all its calls. */
-  long weight() {
-    return weight;
+  /** How many tenants have calls here, counted no further than that. */
+  int tenantsUpTo(int most) {
+    int count = newLines.size();
+    for (var line : oldLines) {
+      if (line.next() != null && ++count >= most) break;
+    }
+    return Math.min(count, most);
   }
 
-  boolean holdsCallsOf(long account) {
-    var line = size == 0 ? null : byAccount.get(account);
-    return line != null && line.next() != null;
+  boolean hasLineOf(long account) {
+    return byAccount.containsKey(account);
   }
 
-  void add(PendingCall call) {
-    Invariant.check(call.chain == null, "call %d is in two lines", call.id);
-    var line = lineOf(call.account);
-    var chain = call.hasPayload() ? line.sends : line.others;
-    chain.link(chain.last, call);
-    chain.link(call, null);
-    call.chain = chain;
-    size++;
-    weight += call.weight();
+  boolean holds(Place<T> place) {
+    return place.chain != null && equals(place.chain.queue);
   }
 
-  /** The call whose turn it is. It stays so until it is taken or removed. */
-  @Nullable PendingCall peek() {
-    for (Line line; (line = turns.peek()) != null; ) {
-      var call = line.next();
-      if (call != null && line.debt == 0) return call;
-      turns.remove();
-      if (call == null) {
-        spares.giveBack(byAccount.remove(line.account));
-      } else {
-        line.debt--;
-        turns.add(line);
+  List<T> calls() {
+    var calls = new ArrayList<T>(size);
+    for (var line : Iterables.concat(newLines, oldLines)) {
+      for (var chain : List.of(line.others, line.sends)) {
+        for (var place = chain.first; place != null; place = place.next) calls.add(place.call);
       }
     }
-    return null;
+    return calls;
   }
 
-  /** Takes out the call that {@link #peek} has just given, at the cost of its tenant's turn. */
-  void take(PendingCall call) {
-    var line = turns.remove();
-    turns.add(line);
-    line.debt = call.weight() - 1;
-    line.aheadOfSend = call.hasPayload() || line.sends.first == null ? 0 : line.aheadOfSend + 1;
-    remove(call);
+  void add(Place<T> place, long account, int weight, boolean isSend) {
+    Invariant.check(place.chain == null, "a call is in two lines");
+    var line = lineOf(account);
+    var chain = isSend ? line.sends : line.others;
+    chain.link(chain.last, place);
+    chain.link(place, null);
+    place.chain = chain;
+    place.weight = weight;
+    size++;
   }
 
-  void remove(PendingCall call) {
-    Invariant.present(call.chain, "a waiting call's line").link(call.previous, call.next);
-    call.chain = null;
-    call.previous = null;
-    call.next = null;
+  /** The call whose turn it is. There must be one. */
+  Place<T> peek() {
+    while (true) {
+      var line = dueLines().element();
+      var place = line.next();
+      if (place != null && line.debt == 0) return place;
+      dueLines().remove();
+      if (line.debt-- > 0) oldLines.add(line);
+      else drop(line);
+    }
+  }
+
+  /** Takes out what {@link #peek} gives, at the cost of its tenant's turn. */
+  @CanIgnoreReturnValue
+  Place<T> take() {
+    var place = peek();
+    var line = dueLines().remove();
+    oldLines.add(line);
+    line.debt = place.weight - 1;
+    boolean passesASend = line.sends.first != null && !place.equals(line.sends.first);
+    line.aheadOfSend = passesASend ? line.aheadOfSend + 1 : 0;
+    remove(place);
+    return place;
+  }
+
+  void remove(Place<T> place) {
+    Invariant.present(place.chain, "a waiting call's line").link(place.previous, place.next);
+    place.chain = null;
+    place.previous = null;
+    place.next = null;
     size--;
-    weight -= call.weight();
+    while (size == 0 && !dueLines().isEmpty()) drop(dueLines().remove());
+  }
+
+  private ArrayDeque<Line> dueLines() {
+    return newLines.isEmpty() ? oldLines : newLines;
+  }
+
+  private void drop(Line line) {
+    spares.giveBack(byAccount.remove(line.account));
   }
 
   private Line lineOf(long account) {
@@ -125,7 +192,7 @@ final class FairQueue {
     line.aheadOfSend = 0;
     line.debt = 0;
     byAccount.put(account, line);
-    turns.add(line);
+    newLines.add(line);
     return line;
   }
 }

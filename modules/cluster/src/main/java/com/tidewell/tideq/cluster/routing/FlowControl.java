@@ -10,20 +10,23 @@ public final class FlowControl {
   /** A reading for metrics. The first three are of this moment, and the rest count up. */
   public record Stats(
       long waitingForCredit,
-      long waitingForPace,
+      long waitingForTurn,
       long backlogBytes,
       long waitedForCredit,
-      long waitedForPace,
       long refused,
       long resent,
       long returned) {}
 
-  final Contention contention = new Contention();
+  /** Longer than a burst or a collection keeps calls from their turns. */
+  private static final long LONG_WAIT_MILLIS = 250;
+
+  /** Only some calls wait that long, so the sign must outlast the gaps between them. */
+  private static final long OVERLOADED_MILLIS = 1_000;
+
   final AtomicLong waitingForCredit = new AtomicLong();
-  final AtomicLong waitingForPace = new AtomicLong();
+  final AtomicLong waitingForTurn = new AtomicLong();
   final AtomicLong backlogBytes = new AtomicLong();
   final AtomicLong waitedForCredit = new AtomicLong();
-  final AtomicLong waitedForPace = new AtomicLong();
 
   /** By routers, for overload. */
   final AtomicLong refused = new AtomicLong();
@@ -36,6 +39,7 @@ public final class FlowControl {
 
   private final long maxBacklogBytes;
   private final int roomBytes;
+  private volatile long longWaitMillis = LeaderCache.NEVER;
 
   /**
    * @param pendingBytes what one Raft group takes before it has applied it
@@ -49,18 +53,31 @@ public final class FlowControl {
   public Stats stats() {
     return new Stats(
         waitingForCredit.get(),
-        waitingForPace.get(),
+        waitingForTurn.get(),
         backlogBytes.get(),
         waitedForCredit.get(),
-        waitedForPace.get(),
         refused.get(),
         resent.get(),
         returned.get());
   }
 
+  /** Whether calls wait long for their turns, so that more could only wait too. */
+  public boolean isOverloaded(long nowMillis) {
+    return waitingForTurn.get() > 0 && nowMillis - longWaitMillis < OVERLOADED_MILLIS;
+  }
+
+  void noteWait(long waitedMillis, long nowMillis) {
+    if (waitedMillis > LONG_WAIT_MILLIS && nowMillis > longWaitMillis) longWaitMillis = nowMillis;
+  }
+
   /** One shard's, for sends and again for other calls. */
   int roomBytes() {
     return roomBytes;
+  }
+
+  /** Calls that wait only to be fair leave half of the memory to those that must. */
+  boolean hasRoomForTurns() {
+    return backlogBytes.get() < maxBacklogBytes / 2;
   }
 
   boolean hasRoomForBacklog() {

@@ -65,6 +65,7 @@ final class OpenCall extends Attempt implements Responder {
   long waitUntilMillis;
 
   Engine.@Nullable Pending pending;
+  final FairQueue.Place<OpenCall> place = new FairQueue.Place<>(this);
 
   OpenCall(ArrayPool arrays) {
     kept = new Encoder(arrays);
@@ -133,6 +134,14 @@ final class OpenCall extends Attempt implements Responder {
 
   boolean hasRoom() {
     return owner().hasRoom(this, callBytes);
+  }
+
+  void admit() {
+    owner().takeTurn(this);
+  }
+
+  boolean belongsTo(OpenCalls calls) {
+    return calls.equals(owner);
   }
 
   void resume(boolean isLast) {

@@ -33,6 +33,7 @@ final class OpenCalls {
   private final Engine engine;
   private final ShardTransport transport;
   private final Backlog backlog;
+  private final AdmissionQueue<OpenCall> admission;
   private final CreditPolicy credit;
   private final FlowControl flow;
   private final BiConsumer<Attempt, Encodable> answers;
@@ -67,6 +68,7 @@ final class OpenCalls {
     this.answers = answers;
     this.retry = retry;
     spares = transport.spareCalls();
+    admission = transport.admission();
     flow = transport.flow();
   }
 
@@ -98,11 +100,35 @@ final class OpenCalls {
       return;
     }
     var bytes = ask.call;
-    boolean isBehindOthers = call.hasPayload && backlog.sendBytes() > 0;
-    boolean waits = isBehindOthers || !hasRoom(call, bytes.remaining());
+    int weight = FairQueue.weightOf(bytes.remaining());
+    if (ask.account != 0 && !admission.admits(weight) && flow.hasRoomForTurns()) {
+      call.keep(ask);
+      flow.backlogBytes.addAndGet(call.backlogBytes());
+      admission.join(call.place, ask.account, weight, call.hasPayload, call.isPoll());
+      return;
+    }
+    boolean waits = mustWait(call, bytes.remaining());
     if (waits || !call.hasPayload || !engine.leadsStream()) call.keep(ask);
     if (waits) await(call, /* wasTurnedDown= */ false);
     else start(call, bytes);
+  }
+
+  void takeTurn(OpenCall call) {
+    flow.backlogBytes.addAndGet(-call.backlogBytes());
+    var bytes = call.again(nowMillis(), resumed);
+    if (mustWait(call, bytes.remaining())) await(call, /* wasTurnedDown= */ false);
+    else start(call, bytes);
+    resumed.forget();
+  }
+
+  private void forgoTurn(OpenCall call) {
+    flow.backlogBytes.addAndGet(-call.backlogBytes());
+    admission.leave(call.place);
+  }
+
+  private boolean mustWait(OpenCall call, int callBytes) {
+    boolean isBehindOthers = call.hasPayload && backlog.sendBytes() > 0;
+    return isBehindOthers || !hasRoom(call, callBytes);
   }
 
   /** Ends a receive without an answer. A change is only forgotten, since it may take effect. */
@@ -112,6 +138,9 @@ final class OpenCalls {
     var pending = call.pending;
     if (call.isWaiting) {
       backlog.remove(call);
+      close(call);
+    } else if (admission.holds(call.place)) {
+      forgoTurn(call);
       close(call);
     } else if (pending == null) {
       call.isLastTry = true;
@@ -126,6 +155,11 @@ final class OpenCalls {
   void returnWaiting() {
     leaderChanges++;
     for (var call : backlog.removeAll()) end(call, retry.get());
+    for (var call : admission.calls()) {
+      if (!call.belongsTo(this)) continue;
+      forgoTurn(call);
+      end(call, retry.get());
+    }
   }
 
   void dismiss(Attempt attempt, Reply reply) {

@@ -18,9 +18,6 @@ final class PendingCall implements Calls.Ticket {
   /** For the slot, and what its caller keeps for it. */
   private static final int OVERHEAD_BYTES = 512;
 
-  /** A body of this size costs about as much again as a call without one. */
-  private static final int BYTES_PER_WEIGHT = 16 << 10;
-
   /** Enough for a receive or a delete, which then need nothing of the pool. */
   private static final int OWN_BYTES = 120;
 
@@ -90,15 +87,10 @@ final class PendingCall implements Calls.Ticket {
   /** The caller's, or 0 for the cluster's own call. */
   long account;
 
-  /** Its tenant's, if that was heavy when it came. */
-  TenantRates.@Nullable Bucket heavyIn;
+  boolean isInHoldings;
+  final FairQueue.Place<PendingCall> place = new FairQueue.Place<>(this);
 
-  /** Whether its tenant has been heavy lately, and so may only have been slowed. */
-  boolean wasHeavy;
-
-  // Its place while it waits, which a FairQueue keeps. Spare slots are linked by the last.
-  FairQueue.@Nullable Chain chain;
-  @Nullable PendingCall previous;
+  /** Links spare slots. */
   @Nullable PendingCall next;
 
   PendingCall(int slot) {
@@ -122,11 +114,6 @@ final class PendingCall implements Calls.Ticket {
     isPrompt = false;
   }
 
-  void extendPatience(long millis) {
-    giveUpMillis =
-        Math.min(giveUpMillis + millis, arrivedMillis + CallLimits.LIFE_MILLIS + fullWaitMillis);
-  }
-
   boolean isAbandoned() {
     return context != null && context.isAbandoned();
   }
@@ -140,9 +127,8 @@ final class PendingCall implements Calls.Ticket {
     creditBytes = Credit.bytesFor(payloadBytes, fullWaitMillis);
   }
 
-  /** How many turns it takes, and how much of a pace. */
   int weight() {
-    return 1 + bytes / BYTES_PER_WEIGHT;
+    return FairQueue.weightOf(bytes);
   }
 
   void keep(Encoder keyAndCall, int callAt, ArrayPool arrays) {
@@ -186,11 +172,6 @@ final class PendingCall implements Calls.Ticket {
     return kind.hasPayload();
   }
 
-  /** 0 for a light call that is no reason to pace others. Idle workers make long polls. */
-  long competingAccount() {
-    return heavyIn == null && (parks() || wasHeavy) ? 0 : account;
-  }
-
   int waitLeftMillis(long nowMillis) {
     return (int) Math.max(0, startMillis + fullWaitMillis - nowMillis);
   }
@@ -214,8 +195,7 @@ final class PendingCall implements Calls.Ticket {
     ask.attempt.number = attempts;
     ask.attempt.via = lead.via;
     ask.term = lead.term;
-    ask.isHeavy = heavyIn != null;
-    ask.account = competingAccount();
+    ask.account = account;
     ask.subject = subject;
     ask.version = version;
     ask.key.borrow(encoded, 0, keyBytes);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The calls that one router holds for one shard.
  *
- * <p>A held call is in one of four places: with the {@link Pacer}, in line for credit, under way,
+ * <p>A held call is in one of four places: in line for {@link AdmissionQueue}, in line for credit, under way,
  * or backing off after a replica has handed it back.
  */
 final class Route {
@@ -35,12 +35,22 @@ final class Route {
    */
   private static final int LEAST_LEFT_DIVISOR = 10;
 
+  /**
+   * A call that is still in line then, at a shard that serves, is refused. Its client would soon
+   * give up and dial again, which costs both ends far more than a 503.
+   */
+  static final long MAX_QUEUED_MILLIS = 1_000;
+
+  /** So long after an outage, a line is its backlog and no sign of overload. */
+  private static final long CATCH_UP_MILLIS = 3_000;
+
   /** What the routes of one router share. */
   record Shared(
       ShardTransport transport,
       Topology topology,
       Budget budget,
-      Pacer pacer,
+      Holdings holdings,
+      AdmissionQueue<PendingCall> admission,
       ArrayDeque<Route> awaitingLinks,
       Outcomes outcomes,
       CallSlots calls,
@@ -53,7 +63,8 @@ final class Route {
   private final LeaderSearch search;
   private final Budget budget;
   private final FlowControl flow;
-  private final Pacer pacer;
+  private final Holdings holdings;
+  private final AdmissionQueue<PendingCall> admission;
   private final ArrayDeque<Route> awaitingLinks;
   private final CallIds ids;
   private final Outcomes outcomes;
@@ -97,7 +108,8 @@ final class Route {
     search = new LeaderSearch(shard, transport, shared.topology, lead);
     budget = shared.budget;
     flow = transport.flow();
-    pacer = shared.pacer;
+    holdings = shared.holdings;
+    admission = shared.admission;
     awaitingLinks = shared.awaitingLinks;
     ids = shared.ids;
     sends = new Window(true, lead.credit, flow);
@@ -187,15 +199,19 @@ final class Route {
     call.isHeld = true;
     size++;
     long now = call.startMillis;
-    if (pacer.admits(call, now)) enter(call, now);
-    else postpone(call, now + Pacer.MAX_HOLD_MILLIS);
+    if (call.account == 0 || admission.admits(call.weight())) {
+      enter(call, now);
+    } else {
+      admission.join(call.place, call.account, call.weight(), call.hasPayload(), call.parks());
+      postpone(call, now + MAX_QUEUED_MILLIS);
+    }
     return true;
   }
 
-  /** Takes a call back from the pacer. The time that it spent there is not held against it. */
-  void paced(PendingCall call, long now) {
-    call.extendPatience(now - call.startMillis);
-    enter(call, now);
+  /** Takes a call that has waited for its turn. */
+  void admit(PendingCall call) {
+    if (call.isAbandoned()) shed(call);
+    else enter(call, clock.nowMillis());
   }
 
   /** Sends what the link will take. It asks to be called again if some has to wait. */
@@ -293,16 +309,13 @@ final class Route {
     if (isOverShare(call) || !budget.take(call.bytes, bytes)) return Refusal.OVERLOADED;
     bytes += call.bytes;
     pinned.add(call.pinnedBytes);
-    if (call.heavyIn != null && !call.parks()) call.heavyIn.heldBytes += call.bytes;
+    holdings.add(call);
     return null;
   }
 
-  /** Long polls, and calls that wait out an outage, have budgets of their own. */
+  /** Calls that wait out an outage have a budget of their own. */
   private boolean isOverShare(PendingCall call) {
-    var tenant = call.heavyIn;
-    if (tenant == null || call.parks() || call.pinnedBytes == 0) return false;
-    return hasServedSince(call.startMillis - STALL_MILLIS)
-        && !budget.admitsHeavy(tenant.heldBytes, call.bytes, call.hasPayload());
+    return holdings.isOverShare(call) && hasServedSince(call.startMillis - STALL_MILLIS);
   }
 
   private void enter(PendingCall call, long now) {
@@ -331,7 +344,6 @@ final class Route {
       if (latest && call.sentTo != 0) handedBack(call, now);
       return;
     }
-    if (call.heavyIn != null) pacer.answered(call, lead.credit);
     if (now - servedMillis > STALL_MILLIS) resumedMillis = now;
     servedMillis = now;
     pinned.setRationed(false);
@@ -369,10 +381,10 @@ final class Route {
   /** Attempts that went to another leader are lost, and their credit with them. */
   private void lineUpAgain(long now) {
     resumedMillis = now;
-    for (var call : calls.select(shard, held -> !isPaced(held))) {
+    for (var call : calls.select(shard, held -> !admission.holds(held.place))) {
       if (call.sentTo != 0 && call.epoch == lead.epoch) continue;
       if (call.sentTo != 0) endAttempt(call);
-      if (call.chain != null) windowOf(call).leave(call);
+      if (call.place.isInLine()) windowOf(call).leave(call);
       lineUp(call);
     }
   }
@@ -387,11 +399,11 @@ final class Route {
     for (var call : due) {
       if (now >= call.giveUpMillis) {
         late.add(call);
-      } else if (isPaced(call)) {
-        pacer.remove(call);
-        paced(call, now);
+      } else if (call.place.isInLine()) {
+        if (isOverloaded(call, now)) shed(call);
+        else postpone(call, now + MAX_QUEUED_MILLIS);
       } else if (call.sentTo == 0) {
-        if (call.chain == null) sendOrLineUp(call, now);
+        sendOrLineUp(call, now);
       } else if (mayBeLost(call, now) && windowOf(call).losses.picksToRepeat(call, now)) {
         send(call, now);
       } else {
@@ -423,8 +435,17 @@ final class Route {
     return call.hasPayload() ? sends : others;
   }
 
-  private boolean isPaced(PendingCall call) {
-    return call.chain != null && !windowOf(call).holds(call);
+  private boolean isOverloaded(PendingCall call, long now) {
+    return call.account != 0
+        && call.attempts == 0
+        && now - resumedMillis > CATCH_UP_MILLIS
+        && (admission.holds(call.place) || (lead.isUsable(now) && now - servedMillis < QUIET_MILLIS));
+  }
+
+  private void shed(PendingCall call) {
+    flow.refused.incrementAndGet();
+    withdraw(call);
+    outcomes.refuseSoon(call, Refusal.OVERLOADED);
   }
 
   private void sendOrLineUp(PendingCall call, long now) {
@@ -439,18 +460,16 @@ final class Route {
 
   private void lineUp(PendingCall call) {
     windowOf(call).join(call);
-    postpone(call, call.giveUpMillis);
+    postpone(call, call.startMillis + MAX_QUEUED_MILLIS);
   }
 
   /** Sends the calls for which there is credit, in turns by tenant. */
   private void advance(Window window, long now) {
     for (PendingCall call; (call = window.next()) != null && mayGo(window, call, now); ) {
       if (isInVain(call, now)) {
-        flow.refused.incrementAndGet();
-        withdraw(call);
-        outcomes.refuseSoon(call, Refusal.OVERLOADED);
+        shed(call);
       } else {
-        window.takeTurn(call);
+        window.takeTurn();
         start(call, now);
       }
     }
@@ -494,7 +513,6 @@ final class Route {
     else flow.resent.incrementAndGet();
     call.nextAttempt(ask, lead, clock, now);
     ask.isRouterBusy = windowOf(call).isBusy();
-    ask.isRouterOverrun = pacer.isOverrun();
     call.sentTo = lead.node;
     call.epoch = lead.epoch;
     postpone(
@@ -525,10 +543,10 @@ final class Route {
     size--;
     call.dropBytes(transport.arrays());
     if (call.sentTo != 0) endAttempt(call);
-    else if (isPaced(call)) pacer.remove(call);
-    else if (call.chain != null) windowOf(call).leave(call);
+    else if (admission.holds(call.place)) admission.leave(call.place);
+    else if (call.place.isInLine()) windowOf(call).leave(call);
     if (call.isPrompt) prompt--;
-    if (call.heavyIn != null && !call.parks()) call.heavyIn.heldBytes -= call.bytes;
+    holdings.remove(call);
     bytes -= call.bytes;
     pinned.add(-call.pinnedBytes);
     budget.giveBack(call.bytes);

@@ -55,9 +55,7 @@ public final class Router implements Calls {
   private final Topology topology;
   private final Revocations revocations;
   private final Route.Shared shared;
-  private final Contention contention;
-  private final TenantRates rates = new TenantRates();
-  private final Pacer pacer;
+  private final AdmissionQueue<PendingCall> admission;
 
   /** The routes whose sends wait for a congested link. */
   private final ArrayDeque<Route> awaitingLinks = new ArrayDeque<>();
@@ -81,7 +79,7 @@ public final class Router implements Calls {
   private boolean timerSet;
   private long warnedMillis = LeaderCache.NEVER;
 
-  /** How many ticks in a row have found calls short of credit. */
+  /** How many ticks in a row have found calls waiting for their turn or for credit. */
   private int shortTicks;
 
   /** The budget is the node's. */
@@ -92,10 +90,8 @@ public final class Router implements Calls {
     clock = loop.clusterClock();
     this.topology = topology;
     this.revocations = revocations;
-    var flow = transport.flow();
-    contention = flow.contention;
     var ownBudget = budget.share();
-    pacer = new Pacer(loop, flow, ownBudget);
+    admission = new AdmissionQueue<>(loop, transport.flow(), call -> call.route.admit(call));
     var ask = new Ask();
     ask.attempt.node = transport.peers().self();
     ask.attempt.lane = transport.lane();
@@ -104,7 +100,8 @@ public final class Router implements Calls {
             transport,
             topology,
             ownBudget,
-            pacer,
+            new Holdings(ownBudget),
+            admission,
             awaitingLinks,
             new Outcomes(loop),
             new CallSlots(PendingCall::new),
@@ -202,7 +199,7 @@ public final class Router implements Calls {
 
   @Override
   public boolean isSaturated() {
-    return pacer.isPacing() || shortTicks * TICK_MILLIS >= Lobby.STALL_MILLIS;
+    return shortTicks * TICK_MILLIS >= Lobby.STALL_MILLIS;
   }
 
   /** How this loop's engines reach other shards. */
@@ -251,7 +248,6 @@ public final class Router implements Calls {
     pending.version = version;
     pending.begin(context, head, now, patienceMillis);
     pending.expect(scratch);
-    classify(pending, now);
     if (route.hold(pending, scratch, callAt) && !route.ticking) {
       route.ticking = true;
       ticking.add(route);
@@ -259,22 +255,6 @@ public final class Router implements Calls {
     }
     if (scratch.size() > ArrayPool.MAX_POOLED_BYTES) scratch.release();
     return pending;
-  }
-
-  private void classify(PendingCall call, long now) {
-    call.heavyIn = null;
-    call.wasHeavy = false;
-    if (call.account == 0) return;
-    var bucket = rates.bucketOf(call.account, now);
-    if (bucket != null) {
-      if (bucket.isOverflowing(now) || pacer.holdsCallsOf(call.account)) {
-        call.heavyIn = bucket;
-        bucket.heavyMillis = now;
-      }
-      call.wasHeavy = bucket.wasHeavy(now);
-      bucket.fill(call.weight(), now);
-    }
-    if (call.competingAccount() != 0) contention.note(call.account, call.heavyIn != null, loop);
   }
 
   /** A link that is full at every tick still has gaps, and new calls must not take them all. */
@@ -321,7 +301,7 @@ public final class Router implements Calls {
     retryLinks(now);
     var due = ticking;
     ticking = new ArrayList<>();
-    boolean isShort = false;
+    boolean isShort = admission.isStanding();
     for (var route : due) {
       route.ticking = route.tick(now);
       if (route.ticking) ticking.add(route);

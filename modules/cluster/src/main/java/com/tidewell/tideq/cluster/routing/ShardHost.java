@@ -33,7 +33,6 @@ public final class ShardHost {
   private final WorkMeter work = new WorkMeter();
   private final OpenCalls calls;
   private final CreditPolicy credit;
-  private final Contention contention;
   private final Ask ask = new Ask();
   private final CallHead head = new CallHead();
   private final Answer answer = new Answer();
@@ -65,7 +64,6 @@ public final class ShardHost {
     var flow = transport.flow();
     var backlog = new Backlog(transport.loop(), flow);
     credit = new CreditPolicy(transport.loop(), flow.roomBytes(), backlog);
-    contention = flow.contention;
     calls =
         new OpenCalls(
             engine,
@@ -131,8 +129,6 @@ public final class ShardHost {
     boolean leads = state.isLeader();
     if (leads) work.count(head);
     if (ask.isRouterBusy) credit.countAsBusy(attempt.node, attempt.lane);
-    if (ask.isRouterOverrun) credit.noteFlood();
-    if (ask.account != 0) contention.note(ask.account, ask.isHeavy, transport.loop());
     if (head.kind() == CallKind.SEND)
       sends.count(ask.subject, head.count(), transport.loop().nowMillis());
     if (!leads || !Deadlines.isPlausible(ask, head.waitMillis(), engine)) {
@@ -240,7 +236,6 @@ public final class ShardHost {
     beacon.streamMillis = engine.streamMillis();
     beacon.stateMillis = engine.stateMillis();
     credit.grant(node, lane, beacon.stateMillis, beacon.credit);
-    beacon.credit.loadPercent = contention.loadPercent();
-    beacon.credit.isContended = contention.isContended();
+    beacon.credit.hasBacklog |= transport.admission().isStanding();
   }
 }

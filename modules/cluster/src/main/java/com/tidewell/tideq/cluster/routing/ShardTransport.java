@@ -20,6 +20,7 @@ public final class ShardTransport {
   private final FlowControl flow;
   private final ArrayPool arrays;
   private final Pool<OpenCall> spareCalls;
+  private final AdmissionQueue<OpenCall> admission;
 
   /** It may keep {@code spareBytes} for the next calls that have to be held, at either end. */
   public ShardTransport(int lane, Loop loop, Peers peers, FlowControl flow, long spareBytes) {
@@ -29,6 +30,7 @@ public final class ShardTransport {
     this.flow = flow;
     arrays = new ArrayPool(spareBytes);
     spareCalls = new Pool<>(MAX_SPARE_CALLS, () -> new OpenCall(arrays));
+    admission = new AdmissionQueue<>(loop, flow, OpenCall::admit);
   }
 
   public Loop loop() {
@@ -54,6 +56,11 @@ public final class ShardTransport {
   /** All shards of the loop share them, so that the next call gets one that is in the cache. */
   Pool<OpenCall> spareCalls() {
     return spareCalls;
+  }
+
+  /** For the calls that come to any shard of the loop. */
+  AdmissionQueue<OpenCall> admission() {
+    return admission;
   }
 
   void start(Peers.Receiver router) {

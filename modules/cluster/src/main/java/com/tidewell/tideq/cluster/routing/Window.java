@@ -12,7 +12,7 @@ final class Window {
   private final Credit credit;
   private final FlowControl flow;
   final RetransmitPolicy losses = new RetransmitPolicy();
-  private final FairQueue waiting = new FairQueue();
+  private final FairQueue<PendingCall> waiting = new FairQueue<>();
   private long usedBytes;
 
   /** The length of that queue, so that a call which need not wait does not touch it. */
@@ -62,26 +62,26 @@ final class Window {
   }
 
   boolean holds(PendingCall call) {
-    return call.chain != null && call.chain.queue.equals(waiting);
+    return waiting.holds(call.place);
   }
 
   void join(PendingCall call) {
-    waiting.add(call);
+    waiting.add(call.place, call.account, call.weight(), call.hasPayload());
     count(1);
   }
 
   @Nullable PendingCall next() {
-    return waitingCalls == 0 ? null : waiting.peek();
+    return waitingCalls == 0 ? null : waiting.peek().call;
   }
 
   /** For the call that {@link #next} has given. */
-  void takeTurn(PendingCall call) {
-    waiting.take(call);
+  void takeTurn() {
+    waiting.take();
     count(-1);
   }
 
   void leave(PendingCall call) {
-    waiting.remove(call);
+    waiting.remove(call.place);
     count(-1);
   }
 

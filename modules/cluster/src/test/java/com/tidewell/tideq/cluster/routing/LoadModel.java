@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Real routers on nodes 1 and 2 and a real {@link ShardHost} on node 3, before a model of an
- * engine: one queue that serves ten calls a millisecond, then a fixed delay. A second shard has no
+ * engine: a call costs its loop 100 microseconds, and is answered after a fixed delay. A second shard has no
  * leader. A call that finds all of its flow's connections busy waits at the client.
  */
 final class LoadModel {
@@ -99,6 +99,7 @@ final class LoadModel {
   private int closedWindow;
   private long pendingBytes;
   private double load;
+  private double unreportedMillis;
 
   LoadModel() {
     network.setWeather(new SimNetwork.Weather(50, 100, 0, 0, 0, 0));
@@ -152,6 +153,7 @@ final class LoadModel {
       for (var flow : flows) flow.step();
       host(LEADER).loop.execute(this::serve);
       simulation.runFor(1);
+      reportLoad();
     }
   }
 
@@ -160,19 +162,28 @@ final class LoadModel {
     return hosts.stream().map(host -> host.flow.stats()).mapToLong(figure).sum();
   }
 
-  /** The calls that have had to wait at their routers, for any reason. */
+  /** The calls that have had to wait for credit. */
   long waited() {
-    return total(stats -> stats.waitedForCredit() + stats.waitedForPace());
+    return total(FlowControl.Stats::waitedForCredit);
   }
 
   private void serve() {
-    int served = 0;
-    for (; served < servedPerMillis && !stalled && !queued.isEmpty(); served++) {
+    var leader = host(LEADER);
+    while (!stalled && !queued.isEmpty()) {
+      leader.process.spend(1_000 / servedPerMillis);
+      unreportedMillis += 1.0 / servedPerMillis;
+      long doneMillis = (leader.process.freeAtMicros() - simulation.nowMicros()) / 1_000;
       boolean late = latePercent > 0 && simulation.random().nextInt(100) < latePercent;
-      host(LEADER).loop.schedule(floorMillis + (late ? lateMillis : 0), queued.remove());
+      leader.loop.schedule(doneMillis + floorMillis + (late ? lateMillis : 0), queued.remove());
     }
-    load += ((double) served / servedPerMillis - load) / LOAD_SMOOTHING_MILLIS;
-    host(LEADER).process.setLoad(load);
+  }
+
+  private void reportLoad() {
+    var leader = host(LEADER).process;
+    double busy = Math.min(1, unreportedMillis);
+    unreportedMillis -= busy;
+    load += (busy - load) / LOAD_SMOOTHING_MILLIS;
+    leader.setLoad(load);
   }
 
   private Host boot(int id) {
@@ -278,6 +289,7 @@ final class LoadModel {
         pendingBytes -= bytes;
         if (!isCancelled[0]) responder.reply(DONE);
       });
+      serve();
       return () -> isCancelled[0] = true;
     }
 

@@ -53,6 +53,11 @@ public final class Permit {
     gate.holdAnswer(caller.usage, answer);
   }
 
+  /** The same for a call that the cluster had no capacity for. */
+  public void answerOverloaded(Runnable answer) {
+    gate.holdOverloaded(caller.usage, answer);
+  }
+
   /** Counts a call that has reached no shard, and returns whether it is part of a flood. */
   public boolean isOneTooManyUnrouted() {
     return !caller.isAdmin() && gate.isOneTooMany(caller.usage.unrouted);

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class QuotaGate {
   private static final long LEAST_HOLD_MILLIS = 200;
   private static final long MAX_HOLD_MILLIS = 2_000;
+
+  /** It has waited a second already, and a client that gave up would come back with a handshake. */
+  private static final long MAX_OVERLOAD_HOLD_MILLIS = 500;
+
   private static final double BUSY_LOAD = 0.85;
 
   private final SqsException overRate =
@@ -93,10 +97,18 @@ public final class QuotaGate {
     return sender.isOneTooMany(loop.load() >= BUSY_LOAD || calls.isSaturated(), loop.nowMillis());
   }
 
-  /** Each answer that is held makes the next wait a millisecond more, which bounds their rate. */
   void holdAnswer(TenantUsage usage, Runnable answer) {
+    hold(usage, MAX_HOLD_MILLIS, answer);
+  }
+
+  void holdOverloaded(TenantUsage usage, Runnable answer) {
+    hold(usage, MAX_OVERLOAD_HOLD_MILLIS, answer);
+  }
+
+  /** Each answer that is held makes the next wait a millisecond more, which bounds their rate. */
+  private void hold(TenantUsage usage, long mostMillis, Runnable answer) {
     loop.schedule(
-        Math.min(LEAST_HOLD_MILLIS + usage.heldAnswers++, MAX_HOLD_MILLIS),
+        Math.min(LEAST_HOLD_MILLIS + usage.heldAnswers++, mostMillis),
         () -> {
           usage.heldAnswers--;
           answer.run();

@@ -12,13 +12,13 @@ final class FlowMetrics {
     out.gauge("tideq_load", "How near the node's loops are to their limit, from 0 to 1.", load);
     out.gauges(
         "tideq_flow_waiting_calls",
-        "Calls that wait in this node: for credit or a leader, or because their tenant is paced.",
-        byCause(flow.waitingForCredit(), flow.waitingForPace()),
+        "Calls that wait in this node: for credit or a leader, or for their turn on a busy loop.",
+        byCause(flow.waitingForCredit(), flow.waitingForTurn()),
         Long::doubleValue);
     out.counters(
         "tideq_flow_waited_calls",
-        "Calls that have had to wait in this node, other than for a leader.",
-        byCause(flow.waitedForCredit(), flow.waitedForPace()),
+        "Calls that have had to wait for credit in this node.",
+        Map.of(Labels.of("for", "credit"), flow.waitedForCredit()),
         Long::doubleValue);
     out.gauge(
         "tideq_flow_backlog_bytes",
@@ -38,7 +38,7 @@ final class FlowMetrics {
         flow.returned());
   }
 
-  private static Map<Labels, Long> byCause(long credit, long pace) {
-    return Map.of(Labels.of("for", "credit"), credit, Labels.of("for", "pace"), pace);
+  private static Map<Labels, Long> byCause(long credit, long turn) {
+    return Map.of(Labels.of("for", "credit"), credit, Labels.of("for", "turn"), turn);
   }
 }

@@ -23,7 +23,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A second tenant, which calls faster than credit and pace allow, while nodes report that they are
+ * A second tenant, which calls faster than credit and admission allow, while nodes report that they are
  * saturated. That the first tenant is still served is for the run's other checks to show.
  */
 final class Flooder {
@@ -109,7 +109,7 @@ final class Flooder {
     return listening().stream()
         .map(boot -> boot.node().flow())
         .allMatch(
-            flow -> flow.waitingForCredit() + flow.waitingForPace() + flow.backlogBytes() == 0);
+            flow -> flow.waitingForCredit() + flow.waitingForTurn() + flow.backlogBytes() == 0);
   }
 
   private List<Boot> listening() {
@@ -179,8 +179,8 @@ final class Flooder {
     private void tally() {
       world.trace.count("floods", 1);
       var flows = listening().stream().map(boot -> boot.node().flow()).toList();
-      if (flows.stream().anyMatch(flow -> flow.waitingForPace() > 0))
-        world.trace.count("floods that ended paced", 1);
+      if (flows.stream().anyMatch(flow -> flow.waitingForTurn() > 0))
+        world.trace.count("floods that ended waiting for turns", 1);
       if (flows.stream().anyMatch(flow -> flow.waitingForCredit() > 0))
         world.trace.count("floods that ended short of credit", 1);
     }

@@ -12,7 +12,6 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.cluster.routing.FlowControl.Stats;
 import com.tidewell.tideq.cluster.routing.LoadModel.Flow;
 import com.tidewell.tideq.cluster.routing.LoadModel.Kind;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,8 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whom a router slows for the sake of a quiet tenant, and whom not. All times are simulated. */
-class PacingTest {
+/** How tenants share a node that one of them saturates. All times are simulated. */
+class AdmissionTest {
   private final LoadModel model = new LoadModel();
   private final Flow quiet = model.flow(1, Kind.SEND, 200);
 
@@ -41,7 +40,7 @@ class PacingTest {
     assertThat(quiet.refused).isZero();
     assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * aloneMillis);
     assertThat(flood.refused).isZero();
-    assertThat(flood.done()).isGreaterThan(10 * CAPACITY / 4);
+    assertThat(flood.done()).isGreaterThan(10 * CAPACITY * 95 / 100);
   }
 
   @ParameterizedTest
@@ -105,7 +104,7 @@ class PacingTest {
     assertQuietIsShieldedAfter(5_000);
 
     assertThat(flood.refused).isZero();
-    assertThat(flood.p99Millis()).isLessThan(Pacer.MAX_HOLD_MILLIS + 100);
+    assertThat(flood.p99Millis()).isLessThan(Route.MAX_QUEUED_MILLIS);
   }
 
   @Test
@@ -122,28 +121,6 @@ class PacingTest {
     model.stalled = true;
     model.runFor(1_500);
     model.stalled = false;
-
-    assertQuietIsShieldedAfter(5_000);
-  }
-
-  @Test
-  void aFloodThatTakesFiveSecondsToStartDoesNotPassForUsual() {
-    var tenant = flood(2, Kind.SEND);
-    tenant.perSecond = CAPACITY / 2;
-    model.runFor(5_000);
-    tenant.perSecond = 10 * CAPACITY;
-
-    assertQuietIsShieldedAfter(5_000);
-  }
-
-  @Test
-  void aTenantsRateOfAMinuteAgoDoesNotExcuseItsFlood() {
-    var tenant = flood(2, Kind.SEND);
-    tenant.perSecond = CAPACITY * 8 / 10;
-    model.runFor(12_000);
-    tenant.perSecond = 0;
-    model.runFor(60_000);
-    tenant.perSecond = 10 * CAPACITY;
 
     assertQuietIsShieldedAfter(5_000);
   }
@@ -207,16 +184,6 @@ class PacingTest {
     assertQuietIsShieldedAfter(5_000);
   }
 
-  @Test
-  void aTenantThatTakesLessThanTwiceAsMuchAsAllOthersIsNoFlood() {
-    for (int account = 10; account < 50; account++) model.flow(account, Kind.SEND, 100);
-    flood(2, Kind.SEND);
-
-    model.runFor(5_000);
-
-    assertThat(model.total(Stats::waitedForPace)).isZero();
-  }
-
   /** All of them are heavy, or the last three are light. Each waits when the others do. */
   @ParameterizedTest
   @ValueSource(ints = {3, 6})
@@ -243,7 +210,7 @@ class PacingTest {
     model.measure(10);
 
     assertThat(large.refused).isZero();
-    assertThat(model.total(Stats::waitedForPace)).isZero();
+    assertThat(model.total(Stats::waitingForTurn)).isZero();
   }
 
   /** The surviving nodes get half as many calls again, so the rate rises during the stall. */
@@ -280,37 +247,15 @@ class PacingTest {
     assertNothingWaits();
   }
 
-  /** It has no usual rate yet, so its backlog is slowed like a flood. */
   @Test
-  void aNewTenantBelowThePaceIsRefusedNothingAfterAStallAndCatchesUp() {
+  void aNewTenantIsRefusedNothingAfterAStallAndCatchesUp() {
     var young = sendThroughAStall(2_000, 2_000, 4_000, 9_000);
 
     model.runFor(40_000);
 
-    assertThat(model.total(Stats::waitedForPace)).isPositive();
     assertThat(young.refused).isZero();
     assertThat(young.backlog()).isZero();
     assertNothingWaits();
-  }
-
-  @Test
-  void aBacklogThatOutgrowsThePaceIsWorkedOffAfterFiveMinutesAndALaterFloodIsSlowedAgain() {
-    model.servedPerMillis = 4;
-    var tenant = flood(2, Kind.SEND);
-    model.runFor(290_000);
-    tenant.dropBacklog();
-    tenant.perSecond = 3_200;
-    model.runFor(10_000);
-    assertThat(tenant.backlog()).isGreaterThan(5_000);
-
-    model.runFor(60_000);
-    assertThat(tenant.backlog()).isZero();
-    assertThat(tenant.refused).isZero();
-
-    tenant.perSecond = 0;
-    model.runFor(60_000);
-    tenant.perSecond = 10 * CAPACITY;
-    assertQuietIsShieldedAfter(5_000);
   }
 
   @Test
@@ -325,11 +270,11 @@ class PacingTest {
 
     model.measure(5);
 
-    assertThat(flood.done()).isGreaterThan(5 * CAPACITY / 4);
+    assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 95 / 100);
   }
 
   @Test
-  void aFlooderThatLetsUpIsLetGo() {
+  void aFlooderThatLetsUpWaitsNoMore() {
     var flood = flood(2, Kind.SEND);
     model.runFor(5_000);
     flood.dropBacklog();
@@ -343,51 +288,32 @@ class PacingTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3_000, 5_000, 8_000})
-  void aNewTenantThatIsTakenForAFloodIsRefusedNothingAndLetGo(int perSecond) {
+  void aNewTenantsBurstIsRefusedNothing(int perSecond) {
     model.runFor(2_000);
     var steady = model.flow(2, Kind.SEND, CAPACITY * 11 / 10);
     model.runFor(2_000);
     steady.perSecond = perSecond;
 
-    model.measure(310);
+    model.measure(10);
 
-    assertThat(model.total(Stats::waitedForPace)).isPositive();
     assertThat(steady.refused).isZero();
     assertNothingWaits();
   }
 
   @ParameterizedTest
   @CsvSource({"5000, 8192", "6500, 8192", "8000, 8192", "9000, 8192", "8000, 100000"})
-  void aNewTenantThatTheNodeCanCarryIsLetGoWithinSecondsOfABurst(int perSecond, int connections) {
+  void aNewTenantThatTheNodeCanCarryCatchesUpWithinSecondsOfABurst(int perSecond, int connections) {
     var busy = sendAfterABurst(perSecond, connections);
     model.runFor(15_000);
 
     model.measure(30);
 
-    assertThat(model.total(Stats::waitedForPace)).isPositive();
     assertThat(busy.backlog()).isZero();
     assertThat(busy.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
     assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
   }
 
   @Test
-  void aFloodThatKeepsOpeningConnectionsSlowlyIsLetGoOnlyOnce() {
-    var flood = flood(2, Kind.SEND);
-    for (int round = 0; round < 4; round++) {
-      if (round == 0) model.runFor(5_000);
-      else assertQuietIsShieldedAfter(round == 1 ? 10_000 : 0);
-      for (int step = 0; step < 20; step++) {
-        flood.connections += 40;
-        model.runFor(20);
-      }
-    }
-
-    assertQuietIsShieldedAfter(0);
-  }
-
-  /** Until its backlog is gone, the nodes see just what they see of a flood. */
-  @Test
-  @KnownBug("A new tenant whose backlog waits in its client is paced for up to five minutes")
   void aNewTenantWithFewConnectionsWorksOffABurst() {
     var busy = sendAfterABurst(8_000, 500);
 
@@ -444,7 +370,7 @@ class PacingTest {
 
   /** A shard hands back a change whose ID is not its router's newest, as it may be a copy. */
   @Test
-  void aPacedVisibilityChangeThatAnotherHasPassedIsSentOnce() {
+  void aQueuedVisibilityChangeThatAnotherHasPassedIsSentOnce() {
     flood(2, Kind.SEND);
     model.runFor(5_000);
     var answered = new ArrayList<Long>();
@@ -499,12 +425,11 @@ class PacingTest {
     return flow;
   }
 
-  /** The burst lasts just until it is taken for a flood. */
   private Flow sendAfterABurst(int perSecond, int connections) {
     model.runFor(2_000);
     var flow = model.flow(2, Kind.SEND, CAPACITY * 11 / 10);
     flow.connections = connections;
-    while (model.total(Stats::waitedForPace) == 0) model.runFor(10);
+    model.runFor(3_000);
     flow.perSecond = perSecond;
     return flow;
   }

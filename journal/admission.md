@@ -1,0 +1,52 @@
+# Admission by the length of a turn, in place of pacing
+
+**Decision.** A saturated loop starts a ration of calls in each turn, by fair queueing, and steers the ration by how long its turns take. [The reference](../docs/internals/credit.md#admission) has the rules.
+`Pacer`, `BaselineRate`, `Reprieve`, `Contention` and `TenantRates` are gone.
+
+Figures are from three nodes of one core each, with TLS and 1 KB bodies, on a 32-core EPYC virtual machine whose disk and caches other work shared. They are single runs, and the same step varied by a fifth.
+
+## The problem
+
+Pacing steered a node to 40% load whenever a heavy tenant saturated it beside a light one. A backlog behind a full pool looks just like a flood, so a tenant that offered 60% of what its queue could carry
+fell ever further behind after one stall. Each of the pacer's forty thresholds was an attempt to tell the two apart, and that cannot be done. So the rule had to be one that is right for both.
+
+## What a quiet tenant needs
+
+The belief had been that only an idle node is quick. We ran a closed loop of one tenant beside 200 messages a second of another:
+
+| Messages under way | None | 32 | 64 | 128 | 512 | 2,048 |
+|---|--:|--:|--:|--:|--:|--:|
+| Messages a second | | 5,972 | 9,484 | 11,748 | 19,702 | 16,664 |
+| Quiet send p50; p99, ms | 3.2; 18 | 2.2; 4.6 | 2.7; 7.4 | 4.6; 13 | 9.2; 22 | 12; 86 |
+
+The delay follows the size of the batches, and not the load. A send waits out about six turns, on three nodes. So what must be bounded is a turn, and the loop need never rest.
+
+## Choices
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| The signal | A turn's length | A call's delay includes disks and links, and needs a baseline. [An earlier limiter](fair-sharing.md) failed on both. |
+| A rate, a window or a ration a turn? | The ration | Both others can leave the loop idle while calls wait. |
+| Where? | At the router and at the shards | Either can be the saturated one. With both, no node needs news of another, and long polls count, which take no credit. |
+| When to refuse | After a second in line, and up to half a second more | A 503 costs about half of what a call does, and an SDK is back within 0.1 s. Sooner makes more work. Later, a client with a timeout of 2 s dials again. |
+
+## How short a turn?
+
+One tenant offered ten times capacity over 6,000 connections. The target was changed in the running nodes, in two runs.
+
+| Target, ms | Flood's messages a second | Quiet p50, ms | Quiet p99, ms |
+|--:|--:|--:|--:|
+| No flood | | 2.9; 1.9 | 13; 8.7 |
+| 0.3 | 7,926 | 6.4 | 90 |
+| 0.5 | 14,118; 11,304 | 8.2; 6.7 | 31; 45 |
+| **1** | 15,305; 13,150; 10,679; 12,615 | 12; 10; 8.7; 10 | 45; 86; 28; 70 |
+| 2 | 15,174 | 22 | 78 |
+| 5 | 14,812; 17,125 | 35; 43 | 123; 139 |
+
+## What went wrong
+
+| Seen | Cause | Now |
+|---|---|---|
+| In the model, a flood over 200 connections gave a quiet p99 of 25 ms for 3 | Its turns stayed under a first ration of 128 | Rationing begins at 32 calls a turn, but only if that lasts 250 ms, so that a collection's backlog is not all charged to the largest tenant |
+| 90 tenants at three times capacity kept 72% of it | Each waiting tenant added two calls to the ration, too few to get long turns | Short turns only if a few tenants' backlog is two thirds of the calls |
+| In the model, a quiet call waited behind 25 later ones | New lines were put at the front | They have a queue of their own, as in FQ-CoDel |

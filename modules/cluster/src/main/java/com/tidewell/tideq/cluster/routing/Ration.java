@@ -1,0 +1,78 @@
+package com.tidewell.tideq.cluster.routing;
+
+/**
+ * How many calls, by weight, one turn of a loop may start.
+ *
+ * <p>There is no limit until turns have been large for a whole interval, so a burst waits for
+ * nothing. Then the ration is steered by how long a turn takes, which is what every call waits at
+ * each hop, until no call has been left waiting for a second.
+ *
+ * <p>Long turns spread their packets and syncs over more calls. So they are kept short only for a
+ * quiet tenant beside a flood. journal/admission.md has the figures.
+ */
+final class Ration {
+  /** A backlog that more tenants share is everybody's load, and no flood. */
+  static final int FEW_TENANTS = 8;
+
+  private static final long INTERVAL_MILLIS = 250;
+  private static final int LARGE_TURN = 32;
+
+  /** For when other work makes turns long, which a smaller ration would not change. */
+  private static final int LEAST = 8;
+
+  private static final int MOST = 1_024;
+  private static final int SHORT_TURN_MILLIS = 1;
+  private static final int LONG_TURN_MILLIS = 5;
+
+  /** For how long a ration is kept unused, and a quiet tenant is taken to be there still. */
+  private static final long MEMORY_MILLIS = 1_000;
+
+  /** A flood has more than this many times the calls of all other tenants. */
+  private static final int FLOOD_RATIO = 2;
+
+  private double weight = Double.POSITIVE_INFINITY;
+  private long usedMillis = LeaderCache.NEVER;
+  private long quietMillis = LeaderCache.NEVER;
+
+  /** By how far the recent calls that speak for a flood outweigh the others. */
+  private int floodLead;
+
+  private long intervalMillis = LeaderCache.NEVER;
+  private long intervalWeight;
+  private int intervalTurns;
+
+  boolean allowsMoreThan(int spent) {
+    return spent < weight;
+  }
+
+  /** Takes a turn that has started any calls. */
+  void endTurn(int spent, long now) {
+    intervalWeight += spent;
+    intervalTurns++;
+    if (now - intervalMillis < INTERVAL_MILLIS) return;
+    if (now - usedMillis > MEMORY_MILLIS) {
+      long mean = intervalWeight / intervalTurns;
+      weight = mean > LARGE_TURN ? Math.min(mean, MOST) : Double.POSITIVE_INFINITY;
+    }
+    intervalMillis = now;
+    intervalWeight = 0;
+    intervalTurns = 0;
+  }
+
+  void noteQuietTenant(long now) {
+    quietMillis = now;
+  }
+
+  void noteCall(boolean isOfFewTenantsBacklog) {
+    floodLead = Math.clamp(floodLead + (isOfFewTenantsBacklog ? 1L : -FLOOD_RATIO), -MOST, MOST);
+  }
+
+  /** Takes a turn that began with calls waiting. A pause counts for no more than a long turn. */
+  void steer(long tookMillis, long now) {
+    boolean shields = floodLead > 0 && now - quietMillis < MEMORY_MILLIS;
+    double errorMillis =
+        (shields ? SHORT_TURN_MILLIS : LONG_TURN_MILLIS) - Math.min(tookMillis, 4 * LONG_TURN_MILLIS);
+    weight = Math.clamp(weight + errorMillis, LEAST, MOST);
+    usedMillis = now;
+  }
+}
