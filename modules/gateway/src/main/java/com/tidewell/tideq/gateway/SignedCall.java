@@ -99,8 +99,7 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
     var answer = failures.answer(call.headers(), call.id(), failure, begun ? exchange : null);
     if (begun && Refusals.is(failure, Refusal.OVERLOADED))
       permit.answerOverloaded(call.holdRefusal(answer));
-    else if (isOfUnroutedFlood())
-      permit.answerLater(call.holdRefusal(answer));
+    else if (isOfUnroutedFlood()) permit.answerLater(call.holdRefusal(answer));
     else call.respond(answer);
   }
 

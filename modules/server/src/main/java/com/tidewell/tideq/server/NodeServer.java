@@ -213,14 +213,13 @@ public final class NodeServer implements AutoCloseable {
         address,
         loopGroup,
         new ConnectionLimit(files.forClientPort()),
-        tls.securing(this::serveClient, loops));
+        tls.securing(this::serveClient, loops, node::isOverloaded));
   }
 
   /** Ends the node as a crash would, and frees its threads, files and memory. */
   @Override
   public void close() {
     loopGroup.close();
-    tls.close();
     // Their dedup keys are off the heap.
     node.shards().forEach(shard -> shard.stream().close());
     storage.close();

@@ -13,9 +13,9 @@ import com.tidewell.tideq.transport.tls.PeerTls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's certificates, and which of its ports use them. */
@@ -27,7 +27,6 @@ public final class NodeTls {
   private static final long REFRESH_SECONDS = 2;
 
   private final NodeConfig config;
-  private final ExecutorService handshakes;
   private final @Nullable ClientTls clients;
   private final @Nullable PeerTls peers;
 
@@ -41,15 +40,7 @@ public final class NodeTls {
       certificate = nodeDir.resolve(config.certificateFile());
       key = nodeDir.resolve(requireNonNull(config.keyFile()));
     }
-    handshakes = handshakeThreads(config);
-    clients = config.usesClientTls() ? new ClientTls(certificate, key, handshakes) : null;
-  }
-
-  /** Fewer than the loops, so that on busy cores those get most of the time. */
-  private static ExecutorService handshakeThreads(NodeConfig config) {
-    return Executors.newFixedThreadPool(
-        Math.ceilDiv(config.loopCount(), 2),
-        Thread.ofPlatform().name("handshakes-", 0).daemon().factory());
+    clients = config.usesClientTls() ? new ClientTls(certificate, key) : null;
   }
 
   /** Writes the files with which a new node proves who it is, and knows its peers. */
@@ -66,17 +57,19 @@ public final class NodeTls {
   }
 
   /** Puts TLS in front of that server of clients, if their port uses it. */
-  Acceptor.Server securing(Acceptor.Server server, List<? extends Loop> loops) {
+  Acceptor.Server securing(
+      Acceptor.Server server, List<? extends Loop> loops, BooleanSupplier overloaded) {
     var tls = clients;
     if (tls == null) return server;
-    var newcomers = loops.stream().map(loop -> new Newcomers(loop, tls::isBackedUp)).toList();
+    var newcomers =
+        loops.stream().map(loop -> new Newcomers(loop, System::nanoTime, overloaded)).toList();
     return (channel, lane) ->
         newcomers
             .get(lane)
             .add(
                 channel,
                 () -> {
-                  tls.secure(channel);
+                  tls.secure(channel, newcomers.get(lane)::workOut);
                   server.serve(channel, lane);
                 });
   }
@@ -93,11 +86,6 @@ public final class NodeTls {
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("certificates").daemon().factory())
             .scheduleWithFixedDelay(refresh, REFRESH_SECONDS, REFRESH_SECONDS, TimeUnit.SECONDS);
-  }
-
-  /** Call it once the loops have ended. */
-  void close() {
-    handshakes.shutdown();
   }
 
   public static Path authorityFile(NodeConfig config, Path nodeDir) {

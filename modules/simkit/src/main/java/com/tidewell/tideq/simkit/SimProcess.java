@@ -97,7 +97,9 @@ public final class SimProcess {
     return hasSpareTime;
   }
 
-  /** Charges for work, which otherwise takes no time. Its loops begin no turn until that is done. */
+  /**
+   * Charges for work, which otherwise takes no time. Its loops begin no turn until that is done.
+   */
   public void spend(long micros) {
     busyUntilMicros = freeAtMicros() + micros;
   }

@@ -5,7 +5,7 @@ package com.tidewell.tideq.transport;
  * so they get nearly all of an idle thread and delay no call by more. A thread that is busy has
  * longer turns, and then they get a fifth of it.
  */
-final class Background {
+public final class Background {
   private static final long SHORT_TURN_NANOS = 1_000_000;
   private static final int FOREGROUND_PER_BACKGROUND = 4;
 
@@ -13,18 +13,23 @@ final class Background {
   private long creditNanos;
 
   /** Takes the time that a turn has spent on all else. What earlier turns left unused is gone. */
-  void earn(long foregroundNanos) {
+  public void earn(long foregroundNanos) {
     creditNanos =
         Math.min(creditNanos, 0)
             + Math.max(
                 SHORT_TURN_NANOS - foregroundNanos, foregroundNanos / FOREGROUND_PER_BACKGROUND);
   }
 
-  boolean hasCredit() {
+  /** As {@link #earn}, but no more than one part in that many, however short the turn. */
+  public void earnPart(long foregroundNanos, int divisor) {
+    creditNanos = Math.min(creditNanos, 0) + foregroundNanos / divisor;
+  }
+
+  public boolean hasCredit() {
     return creditNanos > 0;
   }
 
-  void spend(long nanos) {
+  public void spend(long nanos) {
     creditNanos -= nanos;
   }
 }

@@ -175,7 +175,7 @@ class ClientSocketTest {
     Acceptor.Server server =
         (channel, _) -> {
           channel.config().setOption(ChannelOption.SO_SNDBUF, 8_192);
-          if (tls != null) tls.secure(channel);
+          if (tls != null) tls.secure(channel, Runnable::run);
           new Echo(channel).start();
         };
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -198,8 +198,7 @@ class ClientSocketTest {
     trusting.init(null, trust.getTrustManagers(), null);
     return new ClientTls(
         Files.writeString(dir.resolve("certificate.pem"), identity.certificate()),
-        Files.writeString(dir.resolve("key.pem"), identity.key()),
-        Runnable::run);
+        Files.writeString(dir.resolve("key.pem"), identity.key()));
   }
 
   @CanIgnoreReturnValue

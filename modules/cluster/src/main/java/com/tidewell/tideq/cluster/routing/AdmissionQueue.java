@@ -8,8 +8,9 @@ import java.util.function.Consumer;
  * Rations the calls that one turn of a loop starts, at its router or at its shards. The rest wait
  * in a {@link FairQueue}, so that a backlog delays only its own tenant.
  *
- * <p>It is open until a turn brings more than its {@link Ration}, and then queues until none is left. While
- * calls wait, a release is due and the loop takes turn after turn: no capacity lies idle.
+ * <p>It is open until a turn brings more than its {@link Ration}, and then queues until none is
+ * left. While calls wait, a release is due and the loop takes turn after turn: no capacity lies
+ * idle.
  */
 final class AdmissionQueue<T> {
   private final Loop loop;
@@ -57,7 +58,8 @@ final class AdmissionQueue<T> {
 
   /** A long poll shows no quiet tenant, since idle workers make them. */
   void join(FairQueue.Place<T> place, long account, int weight, boolean isSend, boolean isPoll) {
-    if (isStanding && !isPoll && !waiting.hasLineOf(account)) ration.noteQuietTenant(turnEndedMillis);
+    if (isStanding && !isPoll && !waiting.hasLineOf(account))
+      ration.noteQuietTenant(turnEndedMillis);
     place.sinceMillis = loop.nowMillis();
     place.sinceTurn = releases;
     waiting.add(place, account, weight, isSend);

@@ -43,7 +43,10 @@ public final class Budget {
     return new Budget(requestBytes, freeBytes, freeForStalledBytes);
   }
 
-  /** The largest holders are refused before the gateway, which knows no tenants, refuses large calls. */
+  /**
+   * The largest holders are refused before the gateway, which knows no tenants, refuses large
+   * calls.
+   */
   boolean isFair(long tenantsBytes, int moreBytes, boolean sends) {
     long limit = sends ? requestBytes - requestBytes / 8 : requestBytes;
     return tenantsBytes == 0

@@ -77,9 +77,7 @@ final class CreditPolicy {
 
   private void endSample(long nowMillis) {
     boolean isSaturated = loop.load() >= SATURATED_LOAD;
-    double part =
-        (double) SATURATED_MILLIS
-            / Math.abs(nowMillis - sampleMillis);
+    double part = (double) SATURATED_MILLIS / Math.abs(nowMillis - sampleMillis);
     mostSendBytes = isSaturated ? (int) (part * sentBytes) : Integer.MAX_VALUE;
     mostOtherBytes = isSaturated ? (int) (part * otherBytes) : Integer.MAX_VALUE;
     sampleMillis = nowMillis;

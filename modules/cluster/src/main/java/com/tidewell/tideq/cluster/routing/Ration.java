@@ -71,7 +71,8 @@ final class Ration {
   void steer(long tookMillis, long now) {
     boolean shields = floodLead > 0 && now - quietMillis < MEMORY_MILLIS;
     double errorMillis =
-        (shields ? SHORT_TURN_MILLIS : LONG_TURN_MILLIS) - Math.min(tookMillis, 4 * LONG_TURN_MILLIS);
+        (shields ? SHORT_TURN_MILLIS : LONG_TURN_MILLIS)
+            - Math.min(tookMillis, 4 * LONG_TURN_MILLIS);
     weight = Math.clamp(weight + errorMillis, LEAST, MOST);
     usedMillis = now;
   }

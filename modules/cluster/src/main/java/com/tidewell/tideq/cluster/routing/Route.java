@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The calls that one router holds for one shard.
  *
- * <p>A held call is in one of four places: in line for {@link AdmissionQueue}, in line for credit, under way,
- * or backing off after a replica has handed it back.
+ * <p>A held call is in one of four places: in line for {@link AdmissionQueue}, in line for credit,
+ * under way, or backing off after a replica has handed it back.
  */
 final class Route {
   /** Only a lost message needs this. It doubles, so that a slow shard is not buried. */
@@ -439,7 +439,8 @@ final class Route {
     return call.account != 0
         && call.attempts == 0
         && now - resumedMillis > CATCH_UP_MILLIS
-        && (admission.holds(call.place) || (lead.isUsable(now) && now - servedMillis < QUIET_MILLIS));
+        && (admission.holds(call.place)
+            || (lead.isUsable(now) && now - servedMillis < QUIET_MILLIS));
   }
 
   private void shed(PendingCall call) {

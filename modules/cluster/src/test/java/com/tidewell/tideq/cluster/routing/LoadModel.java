@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Real routers on nodes 1 and 2 and a real {@link ShardHost} on node 3, before a model of an
- * engine: a call costs its loop 100 microseconds, and is answered after a fixed delay. A second shard has no
- * leader. A call that finds all of its flow's connections busy waits at the client.
+ * engine: a call costs its loop 100 microseconds, and is answered after a fixed delay. A second
+ * shard has no leader. A call that finds all of its flow's connections busy waits at the client.
  */
 final class LoadModel {
   static final int CAPACITY = 10_000;

@@ -23,8 +23,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A second tenant, which calls faster than credit and admission allow, while nodes report that they are
- * saturated. That the first tenant is still served is for the run's other checks to show.
+ * A second tenant, which calls faster than credit and admission allow, while nodes report that they
+ * are saturated. That the first tenant is still served is for the run's other checks to show.
  */
 final class Flooder {
   private static final long ACCOUNT = Wire.ACCOUNT + 2;

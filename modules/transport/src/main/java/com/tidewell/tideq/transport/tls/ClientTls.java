@@ -14,7 +14,6 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 
 /** TLS on the client port. */
@@ -26,18 +25,9 @@ public final class ClientTls {
           + "\r\n\r\n"
           + ADVICE;
 
-  static final int BACKED_UP_HANDSHAKES = 128;
-
   private final LiveContext context;
-  private final Executor handshakes;
-  private final AtomicInteger waitingHandshakes = new AtomicInteger();
 
-  /**
-   * A handshake's arithmetic runs on that executor. After an outage all clients dial at once, and
-   * on a loop their handshakes would hold up its shards for seconds.
-   */
-  public ClientTls(Path certificateFile, Path keyFile, Executor handshakes) throws IOException {
-    this.handshakes = handshakes;
+  public ClientTls(Path certificateFile, Path keyFile) throws IOException {
     context =
         new LiveContext(
             certificateFile,
@@ -46,16 +36,14 @@ public final class ClientTls {
                 SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2").build());
   }
 
-  /** Call it on a new connection, before adding the handlers that read from it. */
-  public void secure(Channel channel) {
+  /**
+   * Call it on a new connection, before adding the handlers that read from it. The executor runs
+   * the handshake's arithmetic: see {@link Newcomers}.
+   */
+  public void secure(Channel channel, Executor keyExchanges) {
     channel
         .pipeline()
-        .addLast(context.current().newHandler(channel.alloc(), this::workOut), new Failures());
-  }
-
-  /** Whether so many handshakes wait for the executor that more should not begin. */
-  public boolean isBackedUp() {
-    return waitingHandshakes.get() >= BACKED_UP_HANDSHAKES;
+        .addLast(context.current().newHandler(channel.alloc(), keyExchanges), new Failures());
   }
 
   /**
@@ -63,14 +51,6 @@ public final class ClientTls {
    */
   public void refresh() {
     context.refresh();
-  }
-
-  private void workOut(Runnable handshake) {
-    waitingHandshakes.incrementAndGet();
-    handshakes.execute(() -> {
-      waitingHandshakes.decrementAndGet();
-      handshake.run();
-    });
   }
 
   /** A failed handshake is the client's business, and must not fill our log. */

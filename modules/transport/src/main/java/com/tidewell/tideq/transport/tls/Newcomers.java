@@ -1,52 +1,82 @@
 package com.tidewell.tideq.transport.tls;
 
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.transport.Background;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
- * One loop's connections that wait, unread, to begin their handshakes. A turn takes all input, so
- * thousands at once make a slow node's turns last seconds, and each needs several for its first
- * call. Clients dial again for every call that is kept waiting, which keeps that going.
+ * Gives one loop's TLS handshakes the time that it has to spare, or else a fixed share. Clients
+ * dial for every call that is kept waiting, so handshakes that could slow the calls at will would
+ * keep a stall going.
+ *
+ * <p>A connection waits unread, then begins, and then waits for its key exchange. None begins while
+ * a key exchange waits, so what is begun is soon finished.
  */
 public final class Newcomers {
-  static final int PER_TURN = 64;
-
   /** A client that is turned away can try another node, well within the 10 s that a call has. */
   static final long MAX_WAIT_MILLIS = 4_000;
 
-  private record Waiting(Channel channel, Runnable serve, long sinceMillis) {}
+  /** Each connection that is let into an overload brings calls that can only be refused. */
+  private static final int OVERLOADED_DIVISOR = 50;
 
   private final Loop loop;
-  private final BooleanSupplier backedUp;
+  private final LongSupplier nanoTime;
+  private final BooleanSupplier overloaded;
+  private final Background share = new Background();
 
-  /** The oldest first. While there are any, {@link #admit} is due. */
-  private final ArrayDeque<Waiting> line = new ArrayDeque<>();
+  private final HandshakeLine line = new HandshakeLine();
+  private final ArrayDeque<Runnable> keyExchanges = new ArrayDeque<>();
+  private boolean isWorkDue;
+  private long yieldedNanos;
 
-  /** None is admitted while the threads that work out handshakes are {@code backedUp}. */
-  public Newcomers(Loop loop, BooleanSupplier backedUp) {
+  public Newcomers(Loop loop, LongSupplier nanoTime, BooleanSupplier overloaded) {
+    this.overloaded = overloaded;
     this.loop = loop;
-    this.backedUp = backedUp;
+    this.nanoTime = nanoTime;
   }
 
   /** Call it before anything is read. {@code serve} must switch reading on again. */
   public void add(Channel channel, Runnable serve) {
     channel.config().setAutoRead(false);
-    if (line.isEmpty()) loop.atEndOfTurn(this::admit);
-    line.add(new Waiting(channel, serve, loop.nowMillis()));
+    line.add(channel, serve, loop.nowMillis());
+    workInNextTurn();
   }
 
-  private void admit() {
-    long lateMillis = loop.nowMillis() - MAX_WAIT_MILLIS;
-    while (!line.isEmpty() && line.element().sinceMillis < lateMillis) {
-      var _ = line.remove().channel.close();
+  /** Runs a handshake's arithmetic. Safe for any thread, since a connection may have moved. */
+  public void workOut(Runnable keyExchange) {
+    loop.execute(() -> {
+      keyExchanges.add(keyExchange);
+      workInNextTurn();
+    });
+  }
+
+  private void workInNextTurn() {
+    if (isWorkDue) return;
+    isWorkDue = true;
+    yieldedNanos = nanoTime.getAsLong();
+    loop.schedule(0, this::work);
+  }
+
+  private void work() {
+    line.closeOlderThan(loop.nowMillis() - MAX_WAIT_MILLIS);
+    long sinceNanos = nanoTime.getAsLong();
+    if (overloaded.getAsBoolean()) share.earnPart(sinceNanos - yieldedNanos, OVERLOADED_DIVISOR);
+    else share.earn(sinceNanos - yieldedNanos);
+    while (share.hasCredit() && hasWork()) {
+      if (keyExchanges.isEmpty()) line.beginNext(loop.nowMillis());
+      else keyExchanges.remove().run();
+      long nowNanos = nanoTime.getAsLong();
+      share.spend(nowNanos - sinceNanos);
+      sinceNanos = nowNanos;
     }
-    int room = backedUp.getAsBoolean() ? 0 : PER_TURN;
-    for (; room > 0 && !line.isEmpty(); room--) {
-      var next = line.remove();
-      if (next.channel.isOpen()) next.serve.run();
-    }
-    if (!line.isEmpty()) loop.schedule(1, () -> loop.atEndOfTurn(this::admit));
+    isWorkDue = false;
+    if (hasWork()) workInNextTurn();
+  }
+
+  private boolean hasWork() {
+    return !line.isEmpty() || !keyExchanges.isEmpty();
   }
 }

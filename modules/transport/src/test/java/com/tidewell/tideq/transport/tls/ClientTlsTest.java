@@ -22,14 +22,12 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.interfaces.ECPrivateKey;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
@@ -56,14 +54,14 @@ class ClientTlsTest {
     authority = Authority.create();
     first = authority.issue(1, List.of("localhost"));
     install(first);
-    tls = new ClientTls(certificateFile(), keyFile(), handshakes);
+    tls = new ClientTls(certificateFile(), keyFile());
     var listener =
         Acceptor.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             group,
             new ConnectionLimit(1_000),
             (channel, _) -> {
-              tls.secure(channel);
+              tls.secure(channel, handshakes);
               channel.pipeline().addLast(new Echo());
             });
     port = ((InetSocketAddress) listener.localAddress()).getPort();
@@ -112,7 +110,7 @@ class ClientTlsTest {
             group,
             new ConnectionLimit(1_000),
             (channel, index) -> {
-              tls.secure(channel);
+              tls.secure(channel, handshakes);
               channel.pipeline().addLast(new Echo());
               channel
                   .pipeline()
@@ -144,25 +142,6 @@ class ClientTlsTest {
       busy.cancel(true);
       newcomer.get().close();
     }
-  }
-
-  @Test
-  void itIsBackedUpWhileManyHandshakesWaitForTheirThread() throws Exception {
-    var waiting = new LinkedBlockingQueue<Runnable>();
-    tls = new ClientTls(certificateFile(), keyFile(), waiting::add);
-    var clients = new ArrayList<FutureTask<SSLSocket>>();
-    var held = new ArrayList<Runnable>();
-    while (!tls.isBackedUp()) {
-      clients.add(new FutureTask<>(this::connect));
-      Thread.startVirtualThread(clients.getLast());
-      held.add(waiting.take());
-    }
-
-    held.forEach(Runnable::run);
-
-    assertThat(held).hasSize(ClientTls.BACKED_UP_HANDSHAKES);
-    assertThat(tls.isBackedUp()).isFalse();
-    for (var client : clients) client.get().close();
   }
 
   @Test
@@ -208,7 +187,7 @@ class ClientTlsTest {
   void aNodeDoesNotStartWithAnotherCertificatesKey() throws Exception {
     install(new Identity(first.certificate(), authority.identity().key()));
 
-    assertThatThrownBy(() -> new ClientTls(certificateFile(), keyFile(), handshakes))
+    assertThatThrownBy(() -> new ClientTls(certificateFile(), keyFile()))
         .hasMessageContainingAll(keyFile().toString(), "does not belong");
   }
 

@@ -2,54 +2,137 @@ package com.tidewell.tideq.transport.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class NewcomersTest {
+  private static final long KEY_EXCHANGE_MICROS = 250;
+
   private final Simulation simulation = new Simulation(1);
-  private final Loop loop = new SimProcess(simulation).newLoop();
-  private boolean backedUp;
-  private final Newcomers newcomers = new Newcomers(loop, () -> backedUp);
+  private final SimProcess process = new SimProcess(simulation);
+  private final Loop loop = process.newLoop();
+  private boolean overloaded;
+  private final Newcomers newcomers =
+      new Newcomers(loop, () -> 1_000 * process.freeAtMicros(), () -> overloaded);
   private final List<Channel> served = new ArrayList<>();
+  private int keyExchanges;
+  private long otherWorkMillis;
 
   @Test
-  void aCrowdIsLetInOverSeveralTurnsInTheOrderOfItsArrival() {
-    var crowd = dial(3 * Newcomers.PER_TURN);
+  void aCrowdHasAllOfAnIdleLoopInTheOrderOfItsArrival() {
+    var crowd = dial(1_000);
 
     simulation.runUntil(() -> !served.isEmpty());
-    assertThat(served).hasSize(Newcomers.PER_TURN);
+    assertThat(served).hasSizeLessThan(100);
     assertThat(crowd.getLast().config().isAutoRead()).isFalse();
 
-    simulation.runFor(10);
+    simulation.runFor(320);
     assertThat(served).isEqualTo(crowd);
+    assertThat(keyExchanges).isEqualTo(1_000);
   }
 
   @Test
-  void thoseWhoCannotBeginInTimeAreTurnedAwayAndLaterOnesAreServed() {
-    backedUp = true;
-    var early = dial(10);
-    simulation.runFor(Newcomers.MAX_WAIT_MILLIS - 100);
-    assertThat(early).allMatch(Channel::isOpen);
-    var late = dial(10);
+  void aCrowdHasAFifthOfABusyLoop() {
+    dial(5_000);
+    workInEveryTurn(4);
 
-    simulation.runFor(200);
-    assertThat(early).noneMatch(Channel::isOpen);
-    backedUp = false;
-    simulation.runFor(10);
+    simulation.runFor(1_000);
 
-    assertThat(served).isEqualTo(late);
+    assertThat(otherWorkMillis).isBetween(780L, 820L);
+    assertThat(served.size() - keyExchanges).isLessThan(100);
   }
 
+  @Test
+  void aCrowdHasAFiftiethOfAnOverloadedLoopHoweverShortItsTurns() {
+    overloaded = true;
+    dial(5_000);
+    workInEveryTurn(1);
+
+    simulation.runFor(1_000);
+
+    assertThat(keyExchanges).isBetween(60, 80);
+  }
+
+  @Test
+  void oneHostsCrowdKeepsNoOtherHostOut() {
+    overloaded = true;
+    dial(1_000);
+    var other =
+        new EmbeddedChannel() {
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 1);
+          }
+        };
+    loop.execute(() -> newcomers.add(other, () -> serve(other)));
+    dial(1_000);
+    workInEveryTurn(1);
+
+    simulation.runFor(100);
+
+    assertThat(served).hasSizeLessThan(20).contains(other);
+  }
+
+  @Test
+  void clientsThatHaveGoneCostNoHandshake() {
+    var crowd = dial(10);
+    var _ = crowd.getFirst().close();
+
+    simulation.runFor(10);
+
+    assertThat(served).isEqualTo(crowd.subList(1, 10));
+  }
+
+  @Test
+  void behindALongLineTheNewestGoFirstAndTheOldestAreTurnedAway() {
+    var early = dial(5_000);
+    workInEveryTurn(4);
+    simulation.runFor(2 * HandshakeLine.IN_ORDER_MILLIS);
+
+    var late = dial(10);
+    simulation.runFor(200);
+    assertThat(served).containsAll(late);
+    assertThat(early).allMatch(Channel::isOpen);
+
+    simulation.runFor(Newcomers.MAX_WAIT_MILLIS);
+    assertThat(early).anyMatch(each -> !each.isOpen());
+    assertThat(early).filteredOn(Channel::isOpen).hasSize(served.size() - late.size());
+  }
+
+  private void workInEveryTurn(long millis) {
+    loop.schedule(
+        0,
+        () -> {
+          process.spend(1_000 * millis);
+          otherWorkMillis += millis;
+          workInEveryTurn(millis);
+        });
+  }
+
+  private void serve(Channel channel) {
+    served.add(channel);
+    process.spend(KEY_EXCHANGE_MICROS / 10);
+    newcomers.workOut(() -> {
+      process.spend(KEY_EXCHANGE_MICROS);
+      keyExchanges++;
+    });
+  }
+
+  @CanIgnoreReturnValue
   private List<Channel> dial(int count) {
     var channels = Stream.<Channel>generate(EmbeddedChannel::new).limit(count).toList();
-    loop.execute(() -> channels.forEach(each -> newcomers.add(each, () -> served.add(each))));
+    loop.execute(() -> channels.forEach(each -> newcomers.add(each, () -> serve(each))));
     return channels;
   }
 }

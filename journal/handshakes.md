@@ -1,0 +1,31 @@
+# A bounded share for handshakes
+
+**Decision.** Clients' TLS handshakes run on the loops, in their spare time or else a fifth of it, and a fiftieth while calls wait long. The threads for handshakes are gone.
+
+Figures are single runs of three one-core nodes, as in [admission.md](admission.md). 90 tenants had up to 36,000 calls under way, each with a timeout of 2 s. A closed loop carried 12,000 to 13,700 messages a second.
+
+## The problem
+
+A waiting call occupies its connection, so the next one dials, and each timeout throws a handshake away. At half the ceiling, the generators' start alone set that off, and it never ended.
+In a profile the handshake thread had 33% of a node, and the loop's part in opening and closing connections another 20%. A thread's share is the scheduler's to give, so nothing of ours bounded it.
+
+## What each step gained
+
+| Build | Messages a second at three times the ceiling | Dials a second | 5 to 10 s after the load fell to half |
+|---|--:|--:|---|
+| Before | 4,600 to 5,700 | 5,000 | Still collapsed |
+| An early 503, and a fifth for handshakes | 3,400 to 4,500 | 3,400 | Recovering: 8,500 |
+| The same, once all had connected | 6,800 to 10,200 | 400 | Recovering: 7,900 |
+| And a fiftieth while calls wait | 13,200 to 17,400 | 7,700 | Recovering: 10,600 |
+| A two-hundredth | 11,300 to 13,700 | 7,000 | |
+
+We had expected the second row to be the fix. But every connection that is let in makes a call each second or two, whether or not it can be served: a send that is refused, or a poll for a message that was never stored.
+With 12,000 connections a core, those took a third of the capacity. A connection that is kept out costs an accept and a close, about 45 µs, nearly all in the kernel. So the cheapest place to shed load is before the handshake.
+
+The price is that a quiet tenant's new connection waits with the flood's, since its tenant is not known yet. Addresses therefore take turns. On one address its p99 was often 4 s.
+
+## Not done
+
+- **A cheaper key exchange.** Three quarters of a handshake's arithmetic is X25519MLKEM768, and over half of that is its post-quantum part. To drop it would weaken what clients ask for. Resumption in TLS 1.3 repeats the exchange, and saves only the signature, which is 4%.
+- **Leaving connections in the kernel's backlog.** That is free, but first in, first out: every one accepted would have been given up already.
+- **`Loop.inBackground`.** Handshakes would take turns with each group's catch-up, just when a zone's clients return.
