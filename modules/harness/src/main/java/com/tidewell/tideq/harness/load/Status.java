@@ -39,6 +39,14 @@ public record Status(List<Node> nodes, Group catalog, List<Shard> shards) {
     return Stream.concat(Stream.of(catalog), ofShards).toList();
   }
 
+  /** In how many groups that node's replica may have forgotten, and has not yet caught up. */
+  public long suspects(int node) {
+    return groups().stream()
+        .flatMap(group -> group.replicas().stream())
+        .filter(replica -> replica.node() == node && replica.suspect())
+        .count();
+  }
+
   /** What stands between the cluster and full health. */
   List<Object> ailments() {
     return Stream.<Object>concat(

@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       NodeLoss.Power.class,
       RollingRestart.class,
       ZoneCut.class,
+      Rebuild.class,
       Overload.class,
       SlowNode.Cpu.class,
       SlowNode.Disk.class,
