@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The other members as the leader sees them, and the arithmetic of majorities. */
 final class Followers {
   private final Group group;
+  private final RaftLog log;
 
   /** The room of a majority, as this replica knew it before it led. */
   private final long inheritedRoomBytes;
@@ -23,8 +24,9 @@ final class Followers {
   /** Null unless it is joint, which is too brief to be worth a fast count. */
   private @Nullable Membership joint;
 
-  Followers(Group group, long inheritedRoomBytes) {
+  Followers(Group group, RaftLog log, long inheritedRoomBytes) {
     this.group = group;
+    this.log = log;
     this.inheritedRoomBytes = inheritedRoomBytes;
   }
 
@@ -60,7 +62,7 @@ final class Followers {
     for (int node : membership.seats().keySet()) {
       if (node == group.self) continue;
       var known = find(node);
-      var follower = known != null ? known : new Progress(node, nextIndex, new RightOfWay(group));
+      var follower = known != null ? known : new Progress(node, nextIndex, group, log);
       follower.voter = membership.isVoter(node);
       adopted.add(follower);
     }

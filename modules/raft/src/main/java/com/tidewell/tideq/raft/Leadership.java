@@ -45,7 +45,7 @@ final class Leadership {
     log = core.log;
     term = core.term();
     firstIndex = log.lastIndex() + 1;
-    followers = new Followers(group, core.roomBytes);
+    followers = new Followers(group, log, core.roomBytes);
     replication = new Replication(core, followers);
     rounds = new Rounds(core, followers);
     vouching = new Vouching(core, followers, rounds);

@@ -17,7 +17,6 @@ final class Progress {
   Mode mode = Mode.STREAMING;
   long nextIndex;
   long neededIndex;
-  boolean reading;
 
   /** Whether a background task that sends it committed entries is waiting. */
   boolean inLine;
@@ -26,7 +25,7 @@ final class Progress {
   long writtenOffIndex;
 
   final CatchUpFloor floor = new CatchUpFloor();
-  final ReadAhead readAhead = new ReadAhead();
+  final ReadAhead readAhead;
 
   /** Where the snapshot that it was last given ends, or -1. */
   long snapshotIndex = -1;
@@ -66,11 +65,12 @@ final class Progress {
   /** It had the entries up to here when the stream to it began. */
   private long streamedAfter;
 
-  Progress(int node, long nextIndex, RightOfWay rightOfWay) {
+  Progress(int node, long nextIndex, Group group, RaftLog log) {
     this.node = node;
     this.nextIndex = nextIndex;
     this.streamedAfter = nextIndex - 1;
-    this.rightOfWay = rightOfWay;
+    rightOfWay = new RightOfWay(group);
+    readAhead = new ReadAhead(group, log);
   }
 
   /** Whether its word counts toward a commit or a barrier. */

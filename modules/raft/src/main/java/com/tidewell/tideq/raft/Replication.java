@@ -20,6 +20,7 @@ final class Replication {
   private final long term;
   private final EntryReader reader;
   private final Runnable feedAll = this::feedAll;
+  private final Runnable feedSoon = this::feedSoon;
   private boolean feedDue;
   private boolean ended;
 
@@ -197,9 +198,15 @@ final class Replication {
       return;
     }
     var batch = group.scratch.appendOut.entries;
-    reader.fromMemory(follower.nextIndex, follower.readAhead, batch);
-    if (batch.isEmpty()) readFromDisk(follower);
-    else send(follower);
+    reader.gather(follower.nextIndex, follower.readAhead, batch);
+    if (!batch.isEmpty()) {
+      send(follower);
+      follower.readAhead.advanceTo(follower.nextIndex, feedSoon);
+    } else if (follower.readAhead.isUnreadable(follower.nextIndex)) {
+      offerSnapshot(follower, follower.nextIndex);
+    } else {
+      follower.readAhead.begin(follower.nextIndex, feedSoon);
+    }
   }
 
   private boolean awaitsCommit(Progress follower) {
@@ -209,28 +216,10 @@ final class Replication {
   private boolean canTakeMore(Progress follower) {
     return follower.mode == Mode.STREAMING
         && follower.nextIndex <= log.lastIndex()
-        && !follower.reading
+        && !follower.readAhead.isAwaited(follower.nextIndex)
         && !isLeftOut(follower)
         && follower.inFlightBytes(log.window()) < group.settings.inFlightBytes()
         && !group.peers.isCongested(follower.node);
-  }
-
-  private void readFromDisk(Progress follower) {
-    long first = follower.nextIndex;
-    follower.reading = true;
-    reader.fromDisk(
-        first,
-        records -> {
-          follower.reading = false;
-          if (ended) return;
-          if (follower.mode == Mode.STREAMING
-              && follower.nextIndex == first
-              && first > log.baseIndex()) {
-            if (records.isEmpty()) offerSnapshot(follower, first);
-            else follower.readAhead.set(first, records);
-          }
-          feedSoon();
-        });
   }
 
   /** Sends the entries that have been gathered, if any. */
@@ -241,7 +230,7 @@ final class Replication {
     append.set(term, previous, log.window().term(previous), follower.toldCommit);
     group.send(follower.node, append);
     follower.nextIndex += append.entries.size();
-    append.entries.clear();
+    reader.release(previous + 1, append.entries);
   }
 
   private void offerSnapshot(Progress follower, long neededIndex) {

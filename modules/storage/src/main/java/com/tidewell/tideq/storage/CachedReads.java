@@ -6,7 +6,7 @@ import com.tidewell.tideq.base.Decoder;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's reads of records that are still in memory. Every byte of a record is checked. */
+/** One thread's reads of records that are still in memory. Every byte of a record is checked. */
 final class CachedReads {
   /** A larger record is read into an array of its own. */
   private static final int MAX_SCRATCH_BYTES = 128 << 10;
@@ -23,9 +23,13 @@ final class CachedReads {
 
   @Nullable LogRecord copy(int group, Location location) {
     if (!buffer.isCached(location.address())) return null;
-    var frame = new byte[location.length()];
-    if (!read(group, location.address(), frame.length, frame)) return null;
-    return Frame.record(Bytes.wrap(frame));
+    return record(group, location, new byte[location.length()]);
+  }
+
+  /** The record is borrowed until the next read. */
+  @Nullable LogRecord view(int group, Location location) {
+    if (!buffer.isCached(location.address())) return null;
+    return record(group, location, scratch(location.length()));
   }
 
   boolean viewBody(int group, long address, int length, Decoder body) {
@@ -35,6 +39,11 @@ final class CachedReads {
     int start = Frame.bodyOffset(frame, 0);
     body.borrow(frame, start, length - start);
     return true;
+  }
+
+  private @Nullable LogRecord record(int group, Location location, byte[] frame) {
+    if (!read(group, location.address(), location.length(), frame)) return null;
+    return Frame.record(Bytes.wrap(frame, 0, location.length()));
   }
 
   private boolean read(int group, long address, int length, byte[] frame) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.ArrayPool;
 import com.google.common.collect.Lists;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
@@ -18,6 +19,20 @@ final class ColdReads {
   /** A read that has been asked for. */
   record Request(Location location, Consumer<@Nullable LogRecord> done) {}
 
+  /** A thread, with the memory that only it uses. */
+  private static final class Reader {
+    final Loop worker;
+    final CachedReads cache;
+    byte[] scratch = NO_SCRATCH;
+
+    Reader(Loop worker, CachedReads cache) {
+      this.worker = worker;
+      this.cache = cache;
+    }
+  }
+
+  private static final byte[] NO_SCRATCH = {};
+
   /** To copy a gap of this size costs about as much as another system call. */
   private static final int MAX_GAP_BYTES = 8 << 10;
 
@@ -34,38 +49,77 @@ final class ColdReads {
   private final Disk disk;
   private final long logId;
   private final LongConsumer onBadSegment;
-  private final List<Loop> workers = new ArrayList<>();
+  private final List<Reader> readers = new ArrayList<>();
+  private final ArrayPool lentArrays;
+  private final int scratchBytes;
   private final AtomicInteger turn = new AtomicInteger();
   private final LongAdder reads = new LongAdder();
   private final LongAdder failures = new LongAdder();
 
   /** The listener hears of each failed read, on the thread that made it. */
-  ColdReads(Disk disk, long logId, int workerCount, LongConsumer onBadSegment) {
+  ColdReads(Disk disk, long logId, LogBuffer buffer, StorageSettings settings, LongConsumer onBadSegment) {
     this.onBadSegment = onBadSegment;
     this.disk = disk;
     this.logId = logId;
-    for (int i = 0; i < workerCount; i++) workers.add(disk.newWorker("log-reader-" + i));
+    lentArrays = new ArrayPool(settings.spareReadBytes());
+    scratchBytes = MAX_RUN_BYTES + 2 * settings.blockBytes();
+    for (int i = 0; i < settings.readers(); i++)
+      readers.add(new Reader(disk.newWorker("log-reader-" + i), new CachedReads(logId, buffer)));
   }
 
   /** Takes over the list, and answers on the loop. */
   void submit(int group, List<Request> requests, Loop loop) {
     requests.sort(Comparator.comparingLong(request -> request.location.address()));
     for (var part : Lists.partition(requests, MAX_REQUESTS_PER_TASK)) {
-      var worker = workers.get(Math.floorMod(turn.getAndIncrement(), workers.size()));
-      worker.execute(() -> serve(group, part, loop));
+      nextReader().worker.execute(() -> serve(group, part, loop));
     }
+  }
+
+  /** Reads them all in one task, from memory where it can, and answers on the loop. */
+  void borrow(int group, List<Location> locations, Loop loop, Consumer<LentRecords> done) {
+    var reader = nextReader();
+    reader.worker.execute(() -> {
+      var lent = readInBulk(reader, group, locations);
+      loop.execute(() -> done.accept(lent));
+    });
+  }
+
+  private LentRecords readInBulk(Reader reader, int group, List<Location> locations) {
+    var read = new BulkRead(locations, lentArrays);
+    var cold = new ArrayList<Integer>();
+    for (int place = 0; place < locations.size(); place++) {
+      var cached = reader.cache.view(group, locations.get(place));
+      if (cached != null) read.put(place, cached);
+      else cold.add(place);
+    }
+    if (cold.isEmpty()) return read.lend();
+    if (reader.scratch.length == 0) reader.scratch = new byte[scratchBytes];
+    cold.sort(Comparator.comparingLong(place -> locations.get(place).address()));
+    var places = cold.iterator();
+    readAll(
+        group,
+        Lists.transform(cold, locations::get),
+        MIN_UNCACHED_RUN_BYTES,
+        reader.scratch,
+        (_, record) -> read.put(places.next(), record));
+    return read.lend();
+  }
+
+  private Reader nextReader() {
+    return readers.get(Math.floorMod(turn.getAndIncrement(), readers.size()));
   }
 
   /** Reads on the caller's thread. The locations must be in order. */
   void readNow(int group, List<Location> locations, BiConsumer<Location, @Nullable LogRecord> out) {
     // It is for replay, and recovery has just brought those records into the page cache.
-    readAll(group, locations, Integer.MAX_VALUE, out);
+    readAll(group, locations, Integer.MAX_VALUE, NO_SCRATCH, out);
   }
 
   private void readAll(
       int group,
       List<Location> locations,
       int minUncachedBytes,
+      byte[] scratch,
       BiConsumer<Location, @Nullable LogRecord> out) {
     for (int i = 0; i < locations.size(); ) {
       long firstRunBytes =
@@ -74,6 +128,7 @@ final class ColdReads {
           firstRunBytes >= minUncachedBytes
               ? SegmentReader.uncached(disk, logId, segment(locations, i))
               : new SegmentReader(disk, logId, segment(locations, i))) {
+        reader.reuse(scratch);
         for (int runEnd = i;
             i < locations.size() && segment(locations, i) == reader.number();
             i++) {
@@ -97,7 +152,7 @@ final class ColdReads {
   private void serve(int group, List<Request> requests, Loop loop) {
     var records = new ArrayList<@Nullable LogRecord>(requests.size());
     var locations = requests.stream().map(Request::location).toList();
-    readAll(group, locations, MIN_UNCACHED_RUN_BYTES, (_, record) -> records.add(record));
+    readAll(group, locations, MIN_UNCACHED_RUN_BYTES, NO_SCRATCH, (_, record) -> records.add(record));
     loop.execute(() -> {
       for (int i = 0; i < requests.size(); i++) requests.get(i).done.accept(records.get(i));
     });

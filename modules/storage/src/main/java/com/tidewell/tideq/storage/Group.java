@@ -104,7 +104,7 @@ final class Group implements GroupStorage {
 
   @Override
   public @Nullable LogRecord readCached(Location location) {
-    return log.cachedReads.copy(id, location);
+    return log.cachedReads.view(id, location);
   }
 
   @Override
@@ -114,12 +114,17 @@ final class Group implements GroupStorage {
 
   @Override
   public void read(Location location, Consumer<@Nullable LogRecord> done) {
-    var cached = readCached(location);
+    var cached = log.cachedReads.copy(id, location);
     if (cached != null) {
       loop().execute(() -> done.accept(cached));
     } else {
       readCold(location, done);
     }
+  }
+
+  @Override
+  public void borrow(List<Location> locations, Consumer<LentRecords> done) {
+    node.coldReads.borrow(id, locations, loop(), done);
   }
 
   @Override

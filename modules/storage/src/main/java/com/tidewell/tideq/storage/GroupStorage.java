@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import java.util.List;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -64,7 +65,7 @@ public interface GroupStorage {
   /** All records that end at or below this are synced. */
   long syncedAddress();
 
-  /** A copy of the record, if it is recent enough to be in memory. */
+  /** The record, if it is recent enough to be in memory. Borrowed until this loop's next read. */
   @Nullable LogRecord readCached(Location location);
 
   /**
@@ -75,6 +76,12 @@ public interface GroupStorage {
 
   /** Gives null if the record fails its checksum or has been freed. */
   void read(Location location, Consumer<@Nullable LogRecord> done);
+
+  /**
+   * As {@link #read}, for bulk transfers. It leaves no garbage if the records together fit an array
+   * that pools keep.
+   */
+  void borrow(List<Location> locations, Consumer<LentRecords> done);
 
   /** As {@link #read}, but a synced record comes from the disk even if it is in memory too. */
   void readFromDisk(Location location, Consumer<@Nullable LogRecord> done);

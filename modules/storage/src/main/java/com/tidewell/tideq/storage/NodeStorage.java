@@ -60,7 +60,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
             settings, loopLog(housekeeper), buffer, recovered, groups, reclaimer, room);
     writer.afterEachSync(checkpointer::noteSync);
     scrubber = new PageScrubber(recovered.pages());
-    var coldReads = new ColdReads(disk, logId, settings.readers(), reclaimer::noteDamage);
+    var coldReads = new ColdReads(disk, logId, buffer, settings, reclaimer::noteDamage);
     shared = new Group.Shared(settings, buffer, coldReads, recovered.pages(), checkpointer, room);
   }
 

@@ -23,6 +23,7 @@ final class SegmentReader implements AutoCloseable {
   private final long logId;
   private final long number;
   private final @Nullable DiskFile file;
+  private byte[] scratch = {};
   private Bytes window = Bytes.EMPTY;
   private long windowStart;
   private @Nullable UncheckedIOException failure;
@@ -39,6 +40,11 @@ final class SegmentReader implements AutoCloseable {
     this.logId = logId;
     this.number = number;
     this.file = file;
+  }
+
+  /** Has it read into that array, so that each record lasts only until the next is asked for. */
+  void reuse(byte[] scratch) {
+    this.scratch = scratch;
   }
 
   long number() {
@@ -107,7 +113,7 @@ final class SegmentReader implements AutoCloseable {
 
   private Bytes read(DiskFile from, int position, int bytes) {
     try {
-      return from.read(position, bytes);
+      return from.read(position, bytes, scratch);
     } catch (UncheckedIOException _) {
       return readAroundBadSectors(from, position, bytes);
     }

@@ -129,6 +129,11 @@ public record StorageSettings(
     return 8 * keepBytes;
   }
 
+  /** The heap that bulk reads keep for reuse. */
+  long spareReadBytes() {
+    return Math.min(logCacheBytes / 16, 16 * MIB);
+  }
+
   /** See {@link Ballast}. */
   long ballastBytes() {
     return Math.min(2L * segmentBytes, 32 * MIB);

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.stream;
 
+import java.util.ArrayList;
+import com.tidewell.tideq.storage.LentRecords;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.storage.GroupStorage;
@@ -70,6 +72,17 @@ final class FaultyStorage implements GroupStorage {
   @Override
   public void read(Location location, Consumer<@Nullable LogRecord> done) {
     real.read(location, through(location, done));
+  }
+
+  @Override
+  public void borrow(List<Location> locations, Consumer<LentRecords> done) {
+    real.borrow(
+        locations,
+        lent -> {
+          var records = new ArrayList<@Nullable LogRecord>();
+          for (var at : locations) through(at, records::add).accept(lent.records().get(records.size()));
+          done.accept(new LentRecords(records, lent.giveBack()));
+        });
   }
 
   @Override

@@ -13,6 +13,11 @@ public interface DiskFile extends AutoCloseable {
   /** Gives fewer bytes only where the file ends. */
   Bytes read(long position, int bytes);
 
+  /** As the other, but the result may lie in that array, and then lasts only until its next use. */
+  default Bytes read(long position, int bytes, byte[] scratch) {
+    return read(position, bytes);
+  }
+
   void write(long position, ByteBuffer data);
 
   void sync();

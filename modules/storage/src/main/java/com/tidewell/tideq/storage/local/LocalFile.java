@@ -47,13 +47,19 @@ final class LocalFile implements DiskFile {
 
   @Override
   public Bytes read(long position, int bytes) {
+    return read(position, bytes, Bytes.EMPTY.array());
+  }
+
+  @Override
+  public Bytes read(long position, int bytes, byte[] scratch) {
     int skipped = (int) (position % unitBytes);
     long start = position - skipped;
-    var array = new byte[Math.ceilDiv(skipped + bytes, unitBytes) * unitBytes];
+    int wanted = Math.ceilDiv(skipped + bytes, unitBytes) * unitBytes;
+    byte[] array = wanted <= scratch.length ? scratch : new byte[wanted];
     int done = 0;
     // Part of a unit means that the file has ended.
-    while (done < array.length && done % unitBytes == 0) {
-      var piece = ByteBuffer.wrap(array, done, Math.min(array.length - done, MAX_READ_BYTES));
+    while (done < wanted && done % unitBytes == 0) {
+      var piece = ByteBuffer.wrap(array, done, Math.min(wanted - done, MAX_READ_BYTES));
       int count = Io.get(path, () -> readAt(start + piece.position(), piece));
       if (count < 0) break;
       done += count;
