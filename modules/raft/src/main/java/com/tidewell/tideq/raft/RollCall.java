@@ -112,15 +112,15 @@ final class RollCall {
     var batch = new ArrayList<byte[]>();
     while (previous < log.lastIndex()
         && log.window().bytesBetween(hail.lastIndex(), previous) < group.settings.inFlightBytes()) {
-      reader.fromMemory(previous + 1, new ReadAhead(), batch);
+      reader.gather(previous + 1, new ReadAhead(group, log), batch);
       if (batch.isEmpty()) return;
       var entries =
           batch.stream()
               .map(each -> Bytes.wrap(each).slice(0, Entry.size(each)).compact())
               .toList();
       group.send(node, new Tail(hail.term(), previous, entries));
-      previous += batch.size();
-      batch.clear();
+      reader.release(previous + 1, batch);
+      previous += entries.size();
     }
   }
 

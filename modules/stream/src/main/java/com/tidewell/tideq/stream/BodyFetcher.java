@@ -1,9 +1,9 @@
 package com.tidewell.tideq.stream;
 
+import org.jspecify.annotations.Nullable;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +17,11 @@ final class BodyFetcher {
   /**
    * What came of asking each replica once.
    *
-   * @param bodies those that were fetched
+   * @param onlyBody what was fetched, if just one was wanted
    * @param missing those that were neither fetched nor found to be released
    * @param lackingNodes the nodes that answered, and do not have the missing ones
    */
-  record Result(Map<BodyRef, Bytes> bodies, List<BodyRef> missing, List<Integer> lackingNodes) {}
+  record Result(@Nullable Bytes onlyBody, List<BodyRef> missing, List<Integer> lackingNodes) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(BodyFetcher.class);
 
@@ -84,13 +84,15 @@ final class BodyFetcher {
     private final Iterator<Integer> nodes;
     private final long timeoutMillis;
     private final Consumer<Result> done;
-    private final Map<BodyRef, Bytes> bodies = new HashMap<>();
+    private final boolean wantsOne;
     private final List<Integer> lackingNodes = new ArrayList<>();
     private List<BodyRef> missing;
+    private @Nullable Bytes onlyBody;
 
     Round(
         List<BodyRef> wanted, Iterator<Integer> nodes, long timeoutMillis, Consumer<Result> done) {
       this.missing = wanted;
+      this.wantsOne = wanted.size() == 1;
       this.nodes = nodes;
       this.timeoutMillis = timeoutMillis;
       this.done = done;
@@ -98,7 +100,7 @@ final class BodyFetcher {
 
     void askNext() {
       if (missing.isEmpty() || !nodes.hasNext() || context.isClosed()) {
-        done.accept(new Result(bodies, missing, lackingNodes));
+        done.accept(new Result(onlyBody, missing, lackingNodes));
         return;
       }
       // Random, so that a reply to this node's previous process matches nothing.
@@ -115,7 +117,7 @@ final class BodyFetcher {
           var ref = missing.get(i);
           var answer = answers.get(i);
           if (answer.status() == BodyMessage.Status.HERE && ref.matches(answer.body())) {
-            if (keep(ref, answer.body())) bodies.put(ref, answer.body());
+            if (keep(ref, answer.body()) && wantsOne) onlyBody = Bytes.wrap(answer.body().toArray());
             helpfulNode = node;
           } else if (answer.status() == BodyMessage.Status.RELEASED) {
             // That is committed, however far behind this replica is.

@@ -23,13 +23,15 @@ sealed interface BodyMessage extends Encodable {
     LACKING
   }
 
-  /** The body is empty unless it is {@code HERE}. */
+  /** The body is empty unless it is {@code HERE}. A decoded one is borrowed, as its message is. */
   record Answer(Status status, Bytes body) implements Encodable {
     static final Answer RELEASED = new Answer(Status.RELEASED, Bytes.EMPTY);
     static final Answer LACKING = new Answer(Status.LACKING, Bytes.EMPTY);
 
     static Answer decode(Decoder in) {
-      return new Answer(in.choice(Status.values()), in.bytes());
+      var status = in.choice(Status.values());
+      var body = in.view(in.smallNumber(), new Decoder());
+      return new Answer(status, Bytes.wrap(body.array(), body.position(), body.remaining()));
     }
 
     @Override

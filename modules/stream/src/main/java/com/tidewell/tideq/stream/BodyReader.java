@@ -69,8 +69,7 @@ final class BodyReader {
           PEER_TIMEOUT_MILLIS,
           result -> {
             repairs.remove(ref);
-            var body = result.bodies().get(ref);
-            callbacks.forEach(callback -> callback.accept(body));
+            callbacks.forEach(callback -> callback.accept(result.onlyBody()));
           });
     }
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import java.util.List;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -14,6 +15,12 @@ record BodyRef(long subject, long sequence, int bodyBytes, int checksum) impleme
     var crc = new CRC32C();
     crc.update(body.array(), body.offset(), body.length());
     return (int) crc.getValue();
+  }
+
+  static long bytesOf(List<BodyRef> refs) {
+    long bytes = 0;
+    for (var ref : refs) bytes += ref.bodyBytes;
+    return bytes;
   }
 
   static BodyRef decode(Decoder in) {

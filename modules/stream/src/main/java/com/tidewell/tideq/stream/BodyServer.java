@@ -1,14 +1,14 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.Gather;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import com.tidewell.tideq.storage.LentRecords;
+import com.tidewell.tideq.storage.Location;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Answers other replicas' requests for bodies. */
 final class BodyServer {
-  /** How many batches' worth may be in reading at a time. */
-  static final int MAX_BATCHES = 4;
-
   private final StreamContext context;
   private final Mender mender;
   private long readingBytes;
@@ -19,41 +19,61 @@ final class BodyServer {
   }
 
   void serve(int node, BodyMessage.Request request) {
-    if (readingBytes >= (long) MAX_BATCHES * context.settings().batchBytes()
+    if (readingBytes >= context.settings().servingBytes()
         || context.peers().isCongested(node)) {
       context.send(node, new BodyMessage.Reply(request.id(), List.of()));
       return;
     }
-    long bytes = request.wanted().stream().mapToLong(BodyRef::bodyBytes).sum();
-    readingBytes += bytes;
-    Consumer<List<BodyMessage.Answer>> reply =
-        answers ->
-            context.catchUp(() -> {
-              readingBytes -= bytes;
-              context.send(node, new BodyMessage.Reply(request.id(), answers));
-            });
-    context.catchUp(() -> Gather.all(request.wanted(), this::answer, reply));
+    readingBytes += BodyRef.bytesOf(request.wanted());
+    context.catchUp(() -> read(node, request));
   }
 
-  private void answer(BodyRef ref, Consumer<BodyMessage.Answer> done) {
-    if (!context.index().holds(ref)) {
-      done.accept(withoutBody(ref));
-      return;
+  private void read(int node, BodyMessage.Request request) {
+    var held = new ArrayList<BodyRef>(request.wanted().size());
+    var locations = new ArrayList<Location>(request.wanted().size());
+    for (var ref : request.wanted()) {
+      var location = locate(ref);
+      if (location == null) continue;
+      held.add(ref);
+      locations.add(location);
     }
-    // The answer does not wait for a repair, or two replicas that lack a body would wait for each
-    // other.
-    context
-        .bodies()
-        .read(
-            ref,
-            body -> {
-              if (context.isClosed()) return;
-              if (body == null) mender.unreadable(ref);
-              done.accept(
-                  body != null
-                      ? new BodyMessage.Answer(BodyMessage.Status.HERE, body)
-                      : withoutBody(ref));
-            });
+    context.storage().borrow(
+        locations, lent -> context.catchUp(() -> {
+          var answers = answer(request.wanted(), held, locations, lent);
+          if (answers == null) {
+            read(node, request);
+          } else {
+            readingBytes -= BodyRef.bytesOf(request.wanted());
+            context.send(node, new BodyMessage.Reply(request.id(), answers));
+          }
+          lent.giveBack().run();
+        }));
+  }
+
+  /** Null if a body has moved, and been freed, during its read. */
+  private @Nullable List<BodyMessage.Answer> answer(
+      List<BodyRef> wanted, List<BodyRef> held, List<Location> locations, LentRecords lent) {
+    var answers = new ArrayList<BodyMessage.Answer>(wanted.size());
+    int next = 0;
+    for (var ref : wanted) {
+      boolean wasRead = next < held.size() && held.get(next).equals(ref);
+      var from = wasRead ? locations.get(next) : null;
+      var body = wasRead ? ref.takeFrom(lent.records().get(next++)) : null;
+      if (body != null) {
+        answers.add(new BodyMessage.Answer(BodyMessage.Status.HERE, body));
+      } else if (!Objects.equals(from, locate(ref))) {
+        return null;
+      } else {
+        // The answer does not wait for the repair, or two replicas could wait for each other.
+        mender.unreadable(ref);
+        answers.add(withoutBody(ref));
+      }
+    }
+    return answers;
+  }
+
+  private @Nullable Location locate(BodyRef ref) {
+    return context.index().holds(ref) ? context.bodies().locate(ref.subject(), ref.sequence()) : null;
   }
 
   private BodyMessage.Answer withoutBody(BodyRef ref) {

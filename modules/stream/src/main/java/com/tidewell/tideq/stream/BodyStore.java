@@ -112,8 +112,8 @@ final class BodyStore {
    * once a checkpoint covers the switch, and no checkpoint passes the synced log.
    */
   void copy(long subject, long sequence, Bytes body) {
-    var location = storage.append(Bytes.EMPTY, body);
-    place(subject, sequence, location.address(), location.length());
+    long address = storage.append(body.array(), body.offset(), 0, body.length());
+    place(subject, sequence, address, GroupStorage.recordBytes(body.length()));
   }
 
   void drop(PageId id, long slots) {

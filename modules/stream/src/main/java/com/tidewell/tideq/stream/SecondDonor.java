@@ -19,7 +19,7 @@ final class SecondDonor {
   /** 0 while there is none. */
   private int node;
 
-  private int inFlight;
+  private long inFlightBytes;
   private long probeDueMillis;
 
   SecondDonor(StreamContext context, BodyFetcher fetcher, int firstDonor) {
@@ -29,11 +29,11 @@ final class SecondDonor {
   }
 
   boolean isFree() {
-    return node != 0 && inFlight < BodyServer.MAX_BATCHES && !context.peers().isCongested(node);
+    return node != 0 && inFlightBytes < context.settings().servingBytes() && !context.peers().isCongested(node);
   }
 
   boolean isIdle() {
-    return inFlight == 0;
+    return inFlightBytes == 0;
   }
 
   /** Looks for one, unless there is one, with a body that the first donor is asked for too. */
@@ -48,7 +48,7 @@ final class SecondDonor {
           List.of(ref),
           TIMEOUT_MILLIS,
           result -> {
-            if (node != 0 || result.bodies().isEmpty()) return;
+            if (node != 0 || result.onlyBody() == null) return;
             node = other;
             found.run();
           });
@@ -57,13 +57,14 @@ final class SecondDonor {
 
   /** Passes on the bodies that it did not get. */
   void fetch(List<BodyRef> batch, Consumer<List<BodyRef>> done) {
-    inFlight++;
+    long bytes = context.settings().chargeFor(batch);
+    inFlightBytes += bytes;
     fetcher.fetchOnlyFrom(
         node,
         batch,
         TIMEOUT_MILLIS,
         result -> {
-          inFlight--;
+          inFlightBytes -= bytes;
           if (!result.missing().isEmpty()) {
             node = 0;
             probeDueMillis = context.loop().nowMillis() + PROBE_EVERY_MILLIS;

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * body store, which checkpoints save, so another attempt starts with what this one got.
  */
 final class SnapshotBodies {
-  /** All that a donor reads at a time. Each takes 40 to 100 ms between busy nodes. */
-  private static final int BATCHES_IN_FLIGHT = BodyServer.MAX_BATCHES;
-
   private static final long PAUSE_MILLIS = 20;
   private static final long FIRST_TIMEOUT_MILLIS = 1_000;
   private static final long MAX_TIMEOUT_MILLIS = 16_000;
@@ -33,7 +30,7 @@ final class SnapshotBodies {
   private final Runnable done;
   private final BacklogCursor cursor = BacklogCursor.atStart();
   private @Nullable Bytes prunePosition = RowKind.LOCATIONS.key();
-  private int inFlight;
+  private long inFlightBytes;
   private boolean stepScheduled;
   private boolean ended;
 
@@ -73,17 +70,18 @@ final class SnapshotBodies {
           stepScheduled = false;
           if (!ended) step();
         };
-    context.later(delayMillis, () -> context.catchUp(step));
+    if (delayMillis == 0) context.catchUp(step);
+    else context.later(delayMillis, () -> context.catchUp(step));
   }
 
   private void step() {
     // On a full disk, bodies come no faster than the reserve was sized for.
-    if (inFlight >= BATCHES_IN_FLIGHT && (!second.isFree() || context.storage().isFull())) return;
+    if (isDonorBusy() && (!second.isFree() || context.storage().isFull())) return;
     if (pruner.isRunning()) {
       // It works from the previous snapshot, and would drop what is fetched for this one.
       stepAfter(PAUSE_MILLIS);
     } else if (cursor.isFinished()) {
-      if (inFlight > 0 || !second.isIdle()) return;
+      if (inFlightBytes > 0 || !second.isIdle()) return;
       ended = true;
       done.run();
     } else if (context.storage().isFull() && prunePosition != null) {
@@ -95,16 +93,16 @@ final class SnapshotBodies {
     } else if (context.storage().isBackedUp() || context.peers().isCongested(donorNode)) {
       stepAfter(PAUSE_MILLIS);
     } else {
-      var batch = cursor.next(snapshot, context.settings().batchBytes(), context.bodies()::lacks);
+      var batch = cursor.next(snapshot, context.settings().requestBytes(), context.bodies()::lacks);
       if (!batch.isEmpty()) begin(batch);
       stepAfter(0);
     }
   }
 
   private void begin(List<BodyRef> batch) {
-    if (inFlight < BATCHES_IN_FLIGHT) {
+    if (!isDonorBusy()) {
       askDonor(batch);
-      if (inFlight == BATCHES_IN_FLIGHT && !context.storage().isFull())
+      if (isDonorBusy() && !context.storage().isFull())
         second.probe(batch.getFirst(), this::resume);
       return;
     }
@@ -116,19 +114,24 @@ final class SnapshotBodies {
         });
   }
 
+  private boolean isDonorBusy() {
+    return inFlightBytes >= context.settings().servingBytes();
+  }
+
   private void resume() {
     if (!ended && !context.isClosed()) stepAfter(0);
   }
 
   private void askDonor(List<BodyRef> batch) {
-    inFlight++;
-    fetch(batch, FIRST_TIMEOUT_MILLIS, 0);
+    long bytes = context.settings().chargeFor(batch);
+    inFlightBytes += bytes;
+    fetch(batch, bytes, FIRST_TIMEOUT_MILLIS, 0);
   }
 
-  private void fetch(List<BodyRef> batch, long timeoutMillis, int earlierDenials) {
+  private void fetch(List<BodyRef> batch, long chargedBytes, long timeoutMillis, int earlierDenials) {
     if (ended) return;
     if (!context.hasRoomForSnapshot()) {
-      context.later(PAUSE_MILLIS, () -> fetch(batch, timeoutMillis, earlierDenials));
+      context.later(PAUSE_MILLIS, () -> fetch(batch, chargedBytes, timeoutMillis, earlierDenials));
       return;
     }
     fetcher.fetch(
@@ -142,11 +145,11 @@ final class SnapshotBodies {
           if (!missing.isEmpty() && denials < DENIALS_TO_GIVE_UP) {
             // A longer timeout each round, or a slow link would never get a batch through.
             long longer = Math.min(2 * timeoutMillis, MAX_TIMEOUT_MILLIS);
-            context.later(PAUSE_MILLIS, () -> fetch(missing, longer, denials));
+            context.later(PAUSE_MILLIS, () -> fetch(missing, chargedBytes, longer, denials));
             return;
           }
           missing.forEach(mender::missing);
-          inFlight--;
+          inFlightBytes -= chargedBytes;
           stepAfter(0);
         });
   }
