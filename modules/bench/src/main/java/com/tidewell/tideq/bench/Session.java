@@ -75,7 +75,7 @@ final class Session implements AutoCloseable {
     }
     traffic =
         new Traffic(options.seed, options.queues, options.tenants(), options.zipf, options.part);
-    client = new Client(options.threads, cluster.trust().checkingEachChainOnce());
+    client = Client.diallingApart(options.threads, cluster.trust().checkingEachChainOnce());
     bulk = caller(mainLoop(), BULK_CALLS_AT_ONCE);
   }
 

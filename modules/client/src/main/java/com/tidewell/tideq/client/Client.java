@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Client implements AutoCloseable {
   private final Trust trust;
   private final EventLoopGroup group;
+  private final @Nullable EventLoopGroup diallers;
   private final Map<EventLoop, RequestSigner> signers = new LinkedHashMap<>();
 
   /** Trusts the system's certificate authorities only. */
@@ -37,13 +38,29 @@ public final class Client implements AutoCloseable {
   }
 
   public Client(int threads, Trust trust) {
+    this(threads, trust, null);
+  }
+
+  private Client(int threads, Trust trust, @Nullable EventLoopGroup diallers) {
     this.trust = trust;
-    group =
-        new MultiThreadIoEventLoopGroup(
-            threads,
-            new DefaultThreadFactory("tideq-client", /* daemon= */ true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    this.diallers = diallers;
+    group = newGroup(threads, "tideq-client", Thread.NORM_PRIORITY);
     group.forEach(loop -> signers.put((EventLoop) loop, new RequestSigner()));
+  }
+
+  /**
+   * For one process that stands for thousands of clients, none of which is held up by another's TLS
+   * handshake. It dials on further threads, of the lowest priority.
+   */
+  public static Client diallingApart(int threads, Trust trust) {
+    return new Client(threads, trust, newGroup(threads, "tideq-dialler", Thread.MIN_PRIORITY));
+  }
+
+  private static EventLoopGroup newGroup(int threads, String name, int priority) {
+    return new MultiThreadIoEventLoopGroup(
+        threads,
+        new DefaultThreadFactory(name, /* daemon= */ true, priority),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** One loop a thread, for callers that keep their own state on the connections' threads. */
@@ -67,7 +84,7 @@ public final class Client implements AutoCloseable {
     var pipeline = new Pipeline(https ? trust.nettyContext() : null, endpoint.getHost(), port);
     var bootstrap =
         new Bootstrap()
-            .group(loop)
+            .group(https && diallers != null ? diallers.next() : loop)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(pipeline);
@@ -76,6 +93,7 @@ public final class Client implements AutoCloseable {
 
   @Override
   public void close() {
+    if (diallers != null) diallers.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 

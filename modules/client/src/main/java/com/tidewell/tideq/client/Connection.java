@@ -184,10 +184,14 @@ public final class Connection implements AutoCloseable {
   private void dropSocket() {
     var dropped = socket;
     socket = null;
-    // At the open-file limit Netty hands out a stand-in channel, which throws when closed.
-    if (dropped != null && dropped.channel.isRegistered()) {
-      dropped.channel.close();
+    if (dropped != null) {
+      dropped.close();
     }
+  }
+
+  private void onLoop(Runnable task) {
+    if (loop.inEventLoop()) task.run();
+    else loop.execute(task);
   }
 
   private void finish(Outcome outcome) {
@@ -204,28 +208,40 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  /** One TCP connection. Once it has been dropped, its late events are ignored. */
+  /**
+   * One TCP connection. It may shake hands on another loop, and then moves to this one. Once it has
+   * been dropped, its late events are ignored.
+   */
   private final class Socket implements AnswerReader.Listener {
     private final Channel channel;
     private final List<InetAddress> untried;
+    private boolean moving;
 
     Socket(Channel channel, List<InetAddress> untried) {
       this.untried = untried;
       this.channel = channel;
     }
 
+    /** One that is between loops is closed on arrival. */
+    void close() {
+      // At the open-file limit Netty hands out a stand-in channel, which throws when closed.
+      if (!moving && channel.isRegistered()) {
+        channel.close();
+      }
+    }
+
     void connected(Future<?> result, Call call) {
       if (!equals(socket)) {
+        close();
         return;
       }
       if (channel.isActive()) {
         channel.pipeline().addLast(new AnswerReader(this));
         var tls = channel.pipeline().get(SslHandler.class);
         if (tls == null) {
-          opened.run();
-          write(channel, call);
+          begin(call);
         } else {
-          tls.handshakeFuture().addListener(handshake -> secured(handshake, call));
+          tls.handshakeFuture().addListener(handshake -> onLoop(() -> secured(handshake, call)));
         }
       } else if (!untried.isEmpty()) {
         dial(call, untried);
@@ -242,18 +258,36 @@ public final class Connection implements AutoCloseable {
       if (!equals(socket)) {
         return;
       }
-      if (handshake.isSuccess()) {
-        opened.run();
-        write(channel, call);
-      } else {
+      if (!handshake.isSuccess()) {
         var cause = handshake.cause();
         fail("no TLS handshake: " + (cause.getCause() == null ? cause : cause.getCause()));
+      } else if (channel.eventLoop().equals(loop)) {
+        begin(call);
+      } else {
+        moving = true;
+        channel.deregister().addListener(_ -> loop.execute(() -> arrive(call)));
       }
+    }
+
+    private void arrive(Call call) {
+      loop.register(channel).addListener(_ -> {
+        moving = false;
+        if (!equals(socket)) close();
+        else if (channel.isActive()) begin(call);
+        else fail("connection closed");
+      });
+    }
+
+    private void begin(Call call) {
+      opened.run();
+      write(channel, call);
     }
 
     @Override
     public void answered(Outcome.Answered answer, boolean keepAlive) {
-      if (equals(socket)) {
+      if (!loop.inEventLoop()) {
+        broke("an answer came before the call");
+      } else if (equals(socket)) {
         if (!keepAlive) {
           dropSocket();
         }
@@ -263,9 +297,9 @@ public final class Connection implements AutoCloseable {
 
     @Override
     public void broke(String reason) {
-      if (equals(socket)) {
-        fail(reason);
-      }
+      onLoop(() -> {
+        if (equals(socket)) fail(reason);
+      });
     }
   }
 }

@@ -21,6 +21,12 @@ import tools.jackson.databind.json.JsonMapper;
  * stopped.
  */
 final class Generators {
+  /** The first failed call must not discard compiled code, and diallers must yield to calls. */
+  private static final String JAVA_OPTIONS =
+      "-Xms1g -Xmn500m -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
+          + " -XX:ThreadPriorityPolicy=1 -XX:JavaPriority1_To_OSPriority=5"
+          + " -XX:JavaPriority9_To_OSPriority=0";
+
   private final List<Process> parts = new ArrayList<>();
   private final Path folder;
   private final Report report;
@@ -51,7 +57,7 @@ final class Generators {
               .redirectOutput(file(part, "json").toFile())
               .redirectError(file(part, "log").toFile());
       // This also keeps from them the options that were meant for the nodes.
-      builder.environment().put("TIDEQ_JAVA_OPTS", "-Xms1g -Xmn500m");
+      builder.environment().put("TIDEQ_JAVA_OPTS", JAVA_OPTIONS);
       parts.add(builder.start());
     }
   }
