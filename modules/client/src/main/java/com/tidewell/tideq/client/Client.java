@@ -93,7 +93,8 @@ public final class Client implements AutoCloseable {
 
   @Override
   public void close() {
-    if (diallers != null) diallers.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    if (diallers != null)
+      diallers.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 

@@ -270,12 +270,13 @@ public final class Connection implements AutoCloseable {
     }
 
     private void arrive(Call call) {
-      loop.register(channel).addListener(_ -> {
-        moving = false;
-        if (!equals(socket)) close();
-        else if (channel.isActive()) begin(call);
-        else fail("connection closed");
-      });
+      loop.register(channel)
+          .addListener(_ -> {
+            moving = false;
+            if (!equals(socket)) close();
+            else if (channel.isActive()) begin(call);
+            else fail("connection closed");
+          });
     }
 
     private void begin(Call call) {

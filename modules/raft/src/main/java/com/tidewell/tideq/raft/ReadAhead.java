@@ -72,7 +72,8 @@ final class ReadAhead {
       depth = (int) Math.min(depth + 1, most);
     }
     while (pieces.size() < depth && next <= log.appliedIndex()) {
-      if (next <= log.baseIndex() || group.storage.readCached(log.window().location(next)) != null) return;
+      if (next <= log.baseIndex() || group.storage.readCached(log.window().location(next)) != null)
+        return;
       read(next, arrived);
       next = pieces.getLast().end;
     }

@@ -236,6 +236,8 @@ final class Replication {
   private void offerSnapshot(Progress follower, long neededIndex) {
     follower.enter(Mode.SNAPSHOT);
     follower.neededIndex = neededIndex;
-    group.send(follower.node, new Offer(term, neededIndex, isUrgent() && canBecomeLevel(follower)));
+    // A refusal can come before the first acknowledgement, and says nothing of the follower's disk.
+    boolean urgent = follower.incarnation != 0 && isUrgent() && canBecomeLevel(follower);
+    group.send(follower.node, new Offer(term, neededIndex, urgent));
   }
 }

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.storage;
 
-import com.tidewell.tideq.base.ArrayPool;
 import com.google.common.collect.Lists;
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import java.util.ArrayList;
@@ -57,7 +57,12 @@ final class ColdReads {
   private final LongAdder failures = new LongAdder();
 
   /** The listener hears of each failed read, on the thread that made it. */
-  ColdReads(Disk disk, long logId, LogBuffer buffer, StorageSettings settings, LongConsumer onBadSegment) {
+  ColdReads(
+      Disk disk,
+      long logId,
+      LogBuffer buffer,
+      StorageSettings settings,
+      LongConsumer onBadSegment) {
     this.onBadSegment = onBadSegment;
     this.disk = disk;
     this.logId = logId;
@@ -152,7 +157,8 @@ final class ColdReads {
   private void serve(int group, List<Request> requests, Loop loop) {
     var records = new ArrayList<@Nullable LogRecord>(requests.size());
     var locations = requests.stream().map(Request::location).toList();
-    readAll(group, locations, MIN_UNCACHED_RUN_BYTES, NO_SCRATCH, (_, record) -> records.add(record));
+    readAll(
+        group, locations, MIN_UNCACHED_RUN_BYTES, NO_SCRATCH, (_, record) -> records.add(record));
     loop.execute(() -> {
       for (int i = 0; i < requests.size(); i++) requests.get(i).done.accept(records.get(i));
     });

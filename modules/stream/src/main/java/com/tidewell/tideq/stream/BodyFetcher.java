@@ -1,6 +1,5 @@
 package com.tidewell.tideq.stream;
 
-import org.jspecify.annotations.Nullable;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -117,7 +117,8 @@ final class BodyFetcher {
           var ref = missing.get(i);
           var answer = answers.get(i);
           if (answer.status() == BodyMessage.Status.HERE && ref.matches(answer.body())) {
-            if (keep(ref, answer.body()) && wantsOne) onlyBody = Bytes.wrap(answer.body().toArray());
+            if (keep(ref, answer.body()) && wantsOne)
+              onlyBody = Bytes.wrap(answer.body().toArray());
             helpfulNode = node;
           } else if (answer.status() == BodyMessage.Status.RELEASED) {
             // That is committed, however far behind this replica is.

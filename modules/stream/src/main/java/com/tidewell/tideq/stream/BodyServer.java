@@ -1,11 +1,11 @@
 package com.tidewell.tideq.stream;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.tidewell.tideq.storage.LentRecords;
 import com.tidewell.tideq.storage.Location;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Answers other replicas' requests for bodies. */
 final class BodyServer {
@@ -19,8 +19,7 @@ final class BodyServer {
   }
 
   void serve(int node, BodyMessage.Request request) {
-    if (readingBytes >= context.settings().servingBytes()
-        || context.peers().isCongested(node)) {
+    if (readingBytes >= context.settings().servingBytes() || context.peers().isCongested(node)) {
       context.send(node, new BodyMessage.Reply(request.id(), List.of()));
       return;
     }
@@ -37,17 +36,21 @@ final class BodyServer {
       held.add(ref);
       locations.add(location);
     }
-    context.storage().borrow(
-        locations, lent -> context.catchUp(() -> {
-          var answers = answer(request.wanted(), held, locations, lent);
-          if (answers == null) {
-            read(node, request);
-          } else {
-            readingBytes -= BodyRef.bytesOf(request.wanted());
-            context.send(node, new BodyMessage.Reply(request.id(), answers));
-          }
-          lent.giveBack().run();
-        }));
+    context
+        .storage()
+        .borrow(
+            locations,
+            lent ->
+                context.catchUp(() -> {
+                  var answers = answer(request.wanted(), held, locations, lent);
+                  if (answers == null) {
+                    read(node, request);
+                  } else {
+                    readingBytes -= BodyRef.bytesOf(request.wanted());
+                    context.send(node, new BodyMessage.Reply(request.id(), answers));
+                  }
+                  lent.giveBack().run();
+                }));
   }
 
   /** Null if a body has moved, and been freed, during its read. */
@@ -73,7 +76,9 @@ final class BodyServer {
   }
 
   private @Nullable Location locate(BodyRef ref) {
-    return context.index().holds(ref) ? context.bodies().locate(ref.subject(), ref.sequence()) : null;
+    return context.index().holds(ref)
+        ? context.bodies().locate(ref.subject(), ref.sequence())
+        : null;
   }
 
   private BodyMessage.Answer withoutBody(BodyRef ref) {

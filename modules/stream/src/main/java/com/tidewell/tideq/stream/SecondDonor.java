@@ -29,7 +29,9 @@ final class SecondDonor {
   }
 
   boolean isFree() {
-    return node != 0 && inFlightBytes < context.settings().servingBytes() && !context.peers().isCongested(node);
+    return node != 0
+        && inFlightBytes < context.settings().servingBytes()
+        && !context.peers().isCongested(node);
   }
 
   boolean isIdle() {

@@ -128,7 +128,8 @@ final class SnapshotBodies {
     fetch(batch, bytes, FIRST_TIMEOUT_MILLIS, 0);
   }
 
-  private void fetch(List<BodyRef> batch, long chargedBytes, long timeoutMillis, int earlierDenials) {
+  private void fetch(
+      List<BodyRef> batch, long chargedBytes, long timeoutMillis, int earlierDenials) {
     if (ended) return;
     if (!context.hasRoomForSnapshot()) {
       context.later(PAUSE_MILLIS, () -> fetch(batch, chargedBytes, timeoutMillis, earlierDenials));

@@ -1,13 +1,13 @@
 package com.tidewell.tideq.stream;
 
-import java.util.ArrayList;
-import com.tidewell.tideq.storage.LentRecords;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.storage.GroupStorage;
+import com.tidewell.tideq.storage.LentRecords;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.LogRecord;
 import com.tidewell.tideq.storage.Pages;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +80,8 @@ final class FaultyStorage implements GroupStorage {
         locations,
         lent -> {
           var records = new ArrayList<@Nullable LogRecord>();
-          for (var at : locations) through(at, records::add).accept(lent.records().get(records.size()));
+          for (var at : locations)
+            through(at, records::add).accept(lent.records().get(records.size()));
           done.accept(new LentRecords(records, lent.giveBack()));
         });
   }

@@ -181,7 +181,8 @@ class RepairTest {
     cluster.simulation.runUntil(() -> faults.copies >= 500);
     cluster.simulation.runFor(1_000);
     // Two donors' batches may be on their way by then, each of 16 KiB or about 32 bodies.
-    assertThat(cluster.locations(away)).hasSizeBetween(500, 500 + 2 * StreamSettings.SERVED_BATCHES * 32);
+    assertThat(cluster.locations(away))
+        .hasSizeBetween(500, 500 + 2 * StreamSettings.SERVED_BATCHES * 32);
 
     cluster.nodes.powerCut(away);
     cluster.nodes.restart(away);
