@@ -148,6 +148,15 @@ public interface Directory {
   CompletableFuture<Boolean> mayHaveStored(
       long sender, long account, String name, LongFunction<List<DedupKey>> keysFor);
 
+  /**
+   * Whether a receive may hold a claim in that queue, if its owner or the caller has just been
+   * suspended. It is also true if a shard does not say at once.
+   *
+   * @param attemptFor gives its attempt in the queue with that first subject, during this call
+   */
+  CompletableFuture<Boolean> mayHaveClaimed(
+      long caller, long account, String name, LongUnaryOperator attemptFor);
+
   /** The topics that deliver to the account's queues, from that owner's entry of that name on. */
   CompletableFuture<List<Queue>> topicsDeliveringTo(
       long account, long firstOwner, String firstName, int max);

@@ -117,6 +117,28 @@ class SendToDeletedQueueTest {
   }
 
   @Test
+  void aQueueTellsWhichReceiveHasClaimedAfterItsOwnersSuspension() {
+    var key = new TenantKey("KEY", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(3, node -> node.tenants().create(new Tenant("acme", ACCOUNT), key));
+    var next = cluster.create(3, "jobs");
+    cluster.finish(cluster.call(3, next, send));
+    cluster.finish(cluster.call(3, next, new Call.Receive(1, 30, 0, 77, false)));
+
+    cluster.on(
+        3, node -> node.tenants().update("acme", old -> old.with(Tenant.State.SUSPENDED), null));
+
+    for (int laterMillis : new int[] {0, 60_000}) {
+      cluster.simulation.runFor(laterMillis);
+      assertThat(mayHaveClaimed(77)).as("after %d ms", laterMillis).isTrue();
+      assertThat(mayHaveClaimed(78)).isFalse();
+    }
+  }
+
+  private boolean mayHaveClaimed(long attempt) {
+    return cluster.on(3, node -> node.directory().mayHaveClaimed(ACCOUNT, ACCOUNT, "jobs", _ -> attempt));
+  }
+
+  @Test
   void eachOfABurstOfSendsGetsItsOwnAnswer() {
     var keys = IntStream.range(0, 200).mapToObj(i -> i % 2 == 0 ? sent : UNSENT).toList();
 

@@ -2,6 +2,8 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.gateway.encryption.MasterKey;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Payloads;
 import java.util.List;
@@ -82,6 +84,24 @@ class EncryptedQueueTest {
     assertThat(node.call("GetMessage", "{" + URL + "jobs','MessageId':'" + id + "'}").code())
         .isEqualTo("KMS.InvalidStateException");
     assertThat(handedBack()).containsExactly("1: " + Call.Change.UNREADABLE);
+  }
+
+  @Test
+  void withATimeoutOfZeroOnlyWhatTheNodeCanReadBecomesVisibleAtOnce() {
+    var settings = new GatewaySettings(TestNode.SECRET, null, 64 << 20, Integer.MAX_VALUE);
+    node = new TestNode(settings);
+    var earlier = new MasterKey(MasterKey.DEFAULT_ALIAS, Bytes.utf8("e".repeat(32)));
+    var later = new MasterKey(MasterKey.DEFAULT_ALIAS, Bytes.utf8("l".repeat(32)));
+    create("jobs", "'VisibilityTimeout':'0'");
+    for (var key : List.of(earlier, later)) {
+      settings.keyring().hold(List.of(key));
+      var _ = node.tenants.useMasterKey(key.alias(), key.id(), null);
+      send("jobs", key.id() == earlier.id() ? "a" : "b");
+    }
+
+    assertThat(bodies(receive("jobs"))).containsExactly("b");
+    assertThat(node.shards.callsOf(Call.Receive.class).getLast().visibilitySeconds()).isPositive();
+    assertThat(handedBack()).containsExactly("2: 0", "1: " + Call.Change.UNREADABLE);
   }
 
   private void tamperWith(int index) {

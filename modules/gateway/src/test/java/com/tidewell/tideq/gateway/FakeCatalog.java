@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A catalog in memory, with a node's copy of it that a test can leave behind. */
 final class FakeCatalog implements Directory, Admin {
+  /** The attempt that is said to hold a claim. */
+  long claimant;
+
   static final AccessKey TENANT = new AccessKey("TENANTKEY", "tenant-secret", 111122223333L);
   static final AccessKey STRANGER = new AccessKey("STRANGERKEY", "stranger-secret", 444455556666L);
 
@@ -203,6 +206,12 @@ final class FakeCatalog implements Directory, Admin {
                 made.high() == key.high()
                     && (AttemptTag.isDoubtful(key.attempt())
                         || AttemptTag.mayRepeat(key.attempt(), made.attempt()))));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayHaveClaimed(
+      long caller, long account, String name, LongUnaryOperator attemptFor) {
+    return completedFuture(attemptFor.applyAsLong(lastSubject) == claimant);
   }
 
   @Override

@@ -485,6 +485,20 @@ class RetriesTest {
   }
 
   @Test
+  void aSuspendedTenantsReceiveIsRefusedUnlessItsFirstCopyHasClaimed() {
+    String receive = node.request("ReceiveMessage", JOBS, attempt(BOTO, 1));
+    assertThat(node.exchange(receive).status()).isEqualTo(200);
+    var made = node.shards.callsOf(Call.Receive.class);
+    suspend();
+
+    assertThat(node.exchange(receive).status()).isEqualTo(403);
+    node.catalog.claimant = made.getFirst().attempt();
+    assertThat(node.exchange(receive).status()).isEqualTo(503);
+    assertThat(node.call("ReceiveMessage", JOBS, NO_ID).status()).isEqualTo(403);
+    assertThat(node.shards.callsOf(Call.Receive.class)).isEqualTo(made);
+  }
+
+  @Test
   void aSuspendedTenantDeletesNoQueue() {
     suspend();
 

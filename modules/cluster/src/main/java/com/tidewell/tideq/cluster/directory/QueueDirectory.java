@@ -145,15 +145,30 @@ record QueueDirectory(
       long sender, long account, String name, LongFunction<List<DedupKey>> keysFor) {
     var key = new QueueName(account, name);
     var present = routes.known(key);
-    boolean followsSuspension =
-        catalog.wasSuspendedLately(sender, loop.nowMillis())
-            || catalog.wasSuspendedLately(account, loop.nowMillis());
-    // A queue that is being changed has no route to ask by.
-    if (followsSuspension
-        && sender == account
-        && present == null
-        && catalog.tables().queues.get(key) != null) return CompletableFuture.completedFuture(true);
+    boolean followsSuspension = followsSuspension(sender, account);
+    if (followsSuspension && sender == account && isChanging(key)) return CompletableFuture.completedFuture(true);
     return sends.mayHaveStored(calls.formerQueues(key), present, followsSuspension, keysFor);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayHaveClaimed(
+      long caller, long account, String name, LongUnaryOperator attemptFor) {
+    if (!followsSuspension(caller, account)) return CompletableFuture.completedFuture(false);
+    var key = new QueueName(account, name);
+    var present = routes.known(key);
+    return present == null
+        ? CompletableFuture.completedFuture(caller == account && isChanging(key))
+        : sends.mayHaveClaimed(present, attemptFor.applyAsLong(present.parts().getFirst().subject()));
+  }
+
+  private boolean followsSuspension(long caller, long owner) {
+    return catalog.wasSuspendedLately(caller, loop.nowMillis())
+        || catalog.wasSuspendedLately(owner, loop.nowMillis());
+  }
+
+  /** Such a queue has no route to ask by. */
+  private boolean isChanging(QueueName name) {
+    return routes.known(name) == null && catalog.tables().queues.get(name) != null;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.google.common.collect.Maps;
+import java.util.Map;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import com.tidewell.tideq.api.Call;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out, from one loop, whether a send that is about to be refused repeats one that was stored.
- * The send is refused only if every part that could have it says no.
+ * After a suspension it does so for receives too. The call is refused only if every part that could have it says no.
  */
 final class SendTraces {
   private static final long BRIEF_MILLIS = 1_000;
@@ -33,7 +35,7 @@ final class SendTraces {
   /** A deleted queue is asked with version 0. */
   private record Place(Part part, long version) {}
 
-  private record Question(Multimap<Place, DedupKey> keys, CompletableFuture<Boolean> answer) {}
+  private record Question(Map<Place, Call<Reply.Found>> calls, CompletableFuture<Boolean> answer) {}
 
   private final Loop loop;
   private final Router router;
@@ -66,9 +68,18 @@ final class SendTraces {
       isTraceable &= place(FormerQueue.of(present), present.version(), keysFor, keys);
     // Before version 7 no note of a wide queue has all its parts, and no send would be refused.
     if (!isTraceable && version.isCurrent()) return CompletableFuture.completedFuture(true);
-    if (keys.isEmpty()) return CompletableFuture.completedFuture(false);
+    return enqueue(Maps.toMap(keys.keySet(), place -> new Call.FindSends(List.copyOf(keys.get(place)))));
+  }
+
+  CompletableFuture<Boolean> mayHaveClaimed(Queue queue, long attempt) {
+    var places = queue.parts().stream().map(part -> new Place(part, queue.version())).toList();
+    return enqueue(Maps.toMap(places, _ -> new Call.FindClaim(attempt, 0)));
+  }
+
+  private CompletableFuture<Boolean> enqueue(Map<Place, Call<Reply.Found>> calls) {
+    if (calls.isEmpty()) return CompletableFuture.completedFuture(false);
     if (waiting.size() == MOST_WAITING) return CompletableFuture.completedFuture(true);
-    var question = new Question(keys, new CompletableFuture<>());
+    var question = new Question(calls, new CompletableFuture<>());
     waiting.add(question);
     askWhoeverIsNext();
     return question.answer;
@@ -93,7 +104,7 @@ final class SendTraces {
   private void askWhoeverIsNext() {
     while (asking < MOST_ASKING && !waiting.isEmpty()) {
       var question = waiting.remove();
-      if (question.keys.keySet().stream().anyMatch(place -> router.hasStalled(place.part)))
+      if (question.calls.keySet().stream().anyMatch(place -> router.hasStalled(place.part)))
         question.answer.complete(true);
       else ask(question);
     }
@@ -101,12 +112,9 @@ final class SendTraces {
 
   private void ask(Question question) {
     asking++;
-    Gather.<Place, Reply>all(
-        List.copyOf(question.keys.keySet()),
-        (place, done) -> {
-          var call = new Call.FindSends(List.copyOf(question.keys.get(place)));
-          router.call(place.part, place.version, call, BRIEF_MILLIS, done);
-        },
+    Gather.<Map.Entry<Place, Call<Reply.Found>>, Reply>all(
+        question.calls.entrySet(),
+        (each, done) -> router.call(each.getKey().part, each.getKey().version, each.getValue(), BRIEF_MILLIS, done),
         replies -> {
           asking--;
           question.answer.complete(!replies.stream().allMatch(SendTraces::isNo));

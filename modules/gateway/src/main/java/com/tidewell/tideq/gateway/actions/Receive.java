@@ -2,6 +2,9 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.api.Receipt;
+import java.util.ArrayList;
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
@@ -24,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 /** ReceiveMessage. It keeps its wait and its attempt ID if its route turns out stale. */
 final class Receive extends MessageAction {
   private static final int QUEUES_OWN = -1;
+  private static final int PROVISIONAL_SECONDS = 5;
 
   private final WantedAttributes wanted;
   private int max;
@@ -37,6 +41,12 @@ final class Receive extends MessageAction {
 
   private long stamp;
   private boolean replay;
+
+  /**
+   * Whether it hides its messages until it has decrypted them, in place of a timeout of 0. Other
+   * receives would otherwise use up the count of one that this node has yet to hand back.
+   */
+  private boolean isProvisional;
 
   /** Whether it is known to be a retry, or has a name that must bring the same messages back. */
   private boolean needsEveryPart;
@@ -78,6 +88,9 @@ final class Receive extends MessageAction {
   void run(QueueRoute route) {
     var exchange = exchange();
     checkKey(route);
+    // Until a key has been chosen there is only the first, which every node has.
+    isProvisional =
+        askedSeconds() == 0 && !exchange.context().backend().tenants().masterKeysInUse().isEmpty();
     exchange.noteWait(wholeWaitMillis());
     var call = exchange.invocation();
     attempt = attemptIn(route.subject(0));
@@ -110,10 +123,31 @@ final class Receive extends MessageAction {
   }
 
   private long attemptIn(long firstSubject) {
+    return attemptIn(firstSubject, isNamed());
+  }
+
+  private long attemptIn(long firstSubject, boolean isNamed) {
     var keys = exchange().context().keys();
-    return isNamed()
+    return isNamed
         ? keys.namedReceive(firstSubject, exchange().account(), workspace.attemptId)
         : keys.unnamedReceive(firstSubject, exchange().invocation());
+  }
+
+  @Override
+  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name, boolean isGone) {
+    var exchange = exchange();
+    boolean isNamed = hasAttemptId && QueueName.isFifo(name.name());
+    if (exchange.mayHaveActed() || !(isNamed || exchange.invocation().unique()))
+      return completedFuture(false);
+    try {
+      if (isNamed) read(exchange.parse());
+      return exchange
+          .directory()
+          .mayHaveClaimed(
+              exchange.account(), name.account(), name.name(), first -> attemptIn(first, isNamed));
+    } finally {
+      if (isNamed) workspace.finishRequest();
+    }
   }
 
   /** If its retry went to the name's former queue, only that one's shard knows. */
@@ -170,6 +204,12 @@ final class Receive extends MessageAction {
     var found = workspace.messages.open(reply);
     if (found.neededBytes() > 0 || (found.count() == 0 && route.width() > 1)) {
       show(askFurther(found.neededBytes()));
+      return false;
+    }
+    if (isProvisional) {
+      var part = route.queue().parts().get(firstPart());
+      var claimed = (Reply.Messages) Reply.decode(reply);
+      show(completedFuture(new WideReceive.Found(part, claimed)));
       return false;
     }
     subject = route.subject(firstPart());
@@ -256,6 +296,10 @@ final class Receive extends MessageAction {
   }
 
   private int hideSeconds() {
+    return isProvisional ? PROVISIONAL_SECONDS : askedSeconds();
+  }
+
+  private int askedSeconds() {
     return visibilitySeconds == QUEUES_OWN ? route().visibilitySeconds() : visibilitySeconds;
   }
 
@@ -284,10 +328,34 @@ final class Receive extends MessageAction {
 
   private void show(CompletableFuture<WideReceive.Found> search) {
     await(
-        search.thenAccept(found -> {
+        search.thenCompose(this::releaseReadable).thenAccept(found -> {
           subject = found.part().subject();
           keep(found.reply().toBytes());
         }));
+  }
+
+  /** If that fails, the messages are shown all the same, and their timeouts run long. */
+  private CompletableFuture<WideReceive.Found> releaseReadable(WideReceive.Found found) {
+    if (!isProvisional) return completedFuture(found);
+    var releases = new ArrayList<Call.Change>();
+    var frame = found.reply().toBytes();
+    var message =
+        workspace.messages.open(workspace.decoder.borrow(frame.array(), frame.offset(), frame.length()));
+    while (message.next()) {
+      try {
+        workspace.messageWriter.open(message);
+        releases.add(new Call.Change(new Receipt(message.sequence(), message.claim()), 0));
+      } catch (SqsException _) {
+        if (route().isFifo()) break;
+      }
+    }
+    if (releases.isEmpty()) return completedFuture(found);
+    return exchange()
+        .context()
+        .backend()
+        .queues()
+        .call(route().queue(), found.part(), new Call.ChangeVisibility(releases))
+        .handle((_, _) -> found);
   }
 
   private void keep(Bytes reply) {

@@ -12,7 +12,7 @@ import java.util.Set;
  * Chooses between 403 and 503 for a call with an ID whose tenant was suspended lately. A proxy may
  * be repeating one that took effect before, and a 403 would deny that.
  *
- * <p>Such a call has no effect. A send gets no route, a change of the catalog ends as it makes its
+ * <p>Such a call has no effect. A send or receive gets no route, a change of the catalog ends as it makes its
  * stamp, and no other action begins.
  */
 final class SuspendedCalls {
@@ -64,10 +64,10 @@ final class SuspendedCalls {
   }
 
   private static boolean looksForTrace(Exchange exchange) {
-    return exchange.kind() == Kind.SEND || NOTED.contains(exchange.action());
+    return exchange.kind() == Kind.SEND || exchange.kind() == Kind.RECEIVE || NOTED.contains(exchange.action());
   }
 
-  /** A worker must learn that it is shut out, and what a receive has claimed comes back unasked. */
+  /** A worker must learn that it is shut out, so only its trace puts a receive in doubt. */
   private static boolean mayHaveWritten(Exchange exchange) {
     return exchange.kind() != Kind.RECEIVE
         && !exchange.onlyLooks()
