@@ -319,8 +319,13 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** One move, with the numbers that the target said it gave the message. 0 is "not known". */
   record Sought(long number, long sequence, long serial) {}
 
-  /** Asks a shard, under any subject, for the next moves that it has taken from another. */
-  record ListMoves(int sourceShard, long afterSource, long afterTarget, long afterNumber)
+  /**
+   * Asks a shard, under any subject, for the next moves that it has taken from another.
+   *
+   * @param areLost asks for those that only its state store still knows. They come by target and
+   *     sequence number there, which takes the place of the move's number.
+   */
+  record ListMoves(int sourceShard, boolean areLost, long afterSource, long afterTarget, long afterNumber)
       implements Call<Reply.TakenMoves> {}
 
   /**

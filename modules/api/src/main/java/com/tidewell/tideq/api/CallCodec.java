@@ -110,7 +110,7 @@ final class CallCodec {
                       to.number(move.number()).number(move.sequence()).number(move.serial()));
       case Call.ListMoves list ->
           CallHead.write(out, CallKind.LIST_MOVES)
-              .number(list.sourceShard())
+              .number(list.sourceShard()).bool(list.areLost())
               .number(list.afterSource())
               .number(list.afterTarget())
               .number(list.afterNumber());
@@ -198,7 +198,7 @@ final class CallCodec {
               in.number(),
               in.list(from -> new Call.Sought(from.number(), from.number(), from.number())));
       case LIST_MOVES ->
-          new Call.ListMoves(in.smallNumber(), in.number(), in.number(), in.number());
+          new Call.ListMoves(in.smallNumber(), in.bool(), in.number(), in.number(), in.number());
       case REPEAT_MOVES -> new Call.RepeatMoves(in.smallNumber(), in.number());
       case FIND_MOVE_FLOOR -> new Call.FindMoveFloor();
     };

@@ -45,7 +45,7 @@ class CodecTest {
             Long.MAX_VALUE,
             List.of(new Call.Moved(8, -7, BODY))),
         new Call.FindMoves(PART, 1, List.of(new Call.Sought(2, 3, 4))),
-        new Call.ListMoves(1, 2, 3, 4),
+        new Call.ListMoves(1, true, 2, 3, 4),
         new Call.RepeatMoves(1, 2),
         new Call.FindMoveFloor(),
         new Call.ListBacklogs(),

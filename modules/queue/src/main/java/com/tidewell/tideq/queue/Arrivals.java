@@ -55,14 +55,14 @@ final class Arrivals {
         exchange,
         call.owner(),
         () -> prepare(exchange, call, expect),
-        () -> answer(exchange, none));
+        () -> answer(exchange, call, none));
   }
 
   private void appended(Exchange exchange, Call.Move call, List<StreamOutcome> outcomes) {
-    var reply = reply(stream, outcomes.stream().map(each -> arrival(exchange, each)).toList());
+    var arrivals = outcomes.stream().map(each -> arrival(exchange, each)).toList();
     shard
         .strandedLeases()
-        .arrived(exchange.subject(), call.messages(), () -> exchange.answer(reply));
+        .arrived(exchange.subject(), call.messages(), () -> answer(exchange, call, arrivals));
   }
 
   /**
@@ -147,8 +147,8 @@ final class Arrivals {
     }
   }
 
-  private void answer(Exchange exchange, List<Arrival> arrivals) {
-    exchange.answer(reply(stream, arrivals));
+  private void answer(Exchange exchange, Call.Move call, List<Arrival> arrivals) {
+    new Relay(shard, exchange, arrivals).answer(call.messages());
   }
 
   static Reply.Moves reply(Stream stream, List<Arrival> arrivals) {

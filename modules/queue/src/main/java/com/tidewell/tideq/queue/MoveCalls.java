@@ -61,6 +61,16 @@ final class MoveCalls {
                     : reply));
   }
 
+  /** For a {@link Relay}. The numbers are old ones, which a floor may have passed. */
+  void passOn(long subject, Part target, List<Call.Moved> messages, Consumer<Reply> done) {
+    var owner = stores.profile(subject).owner();
+    var source = new Part(shard, subject);
+    call(
+        target,
+        new Call.Move(owner, source, Standings.AFTER_EVERY_FLOOR, Long.MAX_VALUE, messages),
+        done);
+  }
+
   void find(long subject, List<Move> moves, Consumer<Reply> done) {
     var first = moves.getFirst().record();
     var sought = moves.stream().map(move -> sought(subject, move)).toList();
@@ -95,7 +105,7 @@ final class MoveCalls {
 
   private Call.Sought sought(long subject, Move move) {
     var arrival = move.record().arrival();
-    return new Call.Sought(number(subject, move), arrival.sequence(), arrival.serial());
+    return new Call.Sought(number(subject, move.sequence(), move.record()), arrival.sequence(), arrival.serial());
   }
 
   /** The profile outlives the queue's deletion. It has no owner until the upgrade is finalized. */
@@ -108,30 +118,30 @@ final class MoveCalls {
     return stores.stream().replica().lossesAccepted();
   }
 
-  private long number(long subject, Move move) {
-    return move.record().isFormerMove()
-        ? move.record().revision()
-        : stores.stream().serial(subject, move.sequence());
+  private long number(long subject, long sequence, MessageRecord record) {
+    return record.isFormerMove() ? record.revision() : stores.stream().serial(subject, sequence);
   }
 
   private Call.Moved pack(long subject, Move move, Bytes body) {
-    var entry = move.entry();
-    var record = move.record();
-    var envelope = Envelope.open(entry.tag(), body);
+    return pack(subject, move.sequence(), move.entry().tag(), move.record(), body);
+  }
+
+  Call.Moved pack(long subject, long sequence, long oldTag, MessageRecord record, Bytes body) {
+    var envelope = Envelope.open(oldTag, body);
     var next =
         record.isRedrive()
             ? envelope.redriven(stores.loop().wallMillis())
             : envelope.deadLettered(
                 new Part(shard, subject),
                 sourceName(subject),
-                stores.stream().serial(subject, entry.sequence()),
+                stores.stream().serial(subject, sequence),
                 record);
     var origin = next.origin();
     long tag =
         origin == null
-            ? Tag.ofRedriven(entry.tag())
-            : Tag.ofDeadLetter(entry.tag(), origin, record.allReceives());
-    long number = number(subject, move);
+            ? Tag.ofRedriven(oldTag)
+            : Tag.ofDeadLetter(oldTag, origin, record.allReceives());
+    long number = number(subject, sequence, record);
     if (!record.isFormerMove())
       next = next.movedBy(MoveId.after(envelope.move(), new Part(shard, subject), number));
     return new Call.Moved(number, tag, next.toBody());

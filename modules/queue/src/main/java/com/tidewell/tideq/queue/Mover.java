@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Mover {
   private static final long RETRY_MILLIS = 1000;
+  private static final long RESUME_POLL_MILLIS = 20;
 
   /** A batch leaves within this of a quorum's word that its sender leads, or not at all. */
   private static final long CONFIRMED_MILLIS = 1_000;
@@ -85,13 +86,20 @@ final class Mover {
   private final Views views;
   private final MoveCalls calls;
   private final MoveMemory memory;
+  private final MovePauses pauses;
   private final Map<Way, Lane> lanes = new HashMap<>();
+  private long inheritedTerm;
 
   Mover(Stores stores, Views views, MoveCalls calls, MoveMemory memory) {
     this.stores = stores;
     this.views = views;
     this.calls = calls;
     this.memory = memory;
+    pauses = new MovePauses(stores);
+  }
+
+  MoveCalls calls() {
+    return calls;
   }
 
   void notice(QueueView view) {
@@ -99,12 +107,13 @@ final class Mover {
     if (departures != null) departures.targets().forEach(target -> laneTo(view, target));
   }
 
-  /** An earlier leader may have sent each target its first batch. */
+  /** An earlier leader may have sent each target its first batch, unless it had paused. */
   void inherit(QueueView view) {
+    inheritedTerm = term();
     var departures = view.departures();
     if (departures == null) return;
     for (var target : departures.targets())
-      laneTo(view, target).sentThrough = departures.revisionAt(target, BatchLimit.MOST);
+      laneTo(view, target).sentThrough = Math.min(departures.revisionAt(target, BatchLimit.MOST), pauses.sentThrough(target.shard()));
   }
 
   /** Those moves are still made if their target answers, and else are given up. */
@@ -194,7 +203,8 @@ final class Mover {
 
   /** Bodies that waited for a target that is down would hold up the moves to all others. */
   private void seekMemory(Lane lane, List<Move> moves) {
-    boolean doubtful = lane.failing || memory.isSilent(lane.target.shard());
+    int shard = lane.target.shard();
+    boolean doubtful = lane.failing || memory.isSilent(shard) || !pauses.isOpen(shard);
     if (moves.isEmpty()) {
       retryLater(lane);
     } else if (!doubtful && lane.memory.takeSpare(Move.bodyBytes(moves))) {
@@ -242,6 +252,11 @@ final class Mover {
         lane,
         moves,
         () -> {
+          if (!pauses.isOpen(lane.target.shard())) {
+            pauses.resume(lane.target.shard());
+            stores.loop().schedule(RESUME_POLL_MILLIS, () -> step(lane));
+            return;
+          }
           long term = term();
           long sentBefore = lane.sentThrough;
           lane.sentThrough = Math.max(sentBefore, moves.getLast().record().revision());
@@ -412,6 +427,20 @@ final class Mover {
   private void retryAfter(Lane lane, long millis) {
     lane.memory.set(0);
     lane.failing = true;
+    pauseIfSilent(lane.target.shard());
     stores.loop().schedule(millis, () -> step(lane));
+  }
+
+  /** Only once every queue's moves have been inherited do the lanes know all that was sent. */
+  private void pauseIfSilent(int shard) {
+    // A leader of version 6 would send in spite of a pause.
+    if (!stores.isLeader()
+        || !stores.version().isCurrent()
+        || inheritedTerm != term()
+        || !views.areAllLoaded()
+        || !memory.isSilent(shard)
+        || !pauses.isOpen(shard)) return;
+    var toShard = lanes.values().stream().filter(lane -> lane.target.shard() == shard);
+    pauses.pause(shard, toShard.mapToLong(lane -> lane.sentThrough).max().orElse(0));
   }
 }

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * Completes the moves that a loss has undone at this shard, in two steps.
  *
  * <ol>
- *   <li>Every shard lists the moves that it has taken from this one. Those whose messages the
+ *   <li>Every shard lists the moves that it has taken from this one, and then those of which it has only
+ *       {@link StrandedLeases}. Those whose messages the
  *       survivor has as live are marked as moved again.
  *   <li>Every shard repeats its moves to this one, but for the messages that had moved on.
  * </ol>
@@ -164,7 +165,7 @@ final class Recall {
       areMovesComing = false;
       askEach(
           unlisted,
-          (other, heard) -> listFrom(other, null, heard),
+          (other, heard) -> list(other, firstPage(/* areLost= */ false), heard),
           () -> {
             isListing = false;
             askEach(owing, this::askToRepeat, this::endRound);
@@ -241,11 +242,16 @@ final class Recall {
               });
     }
 
-    private void listFrom(int other, Reply.@Nullable TakenMove last, Consumer<Boolean> heard) {
-      var call =
-          last == null
-              ? new Call.ListMoves(ownShard(), 0, 0, 0)
-              : new Call.ListMoves(ownShard(), last.source(), last.target(), last.number());
+    private Call.ListMoves firstPage(boolean areLost) {
+      return new Call.ListMoves(ownShard(), areLost, 0, 0, 0);
+    }
+
+    private Call.ListMoves pageAfter(Reply.TakenMove last, boolean areLost) {
+      long number = areLost ? last.arrival().sequence() : last.number();
+      return new Call.ListMoves(ownShard(), areLost, last.source(), last.target(), number);
+    }
+
+    private void list(int other, Call.ListMoves call, Consumer<Boolean> heard) {
       shard
           .courier()
           .call(
@@ -253,18 +259,20 @@ final class Recall {
               call,
               reply -> {
                 if (isOver() || !(reply instanceof Reply.TakenMoves page)) heard.accept(false);
-                else if (page.moves().isEmpty()) heard.accept(true);
-                else take(other, page, heard);
+                else if (!page.moves().isEmpty()) take(other, call.areLost(), page, heard);
+                else if (call.areLost()) heard.accept(true);
+                else list(other, firstPage(/* areLost= */ true), heard);
               });
     }
 
-    private void take(int other, Reply.TakenMoves page, Consumer<Boolean> heard) {
+    private void take(int other, boolean areLost, Reply.TakenMoves page, Consumer<Boolean> heard) {
+      long lossesSurvived = areLost ? 0 : page.losses();
       Gather.<Reply.TakenMove, Boolean>all(
           page.moves(),
-          (move, marked) -> markMoved(other, move, page.losses(), marked),
+          (move, marked) -> markMoved(other, move, lossesSurvived, marked),
           marked -> {
             if (isOver()) heard.accept(false);
-            else if (!marked.contains(false)) listFrom(other, page.moves().getLast(), heard);
+            else if (!marked.contains(false)) list(other, pageAfter(page.moves().getLast(), areLost), heard);
             else
               stores
                   .loop()
@@ -272,7 +280,7 @@ final class Recall {
                       POLL_MILLIS,
                       () -> {
                         if (isOver()) heard.accept(false);
-                        else take(other, page, heard);
+                        else take(other, areLost, page, heard);
                       });
           });
     }

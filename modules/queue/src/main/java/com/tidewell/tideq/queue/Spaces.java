@@ -41,6 +41,11 @@ final class Spaces {
     return OWN_FLOOR_KEY + targetSubject;
   }
 
+  /** In {@link #SHARD}: see {@link MovePauses}. */
+  static long pauseKey(int targetShard) {
+    return (1L << 32) + targetShard;
+  }
+
   /** See {@link FormerLineage}. */
   static long stretchKey(int generation, long lastSequence) {
     return ((long) generation << 48) + lastSequence;

@@ -1,5 +1,9 @@
 package com.tidewell.tideq.queue;
 
+import static java.util.stream.Stream.iterate;
+
+import java.util.Objects;
+import java.util.Arrays;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
@@ -23,7 +27,7 @@ final class Standings {
   private static final int LISTED_MOVES = 1024;
 
   /** A floor may have passed a move that a loss undid, so none counts for a forwarded one. */
-  private static final long AFTER_EVERY_FLOOR = Long.MAX_VALUE;
+  static final long AFTER_EVERY_FLOOR = Long.MAX_VALUE;
 
   /** A lost message: its place in the call, its move to this shard, and its next move. */
   private record Forward(int index, Call.Sought lost, Call.Sought move) {}
@@ -105,16 +109,18 @@ final class Standings {
               if (reply instanceof Reply.Moves found) {
                 for (int i = 0; i < forwards.size(); i++) {
                   var lost = forwards.get(i).lost;
-                  var stage = found.arrivals().get(i);
                   arrivals.set(
                       forwards.get(i).index,
-                      stage.isAbsent() || stage.isSettled()
-                          ? stage
-                          : Arrival.taken(lost.sequence(), lost.serial()));
+                      asItsNext(found.arrivals().get(i), lost.sequence(), lost.serial()));
                 }
               }
               heard.accept(reply instanceof Reply.Moves);
             });
+  }
+
+  /** How a move stands whose message had those numbers here, given how its next one does. */
+  static Arrival asItsNext(Arrival next, long sequence, long serial) {
+    return next.isAbsent() || next.isSettled() ? next : Arrival.taken(sequence, serial);
   }
 
   private Arrival standing(Inbox.Channel channel, long sourceLosses, Call.Sought move) {
@@ -160,13 +166,39 @@ final class Standings {
   }
 
   private void answerPage(Exchange exchange, Call.ListMoves call) {
-    if (!shard.leads()) {
+    boolean needsViews = call.areLost() && stream.replica().lossesAccepted() > 0;
+    if (!shard.leads() || (needsViews && !shard.views().areAllLoaded())) {
       exchange.retry();
       return;
     }
+    var moves = call.areLost() ? lostMoves(call) : heldMoves(call);
+    exchange.answer(new Reply.TakenMoves(moves, stream.replica().lossesAccepted()));
+  }
+
+  private List<Reply.TakenMove> lostMoves(Call.ListMoves call) {
+    if (stream.losses() == 0) return List.of();
+    return Arrays.stream(shard.views().loadedSubjects())
+        .filter(subject -> subject >= call.afterTarget())
+        .sorted()
+        .mapToObj(subject ->
+            StrandedLease.after(stores, subject, subject == call.afterTarget() ? call.afterNumber() : 0))
+        .flatMap(first ->
+            iterate(first, Objects::nonNull, note -> StrandedLease.after(stores, note.subject(), note.sequence())))
+        .filter(note -> note.isWaiting() && note.move().source().shard() == call.sourceShard())
+        .limit(LISTED_MOVES)
+        .map(note ->
+            new Reply.TakenMove(
+                note.move().source().subject(),
+                note.subject(),
+                note.move().number(),
+                Arrival.taken(note.sequence(), stream.serial(note.subject(), note.sequence())),
+                !Tag.isDeadLetter(note.lease().tag())))
+        .toList();
+  }
+
+  private List<Reply.TakenMove> heldMoves(Call.ListMoves call) {
     var after = new Inbox.Channel(call.sourceShard(), call.afterSource(), call.afterTarget());
-    var moves =
-        stream.inbox().rowsAfter(after, call.afterNumber(), LISTED_MOVES).stream()
+    return stream.inbox().rowsAfter(after, call.afterNumber(), LISTED_MOVES).stream()
             .filter(row -> row.channel().group() == call.sourceShard())
             .map(row ->
                 new Reply.TakenMove(
@@ -175,7 +207,6 @@ final class Standings {
                     row.number(),
                     standing(row),
                     !Tag.isDeadLetter(row.tag())))
-            .toList();
-    exchange.answer(new Reply.TakenMoves(moves, stream.replica().lossesAccepted()));
+.toList();
   }
 }

@@ -154,7 +154,8 @@ final class StrandedLeases {
       Gather.<StrandedLease, Boolean>all(
           nextNotes(),
           (note, ended) -> {
-            if (isDropped || hasServed(note))
+            boolean mayBeRelayed = note.isWaiting() && note.lease().isMoving();
+            if ((isDropped && !mayBeRelayed) || hasServed(note))
               note.remove(stores, WriteListener.of(_ -> ended.accept(true)));
             else if (note.isWaiting()) carry(note, () -> ended.accept(true));
             else ended.accept(true);

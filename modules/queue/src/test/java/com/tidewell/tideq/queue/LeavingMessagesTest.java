@@ -80,6 +80,36 @@ class LeavingMessagesTest {
   }
 
   @Test
+  void newLeadersShowALetterThatNeverLeft() {
+    shards.courierIsCut = true;
+    beginAMove("waits");
+    shards.simulation.runFor(2_000);
+
+    for (int i = 0; i < 2; i++) {
+      shards.failOver(0);
+      assertThat(first.reply(new Call.Count())).isInstanceOf(Reply.Counts.class);
+      assertThat(first.tally()).isEqualTo(new Tally(0, 1, 0));
+    }
+  }
+
+  @Test
+  void newLeaderDoubtsALetterThatLeftOnceItsTargetWasBack() {
+    shards.courierIsCut = true;
+    beginAMoveWhoseReplyIsLost();
+    shards.simulation.runFor(2_000);
+    shards.courierIsCut = false;
+    shards.simulation.runFor(2_000);
+    assertThat(second.drain()).containsExactly("round");
+    shards.courierIsCut = true;
+
+    for (int i = 0; i < 2; i++) {
+      shards.failOver(0);
+      assertThat(first.reply(new Call.Count())).isEqualTo(UNAVAILABLE);
+      shards.simulation.runFor(5_000);
+    }
+  }
+
+  @Test
   void messageThatComesRoundACycleBeforeItsMoveHasEndedIsListedOnce() {
     second.deadLetterTo(first.part, 1);
     beginAMoveWhoseReplyIsLost();
