@@ -33,12 +33,20 @@ Two more followed from reading, and each was shown by a test first:
 - **If B had been deleted, the message was lost too.** B refused it, and A gave it up. Now B says which messages went with it, and A takes the others back. Having B pass the body on to C was dropped on paper: the inner call could wait for credit that the outer one holds.
 - **A deleted message came again if its source had never heard of the arrival,** since the question needs the old number. Finished records now name their moves too.
 
+## A deleted queue, and a loss on both sides
+
+Taking the message back was not enough: it lacked its lease from C, and a purged or deleted A had no place for it. So B passes it on after all (`Relay`), by the stranded record that names C.
+The fear for credit is met by refusing the outer call after a second, which frees it. Sending A straight to C was dropped on paper, since A would need B's way of moving and the trail in a new kind of record.
+
+If the source lost the move too, only the target's stranded records knew of it. The recall now lists those after the inbox's rows, and the source marks them as moved. The existing repair does the rest.
+They have their own cursor, since merging them into the inbox's order would read them all for each page. Without these two fixes, all nine new cases failed.
+
 ## Open
 
-These are from reading, and have no test.
+A message that moved from A to B to C can be doubled in two ways. Neither is a limit, since C's inbox has the row.
 
-- A message that A takes back lacks the lease that it had in C. It is still lost if A has been purged or deleted as well.
-- If the source's shard loses the move in an accepted loss of its own, while the target's loses the arrival, the message is live in its source. A lease or a delete that only the target knows of does not hold there.
+- B's survivor missed both moves in both stores, and a replica of C is behind. The recall remembers only settled moves, so A sends it to B again. This has a test. The fix needs a stored record in B that leads to C.
+- From reading: A never heard of the arrival, or lost the move, so nobody has the message's serial number in B. B guesses it from its last epoch, or moves it under a new one, and C can take it twice.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A suspended tenant's unmarked repeat is refused though it took effect
 
-**Fixed** for a call with an invocation ID, but for a receive. With no ID it is a [limit](../docs/guarantees.md#retries). A numbered retry gets 503, as it should.
+**Fixed** for a call with an invocation ID, but for a receive whose claim is no longer indexed. With no ID it is a [limit](../docs/guarantees.md#retries). A numbered retry gets 503, as it should.
 
 **Found by** a review of the manual, which called all of it a limit and had no proof.
 
@@ -27,7 +27,8 @@ Only the last was built.
 | Look for every call's trace | Deletes, changes of visibility, purges and move tasks would each need a new call to their shard that only looks. |
 | **Sends and changes of the catalog look for their traces, and other writes get 503** | Chosen, for 2,115 s after the suspension. Those look-ups were there. A tenant that can receive nothing soon has nothing to delete. |
 
-**What is left.** A receive still gets 403, so that workers learn why they are idle. If it is a repeat, its first copy's messages stay hidden for one timeout, and their receive counts have risen.
+**Receives** at first kept their 403, so that workers would learn why they were idle. They now ask each part for their attempt's claim, with the call that a wide queue's retry already had, and get 503 only if there is one or a part is silent.
+A doubtful ID names no attempt, since a fork's new receive is the same bytes. A claim that has been replaced or ended leaves no trace, like a first copy that never came. One can also be missed after five minutes, or past its tenant's share of memory, as for any replay.
 
 **Cost.** Meanwhile each send with an ID asks its shard, 8 at a time on a loop, and those past 256 in line get 503. A node that starts cannot tell a suspension's age, and begins the count again.
 

@@ -32,13 +32,13 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
-- [A source with a new leader refuses counts while its dead letters' shard is down, even for moves that it never sent](tests-changed-after-failing.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
-- [With a visibility timeout of 0, a node that lacks a key makes dead letters](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A cluster that grows from one node acknowledges on one disk until the second has caught up](one-voter.md#a-cluster-that-grows-from-one-node)
-- [Two lost moves through a deleted queue, or a loss on both sides of a move, can still cost a lease or the message](bug-lost-arrival-lost-its-lease.md#open)
+- [After `accept-loss`, a message that had moved twice can be in two queues](bug-lost-arrival-lost-its-lease.md#open)
+- [A lost move from before the upgrade can bring back a recent purge, or give a FIFO group two workers](bug-former-moves-were-lost.md#open)
+- [A suspended tenant's repeated receive can miss its claim after five minutes, or past its share of memory](bug-suspended-tenants-repeat.md)
+- [With a visibility timeout of 0 and no added key, a payload that was altered on disk can become a dead letter](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
-- [A suspended tenant's unmarked repeat is refused though it took effect](bug-suspended-tenants-repeat.md)
 
 ## Limits
 
@@ -55,9 +55,10 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
-- [A late receive claimed jobs for nobody](bug-late-receive-claimed-for-nobody.md)
-- [A late packet from a restarted node failed a call in a sound cluster](bug-late-first-frame-makes-a-gap.md)
-- [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
+- [Two lost moves through a deleted queue, or a loss on both sides of a move, cost a lease or the message](bug-lost-arrival-lost-its-lease.md#a-deleted-queue-and-a-loss-on-both-sides)
+- [A source with a new leader refused counts for moves that it had never sent](bug-deleted-letter-shown-by-source.md)
+- [With a visibility timeout of 0, a node that lacked a key made dead letters](encryption-at-rest.md#a-receive-that-cannot-decrypt)
+- [A suspended tenant's unmarked repeat was refused though it took effect](bug-suspended-tenants-repeat.md)
 - [After a flood of changes, a retry undid a newer one](bug-flood-forgot-a-change.md)
 - [After a full survivor's recovery, a moved message came again after its delete, or was in two queues](breaking-the-recovery.md#fixed)
 - [A copy of a cluster talked to the original](bug-copy-reaches-original.md)

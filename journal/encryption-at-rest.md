@@ -48,8 +48,10 @@ The main job stores about 2,300 bytes, so it should pay about 4 µs a message. T
 The shard claims before the gateway decrypts. The gateway therefore hands the claim back, with one of two negative timeouts, and the shard lowers the count under a new claim.
 One mechanism thus covers a missing key and a changed payload. A node that lacks the key in use refuses before it claims.
 
-It leaves a race: with a visibility timeout of 0, other receives come before the claim is back. Three workers on a node without the key made dead letters of five messages in five.
-To close it for missing keys, a receive would carry its node's key IDs, and the shard would claim only those. That was not built.
+It left a race: with a visibility timeout of 0, other receives come before the claim is back. Three workers on a node without the key made dead letters of five messages in five.
+A receive could carry its node's key IDs, but that changes every receive's frame, and has the shard read payloads. Waiting until a node has met an unreadable message misses the first ones.
+So once any key has been chosen, a receive with a timeout of 0 claims for 5 s, and releases what it can read before it answers. Only those receives pay, with one more write and a second decryption.
+Before that every node has the only key, and just a payload that was altered on disk still meets the race. The fix has a test at the gateway, and was not run on real processes.
 
 ## What the first version got wrong
 
@@ -90,7 +92,6 @@ It found three faults, each of which was mended and tried again:
 
 What remains:
 
-- With a visibility timeout of 0 and `maxReceiveCount` 2, three pollers on a node that lacked the key made dead letters of 5 of 5 messages. They can be redriven.
 - A worker that waited 1 s after each error did not reach 5 readable messages behind 200 unreadable ones in 30 s.
 - In a new cluster that is restored from a backup without `master-keys`, a queue that names an alias refuses sends, and `tideq status` does not say so.
 - A payload's key is bound to the account in its header, which is not compared with its queue's. So someone who can write to `data/` can move a message to another tenant.

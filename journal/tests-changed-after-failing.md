@@ -434,6 +434,7 @@ That one is in the tree. It changed the draws, and seed 3000032 then [showed a b
 
 `UndoneMovesTest` demanded that the receipt of a lost arrival be refused, since its message came again as visible. That was [the bug](bug-lost-arrival-lost-its-lease.md).
 Its replacement demands that the message stay hidden, that the receipt delete it, and that it stay deleted.
+A second reader, a model, found it as strict. It has the same four cases, and still accounts for each message once: ten by the count and their receipts, two by their bodies. Its neighbour demands that a replaced receipt be refused.
 
 ## Scripts that look for a body on disk
 
@@ -443,7 +444,8 @@ With encryption on by default they cannot set themselves up. They pass with `Sqs
 ## A test that demanded a forgotten call
 
 `RetriedChangeTest.anotherAccountsFloodOfChangesPushesOutOnlyItsOwnNotes` ended by demanding that the flood's first call be made again, which was [the bug](bug-flood-forgot-a-change.md).
-It now runs twice: unchanged on a cluster that is not finalized, and on a current one, where that call must be remembered. Nobody but its author has judged the change yet.
+It now runs twice: unchanged on a cluster that is not finalized, and on a current one, where that call must be remembered.
+A second reader, a model, found it as strict: the flood and every other assertion are unchanged, and the new one is an equality.
 
 ## A recorded tag that fair queues changed
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Reply;
@@ -95,6 +96,24 @@ class UndoneFormerMovesTest extends LostShardScenario {
   }
 
   @Test
+  @KnownBug("A recent purge can return after a loss undoes a move from before the upgrade")
+  void earlierMessagesThatWereJustPurgedStayPurged() {
+    var source = create(0, "source", TestCluster.SETTINGS);
+    var target = create(0, "target", TestCluster.SETTINGS);
+    send(source, 10, 900, " is cancelled");
+    send(source, 10);
+    link(source, target);
+    starveStreams();
+    failAll(source);
+    awaitVisible(target, 10);
+    purge(source);
+
+    loseTheOthersAndFinalize();
+
+    assertThat(serials(source)).hasSize(10);
+  }
+
+  @Test
   void recordsThatWereRetiredBehindALeaseDoNotHideThem() {
     var source = create(0, "source", TestCluster.SETTINGS);
     var target = create(0, "target", TestCluster.SETTINGS);
@@ -130,6 +149,25 @@ class UndoneFormerMovesTest extends LostShardScenario {
         .map(message -> message.payload().asUtf8())
         .isEqualTo(jobs.subList(0, 10));
     assertThat(delete(source, held.getFirst())).isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
+  @KnownBug("A FIFO group can have two workers after a loss undoes a move from before the upgrade")
+  void fifoGroupThatAWorkerHoldsGetsNoSecondOne() {
+    var fifo = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);
+    var source = create(0, "source", fifo);
+    var target = create(0, "target", fifo);
+    send(source, 2);
+    link(source, target);
+    starveStreams();
+    receive(source, 1, 0);
+    receive(source, 1, 3_600);
+    awaitVisible(target, 1);
+    receive(source, 1, 3_600);
+
+    loseTheOthersAndFinalize();
+
+    assertThat(receive(source, 10, 30)).isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
@@ -318,6 +319,59 @@ class UndoneMovesTest extends LostShardScenario {
     assertThat(drain(lost)).isEqualTo(jobs.subList(10, 20));
   }
 
+  @ParameterizedTest
+  @CsvSource({"kept,true", "purged,true", "deleted,true", "kept,false", "deleted,false"})
+  void deletedQueuesPassOnWhatHadLeftThem(String sourceIs, boolean isSourceLostToo) {
+    var source = isSourceLostToo ? neighbour("source") : healthy;
+    var middles = isSourceLostToo ? List.of(neighbour()) : List.of(neighbour(), neighbour("next"));
+    var jobs = send(source, 20);
+    fallBehind(Behind.STREAM);
+    move(source, middles.getFirst(), /* isRedrive= */ false, 20);
+    if (middles.size() > 1) move(middles.getFirst(), middles.getLast(), /* isRedrive= */ false, 20);
+    move(middles.getLast(), lost, /* isRedrive= */ true, 20);
+    var held = receive(lost, 10, 3_600);
+    middles.forEach(this::deleteQueue);
+    if (sourceIs.equals("purged")) purge(source);
+    if (sourceIs.equals("deleted")) deleteQueue(source);
+    cluster.simulation.runFor(30_000);
+
+    loseTheOthersAndRecover();
+    cluster.simulation.runFor(2 * UNTIL_RETIRED_MILLIS);
+
+    assertThat(drain(lost)).isEqualTo(jobs.subList(10, 20));
+    assertThat(held).extracting(message -> delete(lost, message)).containsOnly(Verdict.OK);
+    if (!sourceIs.equals("deleted")) assertThat(drain(source)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,true", "1,true", "0,false", "1,false"})
+  void leasesAndDeletesHoldThoughBothSidesLoseTheMove(int acceptedFirst, boolean isRedrive) {
+    cluster = new TestCluster(71, 3, 2);
+    var source = queueOn(0, "source", TestCluster.SETTINGS);
+    var target = neighbour();
+    var jobs = send(source, 20);
+    starveNodeOne(Groups.state(0), Groups.stream(SHARD));
+    move(source, target, isRedrive, 20);
+    receive(target, 5, 30).forEach(message -> delete(target, message));
+    var held = receive(target, 5, 3_600);
+    cluster.simulation.runFor(200);
+    cluster.wipe(2);
+    cluster.wipe(3);
+    cluster.feedAll();
+    cluster.start(2, 3);
+    cluster.simulation.runFor(15_000);
+
+    for (int shard : List.of(Groups.CATALOG_SHARD, acceptedFirst, 1 - acceptedFirst)) {
+      cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
+      cluster.simulation.runFor(shard == acceptedFirst ? UNTIL_RETIRED_MILLIS : 30_000);
+    }
+
+    var visible = new ArrayList<>(drain(source));
+    visible.addAll(drain(target));
+    assertThat(visible).isEqualTo(jobs.subList(10, 20));
+    assertThat(held).extracting(message -> delete(target, message)).containsOnly(Verdict.OK);
+  }
+
   @Test
   void leasesAreKeptThoughTheSourceNeverHeardOfTheArrivals() {
     send(healthy, 10);
@@ -534,6 +588,29 @@ class UndoneMovesTest extends LostShardScenario {
 
     assertThat(drain(lost)).isEmpty();
     assertThat(drain(healthy)).isEqualTo(jobs);
+  }
+
+  @Test
+  @KnownBug("After accept-loss, a message that had moved twice can be delivered from two queues")
+  void unsettledNextMoveCountsThoughBothStoresMissedIt() {
+    send(healthy, 10);
+    fallBehind(Behind.BOTH);
+    move(healthy, lost, /* isRedrive= */ false, 10);
+    cluster.network.isolate(3);
+    cluster.simulation.runFor(3_000);
+    cluster.starve(3, Groups.stream(0));
+    cluster.network.heal();
+    cluster.simulation.runFor(3_000);
+    move(lost, healthy, /* isRedrive= */ true, 10);
+    cluster.kill(4, 5);
+    cluster.feedAll();
+    cluster.starve(3, Groups.stream(0));
+
+    acceptLoss();
+    awaitRecovery();
+    cluster.simulation.runFor(60_000);
+
+    assertThat(drain(lost)).isEmpty();
   }
 
   @ParameterizedTest
