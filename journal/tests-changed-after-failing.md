@@ -467,3 +467,9 @@ Nobody but their author has judged these changes yet.
 `PacingTest` became `AdmissionTest` when [pacing was removed](admission.md). Its limits on latency and refusals are unchanged, and a flood must now keep 95% of the model's capacity, where it had to keep 25%.
 Five tests of the pacer's own rules are gone: two of the usual rate, and one each of the flood ratio, the five minutes and the reprieve. So are the assertions that pacing had begun, and a burst that lasted until then now lasts 3 s.
 `LoadModel`'s engine was a queue beside the loop, and now costs the loop its time, as a real one does. Its count of calls that waited is now of credit alone. Nobody but its author has judged the change yet.
+
+## A seed that destroyed every copy
+
+Seed 3000050 failed with "every message is delivered" once the recall's new call had changed its timing. Between two losses it flipped bits in five bodies on nodes 3 and 4, and then wiped nodes 1 and 3.
+No good copy was left, so the test was wrong. It now has the nodes check and repair their bodies before each such loss, and demands three good copies. Applied only after those flips, that made the same history pass.
+Nobody but its author has judged the change yet.

@@ -325,7 +325,8 @@ public sealed interface Call<R extends Reply> extends Encodable {
    * @param areLost asks for those that only its state store still knows. They come by target and
    *     sequence number there, which takes the place of the move's number.
    */
-  record ListMoves(int sourceShard, boolean areLost, long afterSource, long afterTarget, long afterNumber)
+  record ListMoves(
+      int sourceShard, boolean areLost, long afterSource, long afterTarget, long afterNumber)
       implements Call<Reply.TakenMoves> {}
 
   /**

@@ -110,7 +110,8 @@ final class CallCodec {
                       to.number(move.number()).number(move.sequence()).number(move.serial()));
       case Call.ListMoves list ->
           CallHead.write(out, CallKind.LIST_MOVES)
-              .number(list.sourceShard()).bool(list.areLost())
+              .number(list.sourceShard())
+              .bool(list.areLost())
               .number(list.afterSource())
               .number(list.afterTarget())
               .number(list.afterNumber());

@@ -135,7 +135,8 @@ class SendToDeletedQueueTest {
   }
 
   private boolean mayHaveClaimed(long attempt) {
-    return cluster.on(3, node -> node.directory().mayHaveClaimed(ACCOUNT, ACCOUNT, "jobs", _ -> attempt));
+    return cluster.on(
+        3, node -> node.directory().mayHaveClaimed(ACCOUNT, ACCOUNT, "jobs", _ -> attempt));
   }
 
   @Test

@@ -3,7 +3,6 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.simkit.KnownBug;
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
@@ -12,6 +11,7 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.state.StateStore;
 import java.util.ArrayList;
 import java.util.List;

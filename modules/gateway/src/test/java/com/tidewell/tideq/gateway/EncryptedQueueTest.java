@@ -2,10 +2,10 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.gateway.encryption.MasterKey;
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Payloads;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.encryption.MasterKey;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

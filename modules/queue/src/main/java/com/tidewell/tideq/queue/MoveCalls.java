@@ -105,7 +105,8 @@ final class MoveCalls {
 
   private Call.Sought sought(long subject, Move move) {
     var arrival = move.record().arrival();
-    return new Call.Sought(number(subject, move.sequence(), move.record()), arrival.sequence(), arrival.serial());
+    return new Call.Sought(
+        number(subject, move.sequence(), move.record()), arrival.sequence(), arrival.serial());
   }
 
   /** The profile outlives the queue's deletion. It has no owner until the upgrade is finalized. */

@@ -10,8 +10,8 @@ import java.util.Set;
  * those messages without asking it. Each target shard is <i>open</i>, or <i>paused</i> after some
  * revision. Nothing is written while targets answer.
  *
- * <p>Invariant: <b>while a pause is or may yet be stored, no batch leaves for that shard.</b> A pause
- * from before a loss says nothing, since the survivor may have missed its end.
+ * <p>Invariant: <b>while a pause is or may yet be stored, no batch leaves for that shard.</b> A
+ * pause from before a loss says nothing, since the survivor may have missed its end.
  */
 final class MovePauses {
   private static final long OPEN = Long.MAX_VALUE;

@@ -113,7 +113,9 @@ final class Mover {
     var departures = view.departures();
     if (departures == null) return;
     for (var target : departures.targets())
-      laneTo(view, target).sentThrough = Math.min(departures.revisionAt(target, BatchLimit.MOST), pauses.sentThrough(target.shard()));
+      laneTo(view, target).sentThrough =
+          Math.min(
+              departures.revisionAt(target, BatchLimit.MOST), pauses.sentThrough(target.shard()));
   }
 
   /** Those moves are still made if their target answers, and else are given up. */

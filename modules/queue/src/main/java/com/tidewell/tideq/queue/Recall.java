@@ -26,9 +26,9 @@ import org.slf4j.LoggerFactory;
  * Completes the moves that a loss has undone at this shard, in two steps.
  *
  * <ol>
- *   <li>Every shard lists the moves that it has taken from this one, and then those of which it has only
- *       {@link StrandedLeases}. Those whose messages the
- *       survivor has as live are marked as moved again.
+ *   <li>Every shard lists the moves that it has taken from this one, and then those of which it has
+ *       only {@link StrandedLeases}. Those whose messages the survivor has as live are marked as
+ *       moved again.
  *   <li>Every shard repeats its moves to this one, but for the messages that had moved on.
  * </ol>
  *
@@ -272,7 +272,8 @@ final class Recall {
           (move, marked) -> markMoved(other, move, lossesSurvived, marked),
           marked -> {
             if (isOver()) heard.accept(false);
-            else if (!marked.contains(false)) list(other, pageAfter(page.moves().getLast(), areLost), heard);
+            else if (!marked.contains(false))
+              list(other, pageAfter(page.moves().getLast(), areLost), heard);
             else
               stores
                   .loop()

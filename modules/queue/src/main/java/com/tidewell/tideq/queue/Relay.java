@@ -45,8 +45,7 @@ final class Relay {
       exchange.retry();
       return;
     }
-    var patience =
-        stores.loop().schedule(PATIENCE_MILLIS, this::putOff);
+    var patience = stores.loop().schedule(PATIENCE_MILLIS, this::putOff);
     Gather.<Map.Entry<Part, List<Passed>>, Boolean>all(
         byNextQueue(messages).entrySet(),
         (each, heard) -> pass(each.getKey(), each.getValue(), heard),
@@ -67,7 +66,8 @@ final class Relay {
       if (move == null || !arrivals.get(i).isAbsent()) continue;
       var note = StrandedLease.awaiting(stores, subject, move);
       if (note == null || !note.lease().isMoving()) continue;
-      var next = calls().pack(subject, note.sequence(), message.tag(), note.lease(), message.body());
+      var next =
+          calls().pack(subject, note.sequence(), message.tag(), note.lease(), message.body());
       passed
           .computeIfAbsent(note.lease().target(), _ -> new ArrayList<>())
           .add(new Passed(i, note.sequence(), next));

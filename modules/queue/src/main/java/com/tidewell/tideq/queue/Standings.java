@@ -2,8 +2,6 @@ package com.tidewell.tideq.queue;
 
 import static java.util.stream.Stream.iterate;
 
-import java.util.Objects;
-import java.util.Arrays;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
@@ -14,9 +12,11 @@ import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.stream.Inbox;
 import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -181,9 +181,13 @@ final class Standings {
         .filter(subject -> subject >= call.afterTarget())
         .sorted()
         .mapToObj(subject ->
-            StrandedLease.after(stores, subject, subject == call.afterTarget() ? call.afterNumber() : 0))
+            StrandedLease.after(
+                stores, subject, subject == call.afterTarget() ? call.afterNumber() : 0))
         .flatMap(first ->
-            iterate(first, Objects::nonNull, note -> StrandedLease.after(stores, note.subject(), note.sequence())))
+            iterate(
+                first,
+                Objects::nonNull,
+                note -> StrandedLease.after(stores, note.subject(), note.sequence())))
         .filter(note -> note.isWaiting() && note.move().source().shard() == call.sourceShard())
         .limit(LISTED_MOVES)
         .map(note ->
@@ -199,14 +203,14 @@ final class Standings {
   private List<Reply.TakenMove> heldMoves(Call.ListMoves call) {
     var after = new Inbox.Channel(call.sourceShard(), call.afterSource(), call.afterTarget());
     return stream.inbox().rowsAfter(after, call.afterNumber(), LISTED_MOVES).stream()
-            .filter(row -> row.channel().group() == call.sourceShard())
-            .map(row ->
-                new Reply.TakenMove(
-                    row.channel().source(),
-                    row.channel().subject(),
-                    row.number(),
-                    standing(row),
-                    !Tag.isDeadLetter(row.tag())))
-.toList();
+        .filter(row -> row.channel().group() == call.sourceShard())
+        .map(row ->
+            new Reply.TakenMove(
+                row.channel().source(),
+                row.channel().subject(),
+                row.number(),
+                standing(row),
+                !Tag.isDeadLetter(row.tag())))
+        .toList();
   }
 }

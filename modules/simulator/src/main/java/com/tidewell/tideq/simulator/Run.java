@@ -132,6 +132,8 @@ final class Run {
       moves.fill();
       if (topics != null) topics.fill();
       var behind = dice.anyOf(List.of(List.of(stream), List.of(state), List.of(stream, state)));
+      // Bit rot after the last loss may have left the only good copy on a disk that goes next.
+      new CopyAudit(world).demandAllCopies();
       loss.strikeWithASurvivorBehind(
           ledger.shard(),
           behind,

@@ -146,7 +146,8 @@ record QueueDirectory(
     var key = new QueueName(account, name);
     var present = routes.known(key);
     boolean followsSuspension = followsSuspension(sender, account);
-    if (followsSuspension && sender == account && isChanging(key)) return CompletableFuture.completedFuture(true);
+    if (followsSuspension && sender == account && isChanging(key))
+      return CompletableFuture.completedFuture(true);
     return sends.mayHaveStored(calls.formerQueues(key), present, followsSuspension, keysFor);
   }
 
@@ -158,7 +159,8 @@ record QueueDirectory(
     var present = routes.known(key);
     return present == null
         ? CompletableFuture.completedFuture(caller == account && isChanging(key))
-        : sends.mayHaveClaimed(present, attemptFor.applyAsLong(present.parts().getFirst().subject()));
+        : sends.mayHaveClaimed(
+            present, attemptFor.applyAsLong(present.parts().getFirst().subject()));
   }
 
   private boolean followsSuspension(long caller, long owner) {

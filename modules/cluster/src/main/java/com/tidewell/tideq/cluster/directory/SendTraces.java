@@ -1,8 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.google.common.collect.Maps;
-import java.util.Map;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
@@ -16,13 +15,15 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.routing.Router;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out, from one loop, whether a send that is about to be refused repeats one that was stored.
- * After a suspension it does so for receives too. The call is refused only if every part that could have it says no.
+ * After a suspension it does so for receives too. The call is refused only if every part that could
+ * have it says no.
  */
 final class SendTraces {
   private static final long BRIEF_MILLIS = 1_000;
@@ -68,7 +69,8 @@ final class SendTraces {
       isTraceable &= place(FormerQueue.of(present), present.version(), keysFor, keys);
     // Before version 7 no note of a wide queue has all its parts, and no send would be refused.
     if (!isTraceable && version.isCurrent()) return CompletableFuture.completedFuture(true);
-    return enqueue(Maps.toMap(keys.keySet(), place -> new Call.FindSends(List.copyOf(keys.get(place)))));
+    return enqueue(
+        Maps.toMap(keys.keySet(), place -> new Call.FindSends(List.copyOf(keys.get(place)))));
   }
 
   CompletableFuture<Boolean> mayHaveClaimed(Queue queue, long attempt) {
@@ -114,7 +116,9 @@ final class SendTraces {
     asking++;
     Gather.<Map.Entry<Place, Call<Reply.Found>>, Reply>all(
         question.calls.entrySet(),
-        (each, done) -> router.call(each.getKey().part, each.getKey().version, each.getValue(), BRIEF_MILLIS, done),
+        (each, done) ->
+            router.call(
+                each.getKey().part, each.getKey().version, each.getValue(), BRIEF_MILLIS, done),
         replies -> {
           asking--;
           question.answer.complete(!replies.stream().allMatch(SendTraces::isNo));

@@ -2,13 +2,11 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.tidewell.tideq.gateway.settings.QueueName;
-import com.tidewell.tideq.api.Receipt;
-import java.util.ArrayList;
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.ReceiveFrame;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
@@ -18,10 +16,12 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueEncryption;
+import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 
 /** ReceiveMessage. It keeps its wait and its attempt ID if its route turns out stale. */
@@ -328,10 +328,12 @@ final class Receive extends MessageAction {
 
   private void show(CompletableFuture<WideReceive.Found> search) {
     await(
-        search.thenCompose(this::releaseReadable).thenAccept(found -> {
-          subject = found.part().subject();
-          keep(found.reply().toBytes());
-        }));
+        search
+            .thenCompose(this::releaseReadable)
+            .thenAccept(found -> {
+              subject = found.part().subject();
+              keep(found.reply().toBytes());
+            }));
   }
 
   /** If that fails, the messages are shown all the same, and their timeouts run long. */
@@ -340,7 +342,8 @@ final class Receive extends MessageAction {
     var releases = new ArrayList<Call.Change>();
     var frame = found.reply().toBytes();
     var message =
-        workspace.messages.open(workspace.decoder.borrow(frame.array(), frame.offset(), frame.length()));
+        workspace.messages.open(
+            workspace.decoder.borrow(frame.array(), frame.offset(), frame.length()));
     while (message.next()) {
       try {
         workspace.messageWriter.open(message);

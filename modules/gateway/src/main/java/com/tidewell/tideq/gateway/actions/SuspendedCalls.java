@@ -12,8 +12,8 @@ import java.util.Set;
  * Chooses between 403 and 503 for a call with an ID whose tenant was suspended lately. A proxy may
  * be repeating one that took effect before, and a 403 would deny that.
  *
- * <p>Such a call has no effect. A send or receive gets no route, a change of the catalog ends as it makes its
- * stamp, and no other action begins.
+ * <p>Such a call has no effect. A send or receive gets no route, a change of the catalog ends as it
+ * makes its stamp, and no other action begins.
  */
 final class SuspendedCalls {
   /** These need a stamp before they can change anything. */
@@ -64,7 +64,9 @@ final class SuspendedCalls {
   }
 
   private static boolean looksForTrace(Exchange exchange) {
-    return exchange.kind() == Kind.SEND || exchange.kind() == Kind.RECEIVE || NOTED.contains(exchange.action());
+    return exchange.kind() == Kind.SEND
+        || exchange.kind() == Kind.RECEIVE
+        || NOTED.contains(exchange.action());
   }
 
   /** A worker must learn that it is shut out, so only its trace puts a receive in doubt. */
