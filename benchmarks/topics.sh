@@ -22,7 +22,7 @@ done
 (($# == 0)) || shift
 ((${#chosen[@]} > 0)) || chosen=(topic direct topic-stored direct-stored one-topic notifications filters)
 
-# A copy's number is removed a minute later, so the warm-up is that long, and no two cases share a cluster.
+# A node rehearses no publishes as it starts, so the warm-up is long.
 for name in "${chosen[@]}"; do
   read -ra options <<<"${cases[$name]}"
   start_cluster

@@ -40,8 +40,8 @@ A move writes three records in its source for each message. At three copies a pu
 
 - **A list of waiting messages for each queue** grows with a stuck queue's backlog. A cursor is five numbers, and its lane finds the rest in the stream's tags, which hold a Bloom filter of the addressees.
 - **One cursor** would make a new leader send again all that is unsettled, which is most when a node is down. So there are two, sent and settled.
-- **Asking about every copy,** as moves do, needs those lists again. One copy stands for all before it, if "settled" only ever holds for a prefix. "Every replica has it" does.
-  "It has been deleted" does not, so for copies that became "all up to it are released".
+- **Asking about every copy,** as moves do, needs those lists again. The cursor keeps one index of the queue's log, and is settled once every replica has that much.
+- **A row in the inbox for every copy,** as moves have, was built first, and [cost too much](topic-costs.md).
 - **Waiting for every replica without limit** would keep all that is published while one is away and any copy is unread: 20 MB/s at 5,000 publishes a second. After 150 to 300 s a majority is enough, as for a send.
 
 What a cursor gives up is each copy's place in its queue. If a loss takes a copy from the queue's stream while its state store knows of its lease or its deletion, a move is matched with that record, and a copy is not.

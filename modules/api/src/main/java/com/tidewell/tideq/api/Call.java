@@ -308,10 +308,22 @@ public sealed interface Call<R extends Reply> extends Encodable {
    * @param losses how many the source's shard has accepted
    * @param lossesAllowed it is refused if the target's shard has accepted more, which may have
    *     undone moves that these must not overtake
+   * @param inOrder whether the source sends each number only after all lower ones, whatever it
+   *     loses
    */
   record Move(
-      @Nullable Owner owner, Part source, long losses, long lossesAllowed, List<Moved> messages)
-      implements Call<Reply.Moves> {}
+      @Nullable Owner owner,
+      Part source,
+      long losses,
+      long lossesAllowed,
+      boolean inOrder,
+      List<Moved> messages)
+      implements Call<Reply.Moves> {
+    public Move(
+        @Nullable Owner owner, Part source, long losses, long lossesAllowed, List<Moved> messages) {
+      this(owner, source, losses, lossesAllowed, false, messages);
+    }
+  }
 
   /** Asks what has become of those moves, and stores nothing. */
   record FindMoves(Part source, long losses, List<Sought> moves) implements Call<Reply.Moves> {}

@@ -99,6 +99,7 @@ final class CallCodec {
               .value(move.source())
               .number(move.losses())
               .number(move.lossesAllowed())
+              .bool(move.inOrder())
               .list(move.messages(), CallCodec::moved);
       case Call.FindMoves find ->
           CallHead.write(out, CallKind.FIND_MOVES)
@@ -192,7 +193,12 @@ final class CallCodec {
       case ADMIT -> new Call.Admit(head.owner(in), in.number(), in.list(CallCodec::moved));
       case MOVE ->
           new Call.Move(
-              head.owner(in), Part.decode(in), in.number(), in.number(), in.list(CallCodec::moved));
+              head.owner(in),
+              Part.decode(in),
+              in.number(),
+              in.number(),
+              in.bool(),
+              in.list(CallCodec::moved));
       case FIND_MOVES ->
           new Call.FindMoves(
               Part.decode(in),

@@ -234,8 +234,12 @@ public sealed interface Reply extends Encodable {
    *
    * @param losses how many the target's shard has accepted
    * @param streamMillis the time in the target's stream as of which this is so
+   * @param appliedIndex how much of that stream's log holds them
+   * @param heldByAll how much of it every replica has
    */
-  record Moves(List<Arrival> arrivals, long losses, long streamMillis) implements Reply {}
+  record Moves(
+      List<Arrival> arrivals, long losses, long streamMillis, long appliedIndex, long heldByAll)
+      implements Reply {}
 
   /**
    * How one move stands.

@@ -60,7 +60,9 @@ final class ReplyCodec {
           out.choice(ReplyKind.MOVES)
               .list(moves.arrivals(), ReplyCodec::arrival)
               .number(moves.losses())
-              .number(moves.streamMillis());
+              .number(moves.streamMillis())
+              .number(moves.appliedIndex())
+              .number(moves.heldByAll());
       case Reply.TakenMoves taken ->
           out.choice(ReplyKind.TAKEN_MOVES)
               .list(taken.moves(), ReplyCodec::takenMove)
@@ -97,7 +99,9 @@ final class ReplyCodec {
           new Reply.Stepped(
               in.bool(), in.number(), in.number(), in.choice(Reply.Stepped.Outcome.values()));
       case SUBJECTS -> new Reply.Subjects(in.list(Reply.Subject::decode), in.number());
-      case MOVES -> new Reply.Moves(in.list(ReplyCodec::arrival), in.number(), in.number());
+      case MOVES ->
+          new Reply.Moves(
+              in.list(ReplyCodec::arrival), in.number(), in.number(), in.number(), in.number());
       case TAKEN_MOVES -> new Reply.TakenMoves(in.list(ReplyCodec::takenMove), in.number());
       case MOVE_FLOOR -> new Reply.MoveFloor(in.number(), in.number());
       case BACKLOGS -> new Reply.Backlogs(in.list(Backlog::decode));

@@ -130,7 +130,7 @@ class CodecTest {
         new Reply.Admitted(3),
         new Reply.Purged(Reply.Purged.Standing.POSSIBLY_OWN, -7),
         new Reply.Arrivals(5, 6),
-        new Reply.Moves(List.of(Reply.Arrival.taken(3, 4)), 5, 6),
+        new Reply.Moves(List.of(Reply.Arrival.taken(3, 4)), 5, 6, 7, 8),
         new Reply.TakenMoves(List.of(new Reply.TakenMove(1, 2, 3, Reply.Arrival.SETTLED, true)), 5),
         new Reply.MoveFloor(5, 6),
         new Reply.Backlogs(List.of(new Backlog(new Part(1, 2), 3, 4, Backlog.Obstacle.FULL))),

@@ -34,17 +34,7 @@ final class Arrivals {
       exchange.refuse(Refusal.STALE_ROUTE);
       return;
     }
-    shard.inboxSweeper().notice();
-    Runnable append =
-        () ->
-            stream
-                .inbox()
-                .append(
-                    channel(call.source(), exchange),
-                    call.losses(),
-                    numbered(call.messages()),
-                    exchange.streamDeadlineMillis(),
-                    ifDecided(exchange, outcomes -> appended(exchange, call, outcomes)));
+    Runnable append = () -> append(exchange, call);
     var none = Collections.nCopies(call.messages().size(), Arrival.ABSENT);
     Runnable expect =
         () ->
@@ -56,6 +46,19 @@ final class Arrivals {
         call.owner(),
         () -> prepare(exchange, call, expect),
         () -> answer(exchange, call, none));
+  }
+
+  private void append(Exchange exchange, Call.Move call) {
+    var channel = channel(call.source(), exchange);
+    var messages = numbered(call.messages());
+    long deadlineMillis = exchange.streamDeadlineMillis();
+    var done = ifDecided(exchange, outcomes -> appended(exchange, call, outcomes));
+    if (call.inOrder()) {
+      stream.inbox().appendInOrder(channel, messages, deadlineMillis, done);
+    } else {
+      shard.inboxSweeper().notice();
+      stream.inbox().append(channel, call.losses(), messages, deadlineMillis, done);
+    }
   }
 
   private void appended(Exchange exchange, Call.Move call, List<StreamOutcome> outcomes) {
@@ -153,7 +156,12 @@ final class Arrivals {
 
   static Reply.Moves reply(Stream stream, List<Arrival> arrivals) {
     var replica = stream.replica();
-    return new Reply.Moves(arrivals, replica.lossesAccepted(), replica.appliedTimeMillis());
+    return new Reply.Moves(
+        arrivals,
+        replica.lossesAccepted(),
+        replica.appliedTimeMillis(),
+        replica.appliedIndex(),
+        replica.heldByAll());
   }
 
   private Arrival arrival(Exchange exchange, StreamOutcome outcome) {

@@ -89,7 +89,7 @@ final class MoveCalls {
   private static Reply former(int count, IntPredicate isTaken, long streamMillis) {
     var arrivals =
         IntStream.range(0, count).mapToObj(i -> isTaken.test(i) ? Arrival.SETTLED : Arrival.ABSENT);
-    return new Reply.Moves(arrivals.toList(), 0, streamMillis);
+    return new Reply.Moves(arrivals.toList(), 0, streamMillis, 0, 0);
   }
 
   void call(Part target, Call<?> call, Consumer<Reply> done) {

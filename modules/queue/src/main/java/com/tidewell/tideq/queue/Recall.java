@@ -289,11 +289,6 @@ final class Recall {
     private void markMoved(int other, Reply.TakenMove move, long losses, Consumer<Boolean> marked) {
       long subject = move.source();
       var view = shard.views().get(subject);
-      if (view != null && view.isTopic()) {
-        // Other queues may still lack the message, and this one knows a repeat.
-        marked.accept(true);
-        return;
-      }
       long sequence = stores.stream().sequenceOf(subject, move.number());
       var entry = stores.entry(subject, sequence);
       if (entry == null && move.arrival().isSettled())

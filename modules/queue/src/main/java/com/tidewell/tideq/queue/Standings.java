@@ -151,18 +151,10 @@ final class Standings {
     boolean isSettled =
         row.index() <= stream.replica().heldByAll()
             || row.sequence() >>> StateMachine.LEAP_BITS < stream.losses()
-            || hasEnded(row);
+            || stream.isReleased(subject, row.sequence());
     return isSettled
         ? Arrival.SETTLED
         : Arrival.taken(row.sequence(), stream.serial(subject, row.sequence()));
-  }
-
-  /** The answer about a topic's copy stands for all earlier ones too. */
-  private boolean hasEnded(Inbox.Row row) {
-    long subject = row.channel().subject();
-    return Tag.isMoved(row.tag())
-        ? stream.isReleased(subject, row.sequence())
-        : row.sequence() <= stream.releasedThrough(subject);
   }
 
   private void answerPage(Exchange exchange, Call.ListMoves call) {

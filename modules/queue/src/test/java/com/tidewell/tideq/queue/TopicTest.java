@@ -15,6 +15,7 @@ import com.tidewell.tideq.api.topic.Publication;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.stream.Inbox;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +60,16 @@ class TopicTest {
 
     assertThat(backlogs()).isEmpty();
     assertThat(far.drain()).isEqualTo(numbered("invoice ", 20));
+  }
+
+  @Test
+  void copiesLeaveNoRowsToSweep() {
+    publish(numbered("invoice ", 20), far);
+    shards.simulation.runFor(1_000);
+
+    var inbox = shards.local(shards.leader(1), 1).stream().inbox();
+    assertThat(far.tally().visible()).isEqualTo(20);
+    assertThat(inbox.rowsAfter(Inbox.Channel.FIRST, 0, 1)).isEmpty();
   }
 
   @Test

@@ -75,11 +75,13 @@ sealed interface Command extends Encodable
   }
 
   /** See {@link Inbox#append}. */
-  record AppendToInbox(Inbox.Channel channel, long losses, long number, Content content)
+  record AppendToInbox(
+      Inbox.Channel channel, long losses, long number, boolean inOrder, Content content)
       implements Command {
     @Override
     public void encode(Encoder out) {
-      out.choice(Kind.APPEND_TO_INBOX).value(channel).number(losses).number(number).value(content);
+      out.choice(Kind.APPEND_TO_INBOX).value(channel).number(losses).number(number);
+      out.bool(inOrder).value(content);
     }
   }
 
@@ -207,7 +209,8 @@ sealed interface Command extends Encodable
           reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
       case APPEND_TO_INBOX ->
-          new AppendToInbox(Inbox.Channel.decode(in), in.number(), in.number(), Content.decode(in));
+          new AppendToInbox(
+              Inbox.Channel.decode(in), in.number(), in.number(), in.bool(), Content.decode(in));
       case FORGET -> new Forget(Inbox.Channel.decode(in), in.number(), in.number(), in.number());
       case MARK, DOUBTFUL_RETRY_MARK, RECORDED_MARK -> Mark.decode(kind, in);
       case FORMER_MARK -> new FormerMark(in.number(), in.number(), Stream.Key.decode(in));

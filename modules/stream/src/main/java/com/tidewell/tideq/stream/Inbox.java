@@ -54,6 +54,16 @@ public interface Inbox {
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done);
 
+  /**
+   * The same for a sender whose numbers always rise, and that sends each only after all earlier
+   * ones. It leaves no rows: each message raises the floor.
+   */
+  void appendInOrder(
+      Channel channel,
+      List<Stream.Numbered> messages,
+      long deadlineMillis,
+      Consumer<List<StreamOutcome>> done);
+
   @Nullable Row find(Channel channel, long number);
 
   /** Whether the floor covers that number, for a sender that has accepted so many losses. */

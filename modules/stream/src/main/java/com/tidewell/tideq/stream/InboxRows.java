@@ -55,9 +55,13 @@ final class InboxRows {
     var end = RowKind.after(key(channel, forget.last()));
     for (var row : scan(key(channel, forget.first()), end, Inbox.MOST_FORGOTTEN))
       table.delete(key(channel, row.number()));
+    raiseFloor(channel, forget.losses(), forget.last());
+  }
+
+  void raiseFloor(Channel channel, long losses, long number) {
     var bounds = bounds(channel);
-    if (forget.losses() < bounds.losses || bounds.covers(forget.losses(), forget.last())) return;
-    put(channel, new Bounds(forget.losses(), forget.last(), bounds.highest));
+    if (losses < bounds.losses || bounds.covers(losses, number)) return;
+    put(channel, new Bounds(losses, number, bounds.highest));
   }
 
   private Bounds bounds(Channel channel) {

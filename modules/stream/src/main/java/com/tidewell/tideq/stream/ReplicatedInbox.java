@@ -17,7 +17,21 @@ record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implement
     stream.submitNumbered(
         channel.subject(),
         messages,
-        (number, content) -> new Command.AppendToInbox(channel, losses, number, content),
+        (number, content) -> new Command.AppendToInbox(channel, losses, number, false, content),
+        deadlineMillis,
+        done);
+  }
+
+  @Override
+  public void appendInOrder(
+      Channel channel,
+      List<Stream.Numbered> messages,
+      long deadlineMillis,
+      Consumer<List<StreamOutcome>> done) {
+    stream.submitNumbered(
+        channel.subject(),
+        messages,
+        (number, content) -> new Command.AppendToInbox(channel, 0, number, true, content),
         deadlineMillis,
         done);
   }

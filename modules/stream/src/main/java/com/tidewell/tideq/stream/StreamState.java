@@ -279,7 +279,8 @@ final class StreamState {
     if (subject.sealed) return Refused.SEALED;
     var content = append.content();
     long sequence = subject.last + 1;
-    inbox.add(new Inbox.Row(channel, append.number(), sequence, content.tag(), logIndex));
+    if (append.inOrder()) inbox.raiseFloor(channel, append.losses(), append.number());
+    else inbox.add(new Inbox.Row(channel, append.number(), sequence, content.tag(), logIndex));
     int bodyBytes = content.body().length();
     store(subject, content.tag(), bodyBytes, content.checksum(), timeMillis, address, length);
     return new Done(sequence, false);

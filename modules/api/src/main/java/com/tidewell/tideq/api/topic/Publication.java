@@ -57,14 +57,17 @@ public record Publication(Bytes body) {
     return Addressee.decode(from(offsetOf(index)));
   }
 
-  /** What that queue is sent, or null if it is no addressee. */
-  public Call.@Nullable Moved copyFor(Part queue, long topicSubject, long serial) {
+  /**
+   * What that queue is sent, or null if it is no addressee. Its number is its sequence number,
+   * which rises even through a loss.
+   */
+  public Call.@Nullable Moved copyFor(Part queue, long topicSubject, long sequence, long serial) {
     var addressee = find(queue.subject());
     if (addressee == null) return null;
     int start = offsetOf(count());
     var payload = body.slice(start, body.length() - start);
     return new Call.Moved(
-        serial,
+        sequence,
         SentTag.of(from(0).fixed64(), addressee.delaySeconds()),
         addressee.raw() ? payload : Payloads.notification(topicSubject, serial, payload));
   }

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.topic;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -20,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * for all before it. An older cursor is always safe: the queue knows a repeat by its number.
  */
 final class Cursor implements Encodable {
-  /** The copies up to a point, of which the queue need be asked only about the newest. */
-  record Prefix(long through, long copies, Call.Sought newest) {}
+  /**
+   * The copies up to a point, which are settled once every replica has that much of the queue's
+   * log.
+   */
+  record Prefix(long through, long copies, long logIndex) {}
 
   final Part queue;
   final long account;
@@ -37,8 +39,8 @@ final class Cursor implements Encodable {
 
   private long unsettled;
 
-  /** Null exactly if every copy that was sent is settled. */
-  private Call.@Nullable Sought newest;
+  /** How much of the queue's log holds what was sent. It is 0 exactly if all that is settled. */
+  private long logIndex;
 
   Cursor(Part queue, long account) {
     this.queue = queue;
@@ -75,11 +77,11 @@ final class Cursor implements Encodable {
 
   /** No copy may overtake those that a loss has undone. */
   long lossesAllowed() {
-    return newest == null ? Long.MAX_VALUE : losses;
+    return logIndex == 0 ? Long.MAX_VALUE : losses;
   }
 
   @Nullable Prefix unsettled() {
-    return newest == null ? null : new Prefix(sent, unsettled, newest);
+    return logIndex == 0 ? null : new Prefix(sent, unsettled, logIndex);
   }
 
   void add(long sequence) {
@@ -91,12 +93,12 @@ final class Cursor implements Encodable {
   }
 
   /** The queue has taken so many copies, which were all that it had coming up to that message. */
-  void pass(long through, int copies, Call.@Nullable Sought newestOfThem) {
+  void pass(long through, int copies, long appliedIndex) {
     if (through <= sent) return;
     sent = through;
     waiting -= copies;
     unsettled += copies;
-    if (newestOfThem != null) newest = newestOfThem;
+    logIndex = Math.max(logIndex, appliedIndex);
     tidy();
   }
 
@@ -106,7 +108,7 @@ final class Cursor implements Encodable {
     settled = Math.min(through, last);
     sent = Math.max(sent, settled);
     unsettled -= copies;
-    if (settled == sent) newest = null;
+    if (settled == sent) logIndex = 0;
     tidy();
   }
 
@@ -116,13 +118,13 @@ final class Cursor implements Encodable {
     losses = newLosses;
     sent = settled;
     waiting += repeated;
-    newest = null;
+    logIndex = 0;
     tidy();
     return repeated;
   }
 
   private void tidy() {
-    if (newest == null) settled = sent;
+    if (logIndex == 0) settled = sent;
     Invariant.check(settled <= sent && sent <= last, "a cursor is out of order");
     waiting = Math.clamp(waiting, 0, last - sent);
     unsettled = Math.clamp(unsettled, 0, sent - settled);
@@ -131,8 +133,7 @@ final class Cursor implements Encodable {
   @Override
   public void encode(Encoder out) {
     out.value(queue).number(account).number(settled).number(sent - settled).number(last - sent);
-    out.number(losses).number(waiting).number(unsettled).bool(newest != null);
-    if (newest != null) out.number(newest.number()).number(newest.sequence());
+    out.number(losses).number(waiting).number(unsettled).number(logIndex);
   }
 
   static Cursor decode(Decoder in) {
@@ -143,7 +144,7 @@ final class Cursor implements Encodable {
     cursor.losses = in.number();
     cursor.waiting = in.number();
     cursor.unsettled = in.number();
-    if (in.bool()) cursor.newest = new Call.Sought(in.number(), in.number(), 0);
+    cursor.logIndex = in.number();
     return cursor;
   }
 }

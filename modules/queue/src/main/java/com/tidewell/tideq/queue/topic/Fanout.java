@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: <b>each copy of a message up to {@code sorted} is settled or expired, or lies ahead
  * of its queue's cursor.</b> That holds for every saved record too, so any leader can go on from
- * any of them, or from the floor alone. A queue keeps a copy's number until every replica has a
- * floor above it, so what is sent again is not stored again.
+ * any of them, or from the floor alone. A queue keeps the highest number that it has taken, so what
+ * is sent again is not stored again.
  */
 public final class Fanout {
   private static final long TICK_MILLIS = 1_000;

@@ -102,12 +102,10 @@ final class Lane {
 
   /** Only a queue that has just answered gets a turn at memory that is short. */
   private void probe() {
-    find(
-        List.of(),
-        reply -> {
-          if (reply instanceof Reply.Moves) memory.awaitTurn(topic.loop(), this::takeTurn);
-          else pause(Obstacle.UNAVAILABLE);
-        });
+    ask(reply -> {
+      if (reply instanceof Reply.Moves) memory.awaitTurn(topic.loop(), this::takeTurn);
+      else pause(Obstacle.UNAVAILABLE);
+    });
   }
 
   private void takeTurn() {
@@ -135,13 +133,13 @@ final class Lane {
     var copies = new ArrayList<Call.Moved>(read.items().size());
     for (var item : read.items()) {
       long serial = topic.stream().serial(subject, item.sequence());
-      var copy = item.publication().copyFor(cursor.queue, subject, serial);
+      var copy = item.publication().copyFor(cursor.queue, subject, item.sequence(), serial);
       if (copy != null) copies.add(copy);
     }
     if (!copies.isEmpty()) {
       send(copies, read.through());
     } else if (read.through() > cursor.sent()) {
-      cursor.pass(read.through(), 0, null);
+      cursor.pass(read.through(), 0, 0);
       memory.set(0);
       topic.loop().schedule(1, this::step);
     } else {
@@ -152,31 +150,31 @@ final class Lane {
   private void send(List<Call.Moved> copies, long through) {
     long after = cursor.sent();
     int count = copies.size();
-    long newest = copies.getLast().number();
+
     // The subscription lets the topic act for the queue's account.
     var owner = new Owner(topic.owner().id(), cursor.account, topic.owner().name());
     call(
-        new Call.Move(owner, topic.part(), ownLosses(), cursor.lossesAllowed(), copies),
+        new Call.Move(owner, topic.part(), 0, cursor.lossesAllowed(), /* inOrder= */ true, copies),
         reply -> {
           limit.learn(count, reply);
           if (!(reply instanceof Reply.Moves taken)) {
             pause(obstacleIn(reply));
             return;
           }
-          if (cursor.sent() >= after) noteTaken(taken.arrivals(), through, newest);
+          if (cursor.sent() >= after) noteTaken(taken, through);
           obstacle = Obstacle.NONE;
           pauseMillis = FIRST_PAUSE_MILLIS;
           goOn();
         });
   }
 
-  private void noteTaken(List<Reply.Arrival> arrivals, long through, long newest) {
+  private void noteTaken(Reply.Moves taken, long through) {
+    var arrivals = taken.arrivals();
     int absent = 0;
     for (var arrival : arrivals) absent += arrival.isAbsent() ? 1 : 0;
     topic.counts().delivered += arrivals.size() - absent;
     topic.counts().dropped += absent;
-    cursor.pass(
-        through, arrivals.size(), new Call.Sought(newest, arrivals.getLast().sequence(), 0));
+    cursor.pass(through, arrivals.size(), taken.appliedIndex());
     // The queue has been deleted, and its earlier copies with it.
     if (absent > 0) cursor.settle(through, 0);
   }
@@ -215,19 +213,17 @@ final class Lane {
     asking = true;
     long losses = cursor.losses();
     boolean isOverdue = topic.loop().nowMillis() - awaitedSinceMillis >= SETTLE_ANYWAY_MILLIS;
-    find(
-        List.of(prefix.newest()),
-        reply -> {
-          asking = false;
-          if (reply instanceof Reply.Moves found
-              && found.losses() == losses
-              && (isOverdue || found.arrivals().getFirst().isSettled()))
-            cursor.settle(prefix.through(), prefix.copies());
-        });
+    ask(reply -> {
+      asking = false;
+      if (reply instanceof Reply.Moves found
+          && found.losses() == losses
+          && (isOverdue || found.heldByAll() >= prefix.logIndex()))
+        cursor.settle(prefix.through(), prefix.copies());
+    });
   }
 
-  private void find(List<Call.Sought> copies, Consumer<Reply> done) {
-    call(new Call.FindMoves(topic.part(), ownLosses(), copies), done);
+  private void ask(Consumer<Reply> done) {
+    call(new Call.FindMoves(topic.part(), 0, List.of()), done);
   }
 
   /** An answer counts as none if it is from before a loss that is known, or after the stop. */
@@ -258,9 +254,5 @@ final class Lane {
         .addKeyValue("target", cursor.queue.subject())
         .addKeyValue("messages", repeated)
         .log("Delivering again to a queue whose shard has lost data; some may come twice");
-  }
-
-  private long ownLosses() {
-    return topic.stream().replica().lossesAccepted();
   }
 }
