@@ -117,6 +117,28 @@ class ParserFuzzTest {
   }
 
   @Test
+  void aMutatedFormOfSnsIsReadOrRefused() {
+    String seed =
+        "Tags.member.2.Key=a&Tags.member.1.Value=b&TagKeys=&Attributes.entry.1.key=c&Attributes.entry.1.value=d"
+            + "&E.member.1.MessageAttributes.entry.1.Name=e&E.member.1.MessageAttributes.entry.1.Value.DataType=f";
+    Function<byte[], Object> read =
+        input ->
+            parse(
+                input,
+                body -> QUERY.readWrapped(new Slice(), body),
+                bytes -> new String(bytes, ISO_8859_1));
+
+    assertThat(read.apply(seed.getBytes(ISO_8859_1)).toString())
+        .contains(
+            "Tags=[{Value=b}, {Key=a}]",
+            "Attributes={c=d}",
+            "E=[{MessageAttributes={e={DataType=f}}}]")
+        .doesNotContain("TagKeys");
+    assertThat(mutations(seed.getBytes(ISO_8859_1), new SplittableRandom(1)).map(read))
+        .doesNotContainNull();
+  }
+
+  @Test
   void mutatedSeedsAreReadAsTheReferenceReadsThem() {
     var random = new SplittableRandom(1);
     jsonSeeds().forEach(seed -> mutations(seed, random).forEach(this::json));

@@ -22,7 +22,7 @@ import java.util.Set;
  * topic's survivor holds, in order. Only a copy that was deleted meanwhile may come again.
  */
 public final class TopicLedger {
-  private static final String TOPIC = Topics.entryName("ledger");
+
   private static final List<String> QUEUES = List.of("copies-0", "copies-1", "copies-2");
   private static final int HIDDEN_SECONDS = 30;
   private static final int REST_MILLIS = 4_000;
@@ -37,6 +37,7 @@ public final class TopicLedger {
   private final Wire wire;
   private final int lostShard;
   private final boolean fifo;
+  private final String name;
   private final Part topic;
   private final Set<Copy> owed = new LinkedHashSet<>();
   private final Set<Copy> deleted = new HashSet<>();
@@ -56,7 +57,16 @@ public final class TopicLedger {
     fifo = dice.oneIn(2);
     var client = new Client(world, dice, wire, new History(world));
     var tenant = new Tenant(client);
-    topic = tenant.create(TOPIC, Tenant.rules(fifo, null));
+    // Only a topic on another shard can outlive its copies.
+    int tries = dice.oneIn(3) ? 1 : 3;
+    String tried;
+    Part part;
+    do {
+      tried = Topics.entryName("ledger-" + tries);
+      part = tenant.create(tried, Tenant.rules(fifo, null));
+    } while (--tries > 0 && part.shard() == lostShard);
+    name = tried;
+    topic = part;
     for (String queue : QUEUES) {
       tenant.create(queue, Tenant.rules(fifo, null));
       var _ =
@@ -67,7 +77,7 @@ public final class TopicLedger {
                           .directory()
                           .update(
                               Wire.ACCOUNT,
-                              TOPIC,
+                              name,
                               old -> TestTopic.subscribed(old, queue, 1),
                               stamp),
                   done));
@@ -102,7 +112,7 @@ public final class TopicLedger {
   /** For a cluster that has recovered. */
   public void drain() {
     world.demand(
-        "a topic delivers all after a loss", Workload.PATIENCE_MILLIS, () -> isEmpty(TOPIC));
+        "a topic delivers all after a loss", Workload.PATIENCE_MILLIS, () -> isEmpty(name));
     for (String queue : QUEUES) {
       var copies = new ArrayList<Copy>();
       world.demand(
@@ -132,7 +142,7 @@ public final class TopicLedger {
                   .simulation
                   .<Answer<Reply.Sent>>await(done ->
                       wire.sendOnRoute(
-                          TOPIC,
+                          name,
                           (via, route) -> TestTopic.publish(via, route, List.of(letter)),
                           done))
                   .ok());
@@ -153,8 +163,8 @@ public final class TopicLedger {
     return taken;
   }
 
-  private boolean isEmpty(String name) {
-    var counts = wire.insist(name, new Call.Count());
+  private boolean isEmpty(String queue) {
+    var counts = wire.insist(queue, new Call.Count());
     return counts.visible() + counts.inFlight() == 0;
   }
 
