@@ -29,6 +29,9 @@ public interface Admin {
   /** Whether this node has its copy of the catalog, has caught up, and is not cut off. */
   boolean isReady();
 
+  /** Whether this node has been far slower than most of its peers. */
+  boolean isSlow();
+
   /**
    * A node, and what is placed on it.
    *

@@ -27,6 +27,7 @@ public record ClusterStatus(
       boolean outOfReach,
       long cpuMillis,
       Map<String, Long> vitals) {
+    public static final String SLOW = "slow";
     public static final String VERSION = "version";
     public static final String BUILD_VERSION = "buildVersion";
 

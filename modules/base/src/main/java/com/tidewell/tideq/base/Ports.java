@@ -11,6 +11,9 @@ public final class Ports {
   /** Node-wide service: status, and commands from operators. */
   public static final int CONTROL = port(0, 2);
 
+  /** Node-wide service: times round trips. */
+  public static final int PULSE = port(0, 3);
+
   private Ports() {}
 
   public static int raft(int group) {

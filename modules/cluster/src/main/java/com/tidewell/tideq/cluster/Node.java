@@ -130,10 +130,11 @@ public final class Node {
           new LaneDirectory(loop, catalog, index, tenantIndex, router, lobby, holdings));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
-    var control = new Control(home, peers.getFirst(), catalog, hosting, spec.cpuMillis(), storage);
+    var control = new Control(home, peers.getFirst(), catalog, hosting, raft::isSlow, spec.cpuMillis(), storage);
     home.execute(() -> {
       catalog.start(storage);
       hosting.start(storage);
+      raft.startPulse(peers.getFirst(), hosting::partners);
       new SetAsideWatch(spec.id(), home, catalog, hosting, control, storage).start();
       control.start();
       var widener = new AutoWidener(catalog, index, directories.getFirst());

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster;
 
+import java.util.function.Supplier;
+
 import static com.tidewell.tideq.cluster.TestCluster.founder;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,6 +87,45 @@ class BalancingTest {
     assertThat(cluster.leader(Groups.CATALOG_SHARD)).isNotEqualTo(old);
     load(cluster, queues, sends, 30);
     assertThat(terms(cluster)).isEqualTo(terms);
+  }
+
+  @Test
+  void survivorsShareTheTrafficEvenlyAndAllLeadsGoBackAfterwards() {
+    var cluster = new TestCluster(89, 3, 9);
+    var queues = cluster.queueOnEachShard(1);
+    IntUnaryOperator sends = shard -> shard == 0 ? 20 : 5;
+    load(cluster, queues, sends, 40);
+    Supplier<List<Integer>> leaders = () -> IntStream.range(0, 9).mapToObj(cluster::leader).toList();
+    var before = leaders.get();
+    int victim = cluster.leader(0);
+
+    cluster.kill(victim);
+    load(cluster, queues, sends, 1);
+    assertThat(busiest(cluster, 9, sends)).isGreaterThan(1.3);
+    load(cluster, queues, sends, 7);
+    assertThat(busiest(cluster, 9, sends)).isLessThan(1.15);
+
+    cluster.start(victim);
+    cluster.awaitReady();
+    load(cluster, queues, sends, 15);
+    assertThat(leaders.get()).isEqualTo(before);
+  }
+
+  @Test
+  void noReplicaIsTradedWhileANodeWarmsUp() {
+    var cluster =
+        new TestCluster(82, 12, IntStream.rangeClosed(1, 6).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
+    var queues = cluster.queueOnEachShard(1);
+    IntUnaryOperator sends = shard -> shard % 2 == 0 ? 15 : 1;
+    var sets = replicaSets(cluster, 12);
+
+    cluster.node(2).declineLeads(true);
+    load(cluster, queues, sends, 30);
+    assertThat(replicaSets(cluster, 12)).isEqualTo(sets);
+
+    cluster.node(2).declineLeads(false);
+    load(cluster, queues, sends, 10);
+    assertThat(replicaSets(cluster, 12)).isNotEqualTo(sets);
   }
 
   @Test

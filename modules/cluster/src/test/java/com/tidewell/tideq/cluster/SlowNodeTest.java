@@ -1,5 +1,10 @@
 package com.tidewell.tideq.cluster;
 
+import com.tidewell.tideq.base.Ports;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -62,6 +67,100 @@ class SlowNodeTest {
 
   private void setDisk(int id, int micros) {
     cluster.disk(id).setLatency(micros / 2, micros);
+  }
+
+  private void delayLinks(int id, int millis) {
+    for (int other = 1; other <= 3; other++) {
+      cluster.network.delay(id, other, millis);
+      cluster.network.delay(other, id, millis);
+    }
+  }
+
+  private List<Integer> slowNodes() {
+    return cluster.running().stream().filter(cluster::isSlow).toList();
+  }
+
+  private void chargeForWork() {
+    for (int id = 1; id <= 3; id++) cluster.process(id).chargePerTask(400);
+    traffic.setRate(250);
+    cluster.simulation.runFor(2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 100})
+  void leadsLeaveANodeWithSlowLinksWhichAloneAsksToBeSpared(int millis) {
+    double calmMillis = traffic.p90MillisOver(3_000);
+
+    delayLinks(1, millis);
+
+    cluster.eventually(5_000, () -> leadsNothing(1) && cluster.isSlow(1));
+    cluster.simulation.runFor(1_000);
+    var terms = terms();
+    assertThat(traffic.p90MillisOver(30_000)).isLessThan(2 * calmMillis);
+    assertThat(terms()).isEqualTo(terms);
+    assertThat(slowNodes()).containsExactly(1);
+
+    cluster.network.heal();
+    cluster.eventually(15_000, () -> shardsLedBy(1) == 2 && slowNodes().isEmpty());
+  }
+
+  @Test
+  void leaderWhoseEntriesAreStuckInItsLinksHandsOverWithoutThem() {
+    traffic.setRate(500);
+    cluster.network.delayBulkFrom(1, 650);
+    for (int shard = 0; shard < SHARDS; shard++) {
+ if (cluster.leader(shard) == 1) cluster.network.starve(3, Ports.raft(Groups.stream(shard)));
+ }
+
+    cluster.eventually(5_000, () -> leadsNothing(1));
+
+    cluster.network.heal();
+  }
+
+  @Test
+  void slowLinksBetweenAllNodesOrOnlyOnePairMarkNobody() {
+    var terms = terms();
+
+    cluster.network.delay(1, 2, 60);
+    cluster.simulation.runFor(8_000);
+    assertThat(slowNodes()).isEmpty();
+    for (int id = 1; id <= 3; id++) delayLinks(id, 30);
+    cluster.simulation.runFor(8_000);
+
+    assertThat(slowNodes()).isEmpty();
+    assertThat(terms()).isEqualTo(terms);
+  }
+
+  @Test
+  void nodeWithTooLittleOfAProcessorForItsWorkGivesWay() {
+    chargeForWork();
+    double calmMillis = traffic.p90MillisOver(3_000);
+
+    cluster.process(1).setCpuShare(0.2);
+
+    cluster.eventually(5_000, () -> leadsNothing(1) && cluster.isSlow(1));
+    // Only a try can show whether it has recovered, and those soon become rare.
+    cluster.simulation.runFor(50_000);
+    var terms = terms();
+    assertThat(traffic.p90MillisOver(60_000)).isLessThan(2 * calmMillis);
+    assertThat(terms()).isEqualTo(terms);
+    cluster.process(1).setCpuShare(1);
+  }
+
+  @Test
+  void moreWorkThanTheNodesCanDoMovesNoLeadAndMarksNobody() {
+    chargeForWork();
+    double calmMillis = traffic.p90MillisOver(3_000);
+    var terms = terms();
+
+    traffic.setRate(4_000);
+    assertThat(traffic.p90MillisOver(4_000)).isGreaterThan(10 * calmMillis);
+
+    assertThat(slowNodes()).isEmpty();
+    traffic.setRate(250);
+    cluster.simulation.runFor(3_000);
+    assertThat(traffic.p90MillisOver(2_000)).isLessThan(2 * calmMillis);
+    assertThat(terms()).isEqualTo(terms);
   }
 
   @Test

@@ -149,6 +149,10 @@ final class TestCluster {
     return machines.keySet().stream().filter(id -> process(id).isRunning()).toList();
   }
 
+  boolean isSlow(int id) {
+    return node(id) != null && node(id).backend(0).admin().isSlow();
+  }
+
   void awaitReady() {
     eventually(
         60_000,

@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.math.Quantiles;
 import com.google.common.collect.Sets;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -22,6 +23,8 @@ final class Traffic {
   private int sent;
   private int failed;
   private boolean stopped;
+  private long gapMicros = 20_000;
+  private final List<Long> tookMicros = new ArrayList<>();
 
   Traffic(TestCluster cluster) {
     this.cluster = cluster;
@@ -33,15 +36,28 @@ final class Traffic {
     return failed;
   }
 
+  void setRate(int perSecond) {
+    gapMicros = 1_000_000 / perSecond;
+  }
+
+  /** Runs for that long, and gives the 90th percentile of the sends that ended meanwhile. */
+  double p90MillisOver(long millis) {
+    tookMicros.clear();
+    cluster.simulation.runFor(millis);
+    return Quantiles.percentiles().index(90).compute(tookMicros) / 1000;
+  }
+
+  /** As a balancer does, it spares nodes that ask for that. */
   private void send() {
     if (stopped) return;
-    cluster.simulation.afterMillis(20, this::send);
-    var nodes = cluster.running();
+    cluster.simulation.afterMicros(gapMicros, this::send);
+    var nodes = cluster.running().stream().filter(id -> !cluster.isSlow(id)).toList();
     if (nodes.isEmpty()) return;
     var node = cluster.node(nodes.get(sent % nodes.size()));
     var queue = queues.get(cluster.simulation.random().nextInt(queues.size()));
     var body = "job " + sent++;
     if (node == null) return;
+    long startMicros = cluster.simulation.nowMicros();
     var backend = node.backend(0);
     backend
         .loop()
@@ -53,6 +69,7 @@ final class Traffic {
                   .whenComplete((_, failure) -> {
                     if (failure == null) acknowledged.add(body);
                     else failed++;
+ tookMicros.add(cluster.simulation.nowMicros() - startMicros);
                   });
         });
   }

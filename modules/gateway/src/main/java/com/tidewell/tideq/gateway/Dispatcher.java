@@ -117,12 +117,16 @@ final class Dispatcher implements HttpService {
     return true;
   }
 
-  /** After a gap in the clock, every call counts as too old for a moment. */
+  /**
+   * After a gap in the clock, every call counts as too old for a moment. Only balancers ask to spare
+   * a slow node, since a rollout that waited for it would never end. To HAProxy, 404 means "drain".
+   */
   private Response readiness(HttpCall call) {
-    return backend.admin().isReady()
-            && !backend.loop().clusterClock().isBeforeGap(call.arrivedMillis())
-        ? Response.plain(200, "ready\n")
-        : Response.plain(503, "not ready\n");
+    if (!backend.admin().isReady() || backend.loop().clusterClock().isBeforeGap(call.arrivedMillis()))
+      return Response.plain(503, "not ready\n");
+    return backend.admin().isSlow() && call.query().equals("spare=slow")
+        ? Response.plain(404, "slow\n")
+        : Response.plain(200, "ready\n");
   }
 
   private SignedCall signedCall(HttpCall call) {

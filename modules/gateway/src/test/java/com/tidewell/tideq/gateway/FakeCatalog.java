@@ -89,6 +89,7 @@ final class FakeCatalog implements Directory, Admin {
   boolean isAlone;
 
   boolean ready = true;
+  boolean slow;
   final CompletableFuture<List<Comparison>> verification = new CompletableFuture<>();
 
   /** The node goes on giving today's routes until a shard has refused one. */
@@ -277,6 +278,11 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public ClusterStatus.NodeStatus self() {
     return new ClusterStatus.NodeStatus(1, "http://node.test", true, false, 0, Map.of());
+  }
+
+  @Override
+  public boolean isSlow() {
+    return slow;
   }
 
   @Override

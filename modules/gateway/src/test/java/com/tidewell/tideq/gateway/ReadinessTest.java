@@ -9,6 +9,18 @@ class ReadinessTest {
   private static final String HEALTH = "GET /health/ready HTTP/1.1\r\nHost: x\r\n\r\n";
 
   @Test
+  void slowNodeIsReadyExceptToABalancerThatWouldSpareIt() {
+    var node = new TestNode();
+    var sparing = HEALTH.replace("ready", "ready?spare=slow");
+    assertThat(node.exchange(sparing).status()).isEqualTo(200);
+
+    node.catalog.slow = true;
+
+    assertThat(node.exchange(sparing).status()).isEqualTo(404);
+    assertThat(node.exchange(HEALTH).status()).isEqualTo(200);
+  }
+
+  @Test
   void aNodeBackFromALongCutIsReadyOnlyOnceItTakesCalls() {
     var node = new TestNode();
     var clock = node.loop.clusterClock();

@@ -53,7 +53,7 @@ final class DelayMeter {
     this.periodMillis = periodMillis;
   }
 
-  Delays tick(long lateMillis) {
+  Delays tick(long lateMillis, RoundTrip link) {
     // A tick that is on time may owe that to a rhythm, but one that is late is news.
     if (!probed || lateMillis >= PROBE_BEAT_MILLIS) sample(lateMillis);
     probed = false;
@@ -69,6 +69,7 @@ final class DelayMeter {
         quartile(loopMicros, 3),
         quartile(diskMicros, 1),
         quartile(diskMicros, 3),
+        link,
         busyTicks > 0,
         loopLowMicros > 0 && quartile(cpuPercent, 2) < STARVED_PERCENT);
   }

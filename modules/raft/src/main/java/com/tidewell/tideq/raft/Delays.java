@@ -8,6 +8,7 @@ import com.tidewell.tideq.base.Encoder;
  * How long work has waited on a node in the last second: for a loop, and for the disk. Each is a
  * range, from the lower quartile of its samples to the upper.
  *
+ * @param link the round trip to its quickest peer, by the {@link Pulse}. It is not encoded.
  * @param busy whether its loops have been near their limit in that time
  * @param starved whether they are late for want of a processor, as when it is throttled
  */
@@ -16,15 +17,18 @@ record Delays(
     long loopHighMicros,
     long diskLowMicros,
     long diskHighMicros,
-    boolean busy,
+    RoundTrip link,
+ boolean busy,
     boolean starved)
     implements Encodable {
-  static final Delays NONE = new Delays(0, 0, 0, 0, false, false);
+  static final Delays NONE = new Delays(0, 0, 0, 0, RoundTrip.NONE, false, false);
 
   /** Differences below these are noise, or cost a call less than moving its leader would. */
   private static final long LOOP_MARGIN_MICROS = 10_000;
 
   private static final long DISK_MARGIN_MICROS = 4_000;
+
+  private static final long LINK_MARGIN_MICROS = 10_000;
 
   /** Loops that are later than this have no time for more leads. */
   private static final long CALM_MICROS = 3_000;
@@ -37,21 +41,32 @@ record Delays(
   boolean isFarAbove(Delays other) {
     return other.loopHighMicros <= CALM_MICROS
         && (((starved || !other.busy) && loopExceeds(loopLowMicros, 4, other))
-            || diskExceeds(diskLowMicros, 4, other));
+            || diskExceeds(diskLowMicros, 4, other) || linkExceeds(link.lowMicros(), 3, other));
   }
 
   /** Whether this node is often twice as slow as the other. */
   boolean isAbove(Delays other) {
-    return loopExceeds(loopHighMicros, 2, other) || diskExceeds(diskHighMicros, 2, other);
+    return loopExceeds(loopHighMicros, 2, other) || diskExceeds(diskHighMicros, 2, other) || linkExceeds(link.highMicros(), 2, other);
   }
 
-  Delays min(Delays other) {
+  Delays withLink(RoundTrip measured) {
+    return new Delays(loopLowMicros, loopHighMicros, diskLowMicros, diskHighMicros, measured, busy, starved);
+  }
+
+  /**
+   * A node is as quick as its quickest loop, since a hot shard slows its own wherever it is led. But
+   * no shard is to blame for a loop that is starved.
+   */
+  Delays merge(Delays other) {
+    var slower = loopLowMicros < other.loopLowMicros ? other : this;
+    if (slower.starved) return slower;
     return new Delays(
         Math.min(loopLowMicros, other.loopLowMicros),
         Math.min(loopHighMicros, other.loopHighMicros),
         Math.min(diskLowMicros, other.diskLowMicros),
         Math.min(diskHighMicros, other.diskHighMicros),
-        busy && other.busy,
+        link,
+ busy && other.busy,
         starved && other.starved);
   }
 
@@ -62,6 +77,10 @@ record Delays(
   /** A record also waits for the end of its turn, which is not the disk's doing. */
   private boolean diskExceeds(long micros, int factor, Delays other) {
     return micros - 2 * loopHighMicros > factor * other.diskHighMicros + DISK_MARGIN_MICROS;
+  }
+
+  private static boolean linkExceeds(long micros, int factor, Delays other) {
+    return micros > factor * other.link.highMicros() + LINK_MARGIN_MICROS;
   }
 
   @Override
@@ -75,17 +94,17 @@ record Delays(
   }
 
   static Delays decode(Decoder in) {
-    return new Delays(in.number(), in.number(), in.number(), in.number(), in.bool(), in.bool());
+    return new Delays(in.number(), in.number(), in.number(), in.number(), RoundTrip.NONE, in.bool(), in.bool());
   }
 
   @Override
   public String toString() {
-    return "%sloops %d to %d ms late, syncs %d to %d ms"
+    return "%sloops %d to %d ms late, syncs %d to %d ms, round trips %d to %d ms"
         .formatted(
             starved ? "short of processor time, " : busy ? "busy, " : "",
             loopLowMicros / 1000,
             loopHighMicros / 1000,
             diskLowMicros / 1000,
-            diskHighMicros / 1000);
+            diskHighMicros / 1000, link.lowMicros() / 1000, link.highMicros() / 1000);
   }
 }

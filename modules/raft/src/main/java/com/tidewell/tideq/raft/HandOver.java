@@ -7,11 +7,14 @@ import org.jspecify.annotations.Nullable;
  * Passes leadership on. Proposals go on while the successor catches up, and are refused only for
  * the last step, in which it gets the rest of the log and is told to campaign. A successor that
  * holds that step up is given less time than a caller would notice, and more at each further try.
+ *
+ * <p>A slow leader may never finish that step, so it tells the successor to campaign without it. What
+ * was not yet committed is then lost or kept as in any election.
  */
 final class HandOver {
   private static final long FIRST_STEP_MILLIS = 40;
 
-  private static final int TURNS_PER_STEP = 8;
+  
 
   /** A campaign takes two syncs and a round trip more than the last step does. */
   private static final int STEPS_PER_CAMPAIGN = 4;
@@ -52,9 +55,7 @@ final class HandOver {
     if (closing || follower == null || follower.equals(successor) || !isFit(follower)) return;
     successor = follower;
     goalIndex = log.appliedIndex();
-    // A slow node's calls wait anyway, and a step that it cannot finish only keeps them there.
-    long lateMillis = group.node.ticker(group.loop).nodeDelays().loopHighMicros() / 1000;
-    stepMillis = Math.max(stepMillis, FIRST_STEP_MILLIS + TURNS_PER_STEP * lateMillis);
+    
     ticksLeft = group.ticks(group.settings.requestMillis());
     advance();
   }
@@ -99,6 +100,8 @@ final class HandOver {
         Math.min(millis, group.settings.electionMillis()),
         () -> {
           if (step != steps) return;
+          if (successor != null && !told && core.succession.isSlow())
+            group.sendUrgent(successor.node, new TakeOver(core.term()));
           stepMillis = Math.min(2 * stepMillis, group.settings.electionMillis());
           // One that has stopped taking entries must not close the log again.
           goalIndex = log.lastIndex() + (told ? 1 : 0);

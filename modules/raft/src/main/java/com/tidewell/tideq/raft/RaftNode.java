@@ -1,5 +1,8 @@
 package com.tidewell.tideq.raft;
 
+import java.util.Set;
+import java.util.function.Supplier;
+
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Invariant;
@@ -21,6 +24,8 @@ public final class RaftNode {
   private final Storage storage;
   private final RaftSettings settings;
   private final Witness witness;
+  private final Loop housekeepingLoop;
+  private final Pulse pulse;
   private final Semaphore snapshotSlots;
   private final Semaphore spareWindowEntries;
   private final Map<Loop, Ticker> tickers = new ConcurrentHashMap<>();
@@ -33,6 +38,8 @@ public final class RaftNode {
     this.storage = storage;
     this.settings = settings;
     this.witness = new Witness(storage, housekeepingLoop);
+    this.housekeepingLoop = housekeepingLoop;
+    this.pulse = new Pulse(housekeepingLoop, storage, settings);
     this.snapshotSlots = new Semaphore(settings.concurrentSnapshots());
     this.spareWindowEntries = new Semaphore(settings.spareWindowEntries());
     this.pendingBytes = new SharedQuota(settings.nodePendingBytes(), settings.shards());
@@ -58,6 +65,20 @@ public final class RaftNode {
   public GroupHost host(int group, Loop loop, Peers peers, List<Integer> founders) {
     Invariant.check(peers.self() == self, "node %d was given the peers of %d", self, peers.self());
     return new Host(this, group, loop, peers, storage.attach(group, loop), List.copyOf(founders));
+  }
+
+  /** Call it on the housekeeping loop. It is given the other members of each group here. */
+ public void startPulse(Peers peers, Supplier<List<List<Integer>>> groups) {
+ pulse.start(peers, ticker(housekeepingLoop), groups);
+  }
+
+  /** Whether this node has been far slower than most of its partners. Safe for any thread. */
+  public boolean isSlow() {
+    return pulse.isSlow();
+  }
+
+  Pulse pulse() {
+    return pulse;
   }
 
   ClusterVersion version() {
@@ -87,7 +108,7 @@ public final class RaftNode {
 
   Ticker ticker(Loop loop) {
     return tickers.computeIfAbsent(
-        loop, _ -> new Ticker(loop, storage, settings, tickers.values()));
+        loop, _ -> new Ticker(loop, storage, settings, pulse, tickers.values()));
   }
 
   Scratch scratch(Loop loop) {

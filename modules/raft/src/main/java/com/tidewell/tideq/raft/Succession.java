@@ -67,12 +67,14 @@ public final class Succession {
       return Fitness.BEHIND;
     var report = reports.get(node);
     boolean reluctant =
-        report != null && (report.vitals.declines() || delays(node).isAbove(ticker.nodeDelays()));
+        (report != null && report.vitals.declines()) || delays(node).isAbove(ticker.nodeDelays());
     return reluctant ? Fitness.RELUCTANT : Fitness.FIT;
   }
 
-  /** Whether this replica leads, and its node is far slower than a majority of the voters'. */
+  /** Whether this replica leads, and its node is far slower than most of its peers, or than both here. */
   public boolean isSlow() {
+    // Behind a full link one follower may never keep up.
+    if (group.node.isSlow()) return core.leadership() != null;
     var own = ticker.nodeDelays();
     return own.isFarAbove(Delays.NONE)
         && core.log.membership().hasMajority(node -> keepsUp(node) && own.isFarAbove(delays(node)));
@@ -112,7 +114,8 @@ public final class Succession {
 
   private Delays delays(int node) {
     var report = reports.get(node);
-    return report == null ? Delays.NONE : report.vitals.delays();
+    var reported = report == null ? Delays.NONE : report.vitals.delays();
+    return reported.withLink(group.node.pulse().linkOf(node));
   }
 
   private void report() {
@@ -120,7 +123,7 @@ public final class Succession {
     if (leader == 0 || leader == group.self) return;
     reportedTerm = core.term();
     boolean reluctant = declines || group.peers.isCongested(leader);
-    boolean hasNews = reluctant || !ticker.nodeDelays().equals(Delays.NONE);
+    boolean hasNews = reluctant || !ticker.nodeDelays().withLink(RoundTrip.NONE).equals(Delays.NONE);
     if (hasNews || reportStands)
       group.sendUrgent(leader, new Vitals(core.term(), reluctant, ticker.nodeDelays()));
     reportStands = hasNews;

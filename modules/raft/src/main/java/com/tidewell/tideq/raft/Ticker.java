@@ -1,5 +1,7 @@
 package com.tidewell.tideq.raft;
 
+import java.util.Objects;
+
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.storage.Storage;
 import java.util.Collection;
@@ -21,6 +23,7 @@ final class Ticker {
   private final Loop loop;
   private final long periodMillis;
   private final DelayMeter meter;
+  private final Pulse pulse;
   private final Collection<Ticker> ofNode;
   private final List<Runnable> tasks = new CopyOnWriteArrayList<>();
   private boolean scheduled;
@@ -30,7 +33,8 @@ final class Ticker {
   /** Null while it does not tick. */
   private volatile @Nullable Delays ownDelays;
 
-  Ticker(Loop loop, Storage storage, RaftSettings settings, Collection<Ticker> ofNode) {
+  Ticker(Loop loop, Storage storage, RaftSettings settings, Pulse pulse, Collection<Ticker> ofNode) {
+    this.pulse = pulse;
     this.loop = loop;
     this.ofNode = ofNode;
     periodMillis = settings.heartbeatMillis();
@@ -50,7 +54,10 @@ final class Ticker {
     return () -> tasks.remove(task);
   }
 
-  /** Those of the node's quickest loop: a hot shard slows its own loop wherever it is led. */
+  long loopLateMicros() {
+ return Objects.requireNonNullElse(ownDelays, Delays.NONE).loopHighMicros();
+ }
+
   Delays nodeDelays() {
     return nodeDelays;
   }
@@ -76,11 +83,11 @@ final class Ticker {
   }
 
   private void measure(long lateMillis) {
-    nodeDelays = meter.tick(lateMillis);
+    nodeDelays = meter.tick(lateMillis, pulse.link());
     ownDelays = tasks.isEmpty() ? null : nodeDelays;
     for (var other : ofNode) {
       var delays = other.ownDelays;
-      if (delays != null) nodeDelays = nodeDelays.min(delays);
+      if (delays != null) nodeDelays = nodeDelays.merge(delays);
     }
   }
 }

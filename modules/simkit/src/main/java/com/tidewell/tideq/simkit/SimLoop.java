@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A loop whose turns come after short random delays, so that loops interleave in many ways. */
 final class SimLoop implements Loop {
   private static final int MAX_WAKE_MICROS = 60;
+  private static final double LOAD_MEMORY_MICROS = 250_000;
 
   private final SimProcess process;
   private final Simulation simulation;
@@ -16,6 +17,12 @@ final class SimLoop implements Loop {
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> background = new ArrayDeque<>();
   private boolean turnDue;
+  private long cpuMicros;
+
+  /** The time spent in turns, as it had faded by {@code busyAtMicros}. */
+  private double busyMicros;
+
+  private long busyAtMicros;
 
   SimLoop(SimProcess process) {
     this.process = process;
@@ -66,12 +73,12 @@ final class SimLoop implements Loop {
 
   @Override
   public double load() {
-    return process.load();
+    return Math.min(1, process.load() + recentBusyMicros() / LOAD_MEMORY_MICROS);
   }
 
   @Override
   public long cpuMillis() {
-    return (long) (load() * nowMillis());
+    return (long) (process.load() * nowMillis()) + cpuMicros / 1000;
   }
 
   @Override
@@ -91,13 +98,33 @@ final class SimLoop implements Loop {
     simulation.afterMicros(random().nextInt(1, MAX_WAKE_MICROS), this::turn);
   }
 
+  /** Work is paid for first. Tasks that come meanwhile wait for the next turn. */
   private void turn() {
-    long busyMicros = process.freeAtMicros() - simulation.nowMicros();
-    if (busyMicros > 0) {
-      simulation.afterMicros(busyMicros, this::turn);
+    long waitMicros = process.freeAtMicros() - simulation.nowMicros();
+    if (waitMicros > 0) {
+      simulation.afterMicros(waitMicros, this::turn);
       return;
     }
-    for (int n = tasks.size(); n > 0 && process.isRunning(); n--) tasks.remove().run();
+    int count = tasks.size();
+    long costMicros = process.taskMicros() * (count + (hasBackgroundWork() ? 1 : 0));
+    if (costMicros == 0 || !process.isRunning()) {
+      work(count);
+      return;
+    }
+    long tookMicros = (long) (costMicros / process.cpuShare());
+    cpuMicros += costMicros;
+    busyMicros = recentBusyMicros() + tookMicros;
+    busyAtMicros = simulation.nowMicros();
+    simulation.afterMicros(tookMicros, () -> work(count));
+  }
+
+  private double recentBusyMicros() {
+    if (busyMicros == 0) return 0;
+    return busyMicros * StrictMath.exp((busyAtMicros - simulation.nowMicros()) / LOAD_MEMORY_MICROS);
+  }
+
+  private void work(int count) {
+    for (int n = count; n > 0 && process.isRunning(); n--) tasks.remove().run();
     endTurn();
     if (hasBackgroundWork() && process.isRunning()) background.remove().run();
     endTurn();

@@ -42,6 +42,7 @@ public final class SimNetwork {
   private final Set<Link> congested = new HashSet<>();
   private final Set<Address> starved = new HashSet<>();
   private final Map<Link, Long> extraMillis = new HashMap<>();
+  private final Map<Integer, Long> bulkMillis = new HashMap<>();
 
   /** When the last batch of each ordered channel arrives. */
   private final Map<Link, long[]> lastArrivalMicros = new HashMap<>();
@@ -93,6 +94,11 @@ public final class SimNetwork {
     extraMillis.put(new Link(from, to), millis);
   }
 
+  /** As if all but the urgent messages of that node waited in a queue for a full link. */
+  public void delayBulkFrom(int node, long millis) {
+    bulkMillis.put(node, millis);
+  }
+
   /** Tells {@code node} that its connection to {@code peer} has broken. The peer is not told. */
   public void breakLink(int node, int peer) {
     Invariant.present(hosts.get(node), "a host").linkLost(peer);
@@ -119,6 +125,7 @@ public final class SimNetwork {
     congested.clear();
     starved.clear();
     extraMillis.clear();
+    bulkMillis.clear();
   }
 
   boolean isCongested(int from, int to) {
@@ -151,7 +158,8 @@ public final class SimNetwork {
       var arrivals = lastArrivalMicros.computeIfAbsent(link, _ -> new long[2]);
       int channel = urgent ? 0 : 1;
       long now = simulation.nowMicros();
-      arrivals[channel] = Math.max(arrivals[channel], now + latencyMicros(link));
+      long queuedMicros = urgent ? 0 : 1000 * bulkMillis.getOrDefault(from.node(), 0L);
+      arrivals[channel] = Math.max(arrivals[channel], now + queuedMicros + latencyMicros(link));
       for (int copies = chance(weather.duplicates) ? 2 : 1; copies > 0; copies--) {
         simulation.afterMicros(
             arrivals[channel] - now + straggleMicros(), () -> to.arrive(from, stamp, parcels));

@@ -31,6 +31,8 @@ public final class SimProcess {
   private boolean paused;
   private double load;
   private long busyUntilMicros;
+  private long taskMicros;
+  private double cpuShare = 1;
   private boolean hasSpareTime = true;
 
   public SimProcess(Simulation simulation) {
@@ -109,7 +111,25 @@ public final class SimProcess {
     return Math.max(busyUntilMicros, simulation.nowMicros());
   }
 
-  /** What its loops report, which a test must say. */
+  /** From now on each task takes its loop that much processor time. At first work is free. */
+  public void chargePerTask(long micros) {
+    taskMicros = micros;
+  }
+
+  /** The part of a processor that each loop gets, which stretches the work that is charged for. */
+  public void setCpuShare(double share) {
+    cpuShare = share;
+  }
+
+  long taskMicros() {
+    return taskMicros;
+  }
+
+  double cpuShare() {
+    return cpuShare;
+  }
+
+  /** What its loops report, besides the work that is charged for. */
   public void setLoad(double share) {
     load = share;
   }

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
+import java.util.function.BooleanSupplier;
+
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.Member;
@@ -43,6 +45,7 @@ public final class Control {
   private final Exchange exchange;
   private final Catalog catalog;
   private final Hosting hosting;
+  private final BooleanSupplier isSlow;
   private final Lookout lookout;
   private final Donors donors;
   private final LongSupplier cpuMillis;
@@ -56,6 +59,7 @@ public final class Control {
       Peers peers,
       Catalog catalog,
       Hosting hosting,
+      BooleanSupplier isSlow,
       LongSupplier cpuMillis,
       Storage storage) {
     this.self = peers.self();
@@ -63,6 +67,7 @@ public final class Control {
     this.exchange = new Exchange(home, peers, Ports.CONTROL, catalog.topology());
     this.catalog = catalog;
     this.hosting = hosting;
+    this.isSlow = isSlow;
     this.cpuMillis = cpuMillis;
     this.storage = storage;
     run = home.wallMillis();
@@ -136,6 +141,12 @@ public final class Control {
         Orders.TAKE_LOSS_NUMBER,
         (_, order, answer) ->
             catalog.raiseLossNumber(order.number(), () -> answer.accept(Orders.NOTHING)));
+    exchange.serve(
+        Orders.STAND_IN,
+        (_, order, answer) -> {
+          hosting.followStandIns(order.byShard(), order.forMillis());
+          answer.accept(Orders.NOTHING);
+        });
     donors.serveOn(exchange);
     exchange.start();
     lookout.start();
@@ -164,6 +175,8 @@ public final class Control {
   SortedMap<String, Long> vitals() {
     var all = new TreeMap<>(vitals.get());
     if (orphans > 0) all.put(Orphans.VITAL, (long) orphans);
+    if (isSlow()) all.put(NodeStatus.SLOW, 1L);
+    if (hosting.declinesLeads()) all.put(Report.DECLINES_LEADS, 1L);
     all.put(NodeStatus.VERSION, (long) storage.version().active());
     all.put(NodeStatus.BUILD_VERSION, (long) ClusterVersion.CURRENT);
     for (var local : hosting.shards()) {
@@ -172,12 +185,20 @@ public final class Control {
     return all;
   }
 
+  ClusterVersion version() {
+    return storage.version();
+  }
+
   void raiseVersion(Runnable done) {
     storage.raiseVersion(done);
   }
 
   long cpuMillis() {
     return cpuMillis.getAsLong();
+  }
+
+  boolean isSlow() {
+    return isSlow.getAsBoolean();
   }
 
   boolean isReady() {

@@ -112,6 +112,11 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
+  public boolean isSlow() {
+    return control.isSlow();
+  }
+
+  @Override
   public boolean isReady() {
     return control.isReady();
   }

@@ -1,5 +1,8 @@
 package com.tidewell.tideq.cluster.control;
 
+import java.util.Map;
+
+import com.google.common.collect.ImmutableMap;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -64,7 +67,24 @@ final class Orders {
   static final Exchange.Method<LossNumber, Encodable> TAKE_LOSS_NUMBER =
       new Exchange.Method<>(15, in -> new LossNumber(in.number()), _ -> NOTHING);
 
+  static final Exchange.Method<StandIn, Encodable> STAND_IN =
+      new Exchange.Method<>(24, StandIn::decode, _ -> NOTHING);
+
   private Orders() {}
+
+  /** All stand-ins for the asked node's shards. A stale one can only cost a change of leader. */
+  record StandIn(Map<Integer, Integer> byShard, long forMillis) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.list(byShard.entrySet(), (to, each) -> to.number(each.getKey()).number(each.getValue()));
+      out.number(forMillis);
+    }
+
+    static StandIn decode(Decoder in) {
+      var entries = in.list(from -> Map.entry(from.smallNumber(), from.smallNumber()));
+      return new StandIn(ImmutableMap.copyOf(entries), in.number());
+    }
+  }
 
   record LossNumber(long number) implements Encodable {
     @Override

@@ -31,6 +31,9 @@ record Report(
     List<Usage> shards,
     SortedMap<String, Long> vitals)
     implements Encodable {
+  /** The vital that is there while the node warms up or stops. */
+  static final String DECLINES_LEADS = "declinesLeads";
+
   /** The vital that is there while the node's replica of that shard recovers from a loss. */
   static String recovering(int shard) {
     return "recoveringShard" + shard;

@@ -22,6 +22,7 @@ final class Scales {
   private final Map<Integer, Gauges> gauges = new HashMap<>();
   private Map<Counter, Long> counted = new HashMap<>();
   private long countedMillis;
+  private boolean busy;
 
   Scales(Weighing settings) {
     this.settings = settings;
@@ -30,6 +31,12 @@ final class Scales {
   void forget() {
     gauges.clear();
     counted.clear();
+    busy = false;
+  }
+
+  /** Whether the last sample had enough traffic for its balance to matter. */
+  boolean isBusy() {
+    return busy;
   }
 
   /** The weights that should change, by shard. */
@@ -45,7 +52,7 @@ final class Scales {
     int[] byteShares = shares(bytes, settings.emptyBytes());
 
     // A quiet night says nothing of the next day's traffic.
-    boolean busy = Arrays.stream(work).anyMatch(each -> each >= settings.busyWorkPerSecond());
+    busy = Arrays.stream(work).anyMatch(each -> each >= settings.busyWorkPerSecond());
     for (int shard = 0; shard < work.length; shard++) {
       if (!survey.isLed(shard)) continue;
       var gauge = gauges.computeIfAbsent(shard, _ -> new Gauges(new Gauge(), new Gauge()));

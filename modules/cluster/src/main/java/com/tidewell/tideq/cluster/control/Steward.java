@@ -1,5 +1,15 @@
 package com.tidewell.tideq.cluster.control;
 
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+
+import com.tidewell.tideq.cluster.placement.StandIns;
+
+import com.google.common.collect.Sets;
+import java.util.TreeSet;
+
+import com.google.common.collect.TreeBasedTable;
+import com.tidewell.tideq.api.Member;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
@@ -43,6 +53,9 @@ public final class Steward {
 
   private static final long MOST_REST_MILLIS = 3_600_000;
 
+  /** Stand-ins outlast a change of the catalog's leader. */
+  private static final int STAND_IN_SURVEYS = 6;
+
   /** What the latest survey found. */
   private record Findings(Health health, Survey survey) {}
 
@@ -55,6 +68,8 @@ public final class Steward {
   private final CopyGuard copies;
   private final AutoWidener widener;
   private final TradeGate gate = new TradeGate();
+  private final StandIns standIns = new StandIns();
+  private Set<Integer> toldOfStandIns = Set.of();
   private @Nullable Findings findings;
   private long surveyDueMillis;
 
@@ -133,6 +148,7 @@ public final class Steward {
 
     widener.review(survey, now);
     var weights = scales.weigh(survey, topology, now);
+    nameStandIns(round, survey, STAND_IN_SURVEYS * restMillis);
     Runnable next = () -> advance(round, misaligned(survey));
     if (weights.isEmpty()) {
       next.run();
@@ -141,6 +157,24 @@ public final class Steward {
       catalog.write(
           round, catalog.revision(), catalog.tables().weights.putAll(weights), _ -> next.run());
     }
+  }
+
+  private void nameStandIns(Job<?> round, Survey survey, long forMillis) {
+    if (!scales.isBusy() || !control.version().isCurrent()) return;
+    var active =
+        topology.members().stream().filter(member -> member.role() == Member.Role.ACTIVE).map(Member::id).collect(Collectors.toSet());
+    BiPredicate<Integer, Integer> isFit = (shard, node) -> active.contains(node) && survey.isFitToLead(shard, node);
+    var placements = topology.placements();
+    var loads = new Loads(catalog.tables().weights.sorted(), Map.of(), Map.of(), false);
+    var byNode = TreeBasedTable.<Integer, Integer, Integer>create();
+    standIns.plan(placements, loads, isFit, survey::leaderOf).forEach((shard, standIn) -> {
+      for (int node : topology.placement(shard).replicas()) byNode.put(node, shard, standIn);
+    });
+    for (int node : Sets.filter(Sets.union(byNode.rowKeySet(), toldOfStandIns), survey::isUp)) {
+      var order = new Orders.StandIn(byNode.row(node), forMillis);
+      control.order(round, node, Orders.STAND_IN, order, ALIGN_MILLIS, _ -> {});
+    }
+    toldOfStandIns = byNode.rowKeySet();
   }
 
   /** Takes these shards a step further, and then plans anew. */
@@ -196,7 +230,7 @@ public final class Steward {
   /** Otherwise the planner does not look for trades. */
   private boolean isCalm(Map<Integer, Placement> placements) {
     var health = findings().health();
-    return health.leaderless().isEmpty()
+    return health.leaderless().isEmpty() && !health.catchingUp()
         && placements.values().stream()
             .allMatch(placement ->
                 !placement.isMoving() && health.up().containsAll(placement.replicas()));

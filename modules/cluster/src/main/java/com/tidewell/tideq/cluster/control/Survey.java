@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.control;
 
+import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.catalog.Topology;
@@ -99,6 +100,42 @@ final class Survey {
         .filter(Objects::nonNull)
         .flatMap(leader -> leader.status().members().stream())
         .toList();
+  }
+
+  int leaderOf(int shard) {
+    var leader = leader(Groups.stream(shard));
+    return leader == null ? 0 : leader.node();
+  }
+
+  /** By the node's own word, and by that of the shard's leaders. */
+  boolean isFitToLead(int shard, int node) {
+    var seats = members(shard).stream().filter(member -> member.node() == node).toList();
+    return isUp(node) && !seats.isEmpty()
+        && seats.stream().allMatch(seat -> seat.active() && !isBehind(seat))
+        && !says(node, NodeStatus.SLOW)
+        && !says(node, Report.DECLINES_LEADS);
+  }
+
+  /** Whether some node has come back, and is still catching up or warming up. */
+  boolean isCatchingUp() {
+    return ledVoters().anyMatch(voter -> voter.active() && (isBehind(voter) || says(voter.node(), Report.DECLINES_LEADS)));
+  }
+
+  private Stream<ReplicaStatus.Member> ledVoters() {
+    return byGroup.keySet().stream()
+        .map(this::leader)
+        .filter(Objects::nonNull)
+        .flatMap(leader -> leader.status().members().stream())
+        .filter(ReplicaStatus.Member::voter);
+  }
+
+  private static boolean isBehind(ReplicaStatus.Member member) {
+    return member.suspect() || member.overdue();
+  }
+
+  private boolean says(int node, String vital) {
+    var report = byNode.get(node);
+    return report != null && report.vitals().containsKey(vital);
   }
 
   /** The links between followers that the groups which that node leads would need without it. */

@@ -85,10 +85,10 @@ final class Hosted {
     return leaderlessTicks > ELECTION_TICKS;
   }
 
-  void tick(Placement placement, boolean declines, long now) {
+  void tick(Placement placement, int standIn, boolean declines, long now) {
     watchLeaders(now);
     if (!caughtUp) catchUp();
-    steering.tick(placement, declines, now);
+    steering.tick(placement, standIn, declines, now);
   }
 
   /**

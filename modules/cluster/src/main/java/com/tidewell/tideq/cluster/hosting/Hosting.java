@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import java.util.Map;
+
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -158,6 +160,23 @@ public final class Hosting {
   /** See {@code Node#declineLeads}. Safe for any thread. */
   public void declineLeads(boolean declines) {
     lanes.forEach(lane -> lane.declinesLeads = declines);
+  }
+
+  /** Safe for any thread. */
+  public boolean declinesLeads() {
+    return leaving || lanes.getFirst().declinesLeads;
+  }
+
+  /** For that long, these nodes should lead these shards in place of the preferred ones. */
+  public void followStandIns(Map<Integer, Integer> byShard, long forMillis) {
+    lanes.forEach(lane -> lane.loop().execute(() -> lane.followStandIns(byShard, forMillis)));
+  }
+
+  /** The other replicas of each shard that runs here. */
+  public List<List<Integer>> partners() {
+    return running.stream()
+        .map(shard -> topology.placement(shard).replicas().stream().filter(node -> node != self).toList())
+        .toList();
   }
 
   /** Passes this node's leads on. It gives up after a few seconds. Safe for any thread. */

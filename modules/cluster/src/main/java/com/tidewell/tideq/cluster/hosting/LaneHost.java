@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import java.util.Map;
+
 import com.google.common.collect.ImmutableSortedMap;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -40,6 +42,8 @@ public final class LaneHost {
   /** Any thread may set it. */
   volatile boolean declinesLeads;
 
+  private Map<Integer, Integer> standIns = Map.of();
+  private long standInsEndMillis;
   private boolean leaving;
 
   public LaneHost(
@@ -71,9 +75,15 @@ public final class LaneHost {
     if (leaving) return;
     long now = loop.nowMillis();
     hosted.forEach((shard, each) -> {
-      each.tick(catalog.topology().placement(shard), declinesLeads, now);
+      int standIn = now < standInsEndMillis ? standIns.getOrDefault(shard, 0) : 0;
+      each.tick(catalog.topology().placement(shard), standIn, declinesLeads || raft.isSlow(), now);
       each.replicas.forEach(eras::note);
     });
+  }
+
+  void followStandIns(Map<Integer, Integer> byShard, long forMillis) {
+    standIns = byShard;
+    standInsEndMillis = loop.nowMillis() + forMillis;
   }
 
   void heedEras(int shard) {

@@ -71,7 +71,8 @@ final class Steering {
     stream.onLeaderChange(this::followStream);
   }
 
-  void tick(Placement placement, boolean declines, long now) {
+  /** The stand-in, unless it is 0, takes the place of the preferred node. */
+  void tick(Placement placement, int standIn, boolean declines, long now) {
     leaving = !placement.replicas().contains(self);
     streamLags =
         shard != Groups.CATALOG_SHARD
@@ -91,7 +92,9 @@ final class Steering {
       giveWay(now);
     } else if (apartMillis >= APART_MILLIS) {
       if (fitness(state.leader()) == Fitness.FIT) stream.transferLeadership(state.leader());
-    } else if (trialMillis >= TRIAL_MILLIS && mayReturnTo(preferred, now)) {
+    } else if (standIn != 0) {
+      if (mayPassTo(standIn, now)) stream.transferLeadership(standIn);
+    } else if (trialMillis >= TRIAL_MILLIS && isInSlot(now) && mayPassTo(preferred, now)) {
       stream.transferLeadership(preferred);
     }
   }
@@ -140,11 +143,14 @@ final class Steering {
     stream.transferLeadership(heir);
   }
 
-  private boolean mayReturnTo(int preferred, long now) {
+  private boolean isInSlot(long now) {
+    return Math.floorMod(now / SLOT_MILLIS - shard, SLOTS) == 0;
+  }
+
+  private boolean mayPassTo(int node, long now) {
     return shard != Groups.CATALOG_SHARD
         && state.isLeader()
-        && Math.floorMod(now / SLOT_MILLIS - shard, SLOTS) == 0
-        && fitness(preferred) == Fitness.FIT
+        && fitness(node) == Fitness.FIT
         && returns.tryNow(now);
   }
 

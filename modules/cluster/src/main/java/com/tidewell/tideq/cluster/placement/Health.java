@@ -10,11 +10,12 @@ import java.util.Set;
  * @param dead those that have been down for long, to the leaders of their shards too
  * @param leaderless the shards in which a group has no leader, and so cannot change its members
  * @param stranded by shard, a newcomer whose disk has filled before it got its vote
+ * @param catchingUp whether some node has come back, and has yet to do its share
  */
 public record Health(
-    Set<Integer> up, Set<Integer> dead, Set<Integer> leaderless, Map<Integer, Integer> stranded) {
+    Set<Integer> up, Set<Integer> dead, Set<Integer> leaderless, Map<Integer, Integer> stranded, boolean catchingUp) {
   public Health(Set<Integer> up, Set<Integer> dead, Set<Integer> leaderless) {
-    this(up, dead, leaderless, Map.of());
+    this(up, dead, leaderless, Map.of(), false);
   }
 
   /** Whether a move of that shard would wait for that node in vain. */

@@ -97,9 +97,10 @@ public final class Planner {
             .map(Member::id)
             .filter(health::isDown)
             .noneMatch(planner::isActiveAndNeeded);
-    if (allUp && !planner.successorAwaited) planner.balanceReplicas();
+    boolean whole = allUp && !health.catchingUp();
+    if (whole && !planner.successorAwaited) planner.balanceReplicas();
     planner.balanceLeads();
-    if (allUp && planner.isAtRest()) planner.exchangeReplicas();
+    if (whole && planner.isAtRest()) planner.exchangeReplicas();
     return planner.changes;
   }
 

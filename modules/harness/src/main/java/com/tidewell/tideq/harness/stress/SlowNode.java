@@ -22,7 +22,7 @@ abstract class SlowNode implements Case {
   int seconds = 25;
 
   @Option(names = "--after", description = "Seconds to go on once it is mended.")
-  int afterSeconds = 10;
+  int afterSeconds = 20;
 
   /** Returns what mends it. */
   abstract Closeable slow(NodeProcess victim, Fabric fabric) throws IOException;

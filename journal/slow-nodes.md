@@ -1,0 +1,52 @@
+# Slow networks, and stand-ins for an unfit leader
+
+**Decision.** A node also times round trips on its bulk links, and compares all its delays with its peers'. One that is far slower gives up its leads, declines new ones, and tells balancers.
+While any preferred leader is unfit, the catalog's leader shares the leads out by traffic, and stores nothing.
+
+## The problem
+
+On 27 machines, one that its host had starved led for minutes, while sends took 16 s. [Steering](steering-the-leads.md) watched only loops and disks.
+`bin/stress narrow-net` shows the same on one machine: with one node's link cut to 100 Mbit/s, 0.2.0 kept its leads there, and the whole cluster did 62% of its load at a p99 of 7 s.
+
+## What to measure
+
+| Tried | Result |
+|---|---|
+| The round trip to the quickest peer, from echoes as they arrive | It missed the narrow link: 9 to 13 ms, while calls took seconds. The node led one busy shard, so only two of its connections had a queue, and TCP gave the others their fair share. |
+| The same, with the node's own lateness taken off | In the simulator a healthy node between two throttled ones looked slow, since the echo waits for *their* loops. |
+| Both ends' lateness taken off, by each node's quickest loop | A full first loop passed for a slow link. The echo now says how late its own loop is. |
+| One figure for both sides of the comparison | When all links slowed together, the first node to notice resigned. So a node is judged by what a third of its samples exceed, and its peers by a sixth. |
+| **For each group the quicker other member, and of those the worst; an unanswered probe counts by its age** | Chosen. It is what a commit would wait for, and one bad peer or zone taints nobody. |
+| The commit times themselves | Reasoned about only. A node that leads nothing has none, so nothing would say when it may lead again. |
+
+A factor of four, as for loops and disks, took 3.3 s to notice 20 ms each way, since healthy round trips reach 8 ms under load. It is three.
+
+## Handing over from a node that cannot
+
+A hand-over closes the log until the successor has all of it, and reopens after 600 ms at most. Behind a full link that never ends. On a starved node each of a shard's two groups took that long.
+A slow leader now tells its successor to campaign after the first 40 ms, and the rule that gave it more time is gone.
+One shard still stayed for 12 s: resigning needed both followers to keep up, and a full link feeds only one. The node's own verdict now suffices.
+
+## Flapping
+
+A node that only its leads make slow looks well without them, and only a try can tell. Each shard had its own back-off, so tries kept coming.
+The node now has one probation: 2 s, and then 16, 128 and 300 for each relapse within 20 s. So it is tried twice in the first minute. It leads all or nothing; a share by its speed was not built.
+
+## Telling balancers
+
+Failing `/health/ready` would have cut the node's calls, and hung any rollout on a machine that is slow for good. A new path would be a 404 on 0.2.0, in the middle of an upgrade.
+So it is a query, which 0.2.0 ignores, and the answer is the 404 at which HAProxy drains a server.
+
+## Stand-ins
+
+Elections share a lost node's shards by number. With a zone cut off, one survivor led 23% of all calls where the mean is 16.7, and its core was full. With stand-ins the busiest led 18%, from the fourth second.
+
+Writing new preferred nodes to the catalog was reasoned about and dropped: the way back would be a second balancing, of 32 chains a survey, and each fault would leave another arrangement.
+Stand-ins are orders that lapse after six surveys. The price is more hand-overs: 36 new terms for one slow spell, where there were 17.
+
+Returns in slots of 250 ms, and not 500, gave a node that each lead slows two at once, and were taken back.
+
+## In the simulator
+
+A test can now charge processor time for each task, and give a process a share of a processor. That showed at once that a node with one starved loop and one idle loop counted as quick.
+A starved loop now speaks for its node. The seeded sweeps still charge nothing.

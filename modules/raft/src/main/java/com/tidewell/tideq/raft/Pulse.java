@@ -1,0 +1,174 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Decoder;
+import java.util.List;
+import java.util.TreeSet;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.storage.Storage;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Times round trips to the nodes that share a group with this one, and so learns how it compares.
+ * Probes queue behind entries on the bulk links, so they show a link that is slow, lossy or full.
+ * Each echo carries its sender's {@link Delays}. An idle node sends nothing.
+ *
+ * <p>A commit needs the quicker of a group's other members, so this node's figure is the worst such
+ * round trip of any group. One slow peer, or one slow zone, so never makes it look slow. The node is <em>slow</em> from when it is far above most peers, until it has not been above them for a
+ * probation. Silent peers count as no quicker, so trouble that
+ * half of them share marks nobody.
+ */
+final class Pulse {
+  private static final Logger LOG = LoggerFactory.getLogger(Pulse.class);
+
+  /** A third of these must be long, which one stall of under a second does not cause. */
+  private static final int SAMPLES = 30;
+
+  /** A node that only its leads make slow looks well without them, so each relapse costs it more. */
+  private static final long LEAST_PROBATION_MILLIS = 2_000;
+
+  private static final long MOST_PROBATION_MILLIS = 300_000;
+  private static final int PROBATION_GROWTH = 8;
+  private static final long RELAPSE_MILLIS = 20_000;
+
+  private static final long NONE_AWAITED = Long.MAX_VALUE;
+ private static final long SILENT_MILLIS = 5_000;
+
+  private static final class Peer {
+    final long[] samplesMicros = new long[SAMPLES];
+    int next;
+    long heardMillis;
+ long lastMillis;
+ long lateMicros;
+
+ /** When the oldest probe that is still out was sent. */
+ long awaitedMillis = NONE_AWAITED;
+
+
+    Delays delays = Delays.NONE;
+    RoundTrip roundTrip = RoundTrip.NONE;
+
+    /** Waiting for a loop at either end is not the network's doing. */
+    void sampleAndAwait(long now, long ownLateMicros) {
+      awaitedMillis = Math.min(awaitedMillis, now);
+      long micros = 1000 * Math.max(lastMillis, now - awaitedMillis);
+      samplesMicros[next] = Math.max(0, micros - 2 * (lateMicros + ownLateMicros));
+      next = (next + 1) % SAMPLES;
+      roundTrip = RoundTrip.of(samplesMicros);
+    }
+  }
+
+  private final Loop loop;
+  private final Storage storage;
+  private final long periodMillis;
+  private final Map<Integer, Peer> heard = new TreeMap<>();
+  private final Map<Integer, RoundTrip> theirLinks = new ConcurrentHashMap<>();
+  private long syncedAddress;
+ private long probedMillis;
+  private long probationMillis;
+  private long probationEndMillis = Long.MIN_VALUE;
+  private volatile RoundTrip link = RoundTrip.NONE;
+  private volatile boolean slow;
+
+  Pulse(Loop loop, Storage storage, RaftSettings settings) {
+    this.loop = loop;
+    this.storage = storage;
+    periodMillis = settings.heartbeatMillis();
+  }
+
+  void start(Peers peers, Ticker ticker, Supplier<List<List<Integer>>> groups) {
+    peers.listen(Ports.PULSE, (node, in) -> {
+      if (in.bool()) onEcho(node, in);
+      else echo(peers, node, in.fixed64(), ticker);
+    });
+    var _ = ticker.add(() -> tick(peers, ticker, groups));
+  }
+
+  /** Safe for any thread, as are the two below. */
+  boolean isSlow() {
+    return slow;
+  }
+
+  RoundTrip link() {
+ return link;
+ }
+
+ RoundTrip linkOf(int node) {
+    return theirLinks.getOrDefault(node, RoundTrip.NONE);
+  }
+
+  private static void echo(Peers peers, int node, long sentMillis, Ticker ticker) {
+    var own = ticker.nodeDelays();
+    peers.send(node, Ports.PULSE, out -> out.bool(true).fixed64(sentMillis).number(ticker.loopLateMicros()).value(own).value(own.link()));
+  }
+
+  private void onEcho(int node, Decoder in) {
+    var peer = heard.computeIfAbsent(node, _ -> new Peer());
+    long sentMillis = in.fixed64();
+    peer.lateMicros = in.number();
+    peer.delays = Delays.decode(in).withLink(RoundTrip.decode(in));
+    peer.heardMillis = loop.nowMillis();
+    peer.lastMillis = peer.heardMillis - sentMillis;
+    peer.awaitedMillis = sentMillis == probedMillis ? NONE_AWAITED : sentMillis + periodMillis;
+    theirLinks.put(node, peer.delays.link());
+  }
+
+  private void tick(Peers peers, Ticker ticker, Supplier<List<List<Integer>>> groups) {
+    boolean probes = storage.syncedAddress() != syncedAddress && storage.version().isCurrent();
+    syncedAddress = storage.syncedAddress();
+    if (!probes && heard.isEmpty() && !slow) return;
+    heard.values().removeIf(peer -> loop.nowMillis() - peer.heardMillis > SILENT_MILLIS);
+    theirLinks.keySet().retainAll(heard.keySet());
+    var partners = new TreeSet<Integer>();
+    var worst = RoundTrip.NONE;
+    for (var others : groups.get()) {
+      partners.addAll(others);
+      worst = worst.max(others.stream().map(this::roundTripTo).reduce(RoundTrip::min).orElse(worst));
+    }
+    link = worst;
+    if (probes) probe(peers, partners, ticker.loopLateMicros());
+    judge(ticker.nodeDelays(), partners.size());
+  }
+
+  private RoundTrip roundTripTo(int node) {
+    var peer = heard.get(node);
+    return peer == null ? RoundTrip.NONE : peer.roundTrip;
+  }
+
+  private void probe(Peers peers, Set<Integer> partners, long lateMicros) {
+    long now = loop.nowMillis();
+    probedMillis = now;
+    heard.values().forEach(peer -> peer.sampleAndAwait(now, lateMicros));
+    partners.forEach(node -> peers.send(node, Ports.PULSE, out -> out.bool(false).fixed64(now)));
+  }
+
+  private void judge(Delays own, int partners) {
+    
+    long quicker =
+        heard.values().stream()
+            .filter(peer -> slow ? own.isAbove(peer.delays) : own.isFarAbove(peer.delays))
+            .count();
+    long now = loop.nowMillis();
+    if (2 * quicker > partners) {
+      if (!slow) {
+        LOG.warn("This node is far slower than its peers: {}", own);
+        boolean relapse = now < probationEndMillis + RELAPSE_MILLIS;
+        probationMillis = relapse ? Math.min(PROBATION_GROWTH * probationMillis, MOST_PROBATION_MILLIS) : LEAST_PROBATION_MILLIS;
+      }
+      slow = true;
+      probationEndMillis = now + probationMillis;
+    } else if (slow && now >= probationEndMillis) {
+      LOG.info("This node is no longer slow: {}", own);
+      slow = false;
+    }
+  }
+}
