@@ -130,7 +130,9 @@ public final class Node {
           new LaneDirectory(loop, catalog, index, tenantIndex, router, lobby, holdings));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
-    var control = new Control(home, peers.getFirst(), catalog, hosting, raft::isSlow, spec.cpuMillis(), storage);
+    var control =
+        new Control(
+            home, peers.getFirst(), catalog, hosting, raft::isSlow, spec.cpuMillis(), storage);
     home.execute(() -> {
       catalog.start(storage);
       hosting.start(storage);

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster;
 
-import java.util.function.Supplier;
-
 import static com.tidewell.tideq.cluster.TestCluster.founder;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -95,7 +94,8 @@ class BalancingTest {
     var queues = cluster.queueOnEachShard(1);
     IntUnaryOperator sends = shard -> shard == 0 ? 20 : 5;
     load(cluster, queues, sends, 40);
-    Supplier<List<Integer>> leaders = () -> IntStream.range(0, 9).mapToObj(cluster::leader).toList();
+    Supplier<List<Integer>> leaders =
+        () -> IntStream.range(0, 9).mapToObj(cluster::leader).toList();
     var before = leaders.get();
     int victim = cluster.leader(0);
 
@@ -114,7 +114,10 @@ class BalancingTest {
   @Test
   void noReplicaIsTradedWhileANodeWarmsUp() {
     var cluster =
-        new TestCluster(82, 12, IntStream.rangeClosed(1, 6).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
+        new TestCluster(
+            82,
+            12,
+            IntStream.rangeClosed(1, 6).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
     var queues = cluster.queueOnEachShard(1);
     IntUnaryOperator sends = shard -> shard % 2 == 0 ? 15 : 1;
     var sets = replicaSets(cluster, 12);

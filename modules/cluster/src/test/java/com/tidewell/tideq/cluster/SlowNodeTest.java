@@ -1,12 +1,8 @@
 package com.tidewell.tideq.cluster;
 
-import com.tidewell.tideq.base.Ports;
-
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.Replica;
 import java.util.List;
@@ -15,6 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leads leave a node that is slow, and stay where they are when all are. */
 class SlowNodeTest {
@@ -109,8 +107,8 @@ class SlowNodeTest {
     traffic.setRate(500);
     cluster.network.delayBulkFrom(1, 650);
     for (int shard = 0; shard < SHARDS; shard++) {
- if (cluster.leader(shard) == 1) cluster.network.starve(3, Ports.raft(Groups.stream(shard)));
- }
+      if (cluster.leader(shard) == 1) cluster.network.starve(3, Ports.raft(Groups.stream(shard)));
+    }
 
     cluster.eventually(5_000, () -> leadsNothing(1));
 

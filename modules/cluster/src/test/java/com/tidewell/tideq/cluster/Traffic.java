@@ -2,8 +2,8 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.math.Quantiles;
 import com.google.common.collect.Sets;
+import com.google.common.math.Quantiles;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
@@ -69,7 +69,7 @@ final class Traffic {
                   .whenComplete((_, failure) -> {
                     if (failure == null) acknowledged.add(body);
                     else failed++;
- tookMicros.add(cluster.simulation.nowMicros() - startMicros);
+                    tookMicros.add(cluster.simulation.nowMicros() - startMicros);
                   });
         });
   }

@@ -118,11 +118,13 @@ final class Dispatcher implements HttpService {
   }
 
   /**
-   * After a gap in the clock, every call counts as too old for a moment. Only balancers ask to spare
-   * a slow node, since a rollout that waited for it would never end. To HAProxy, 404 means "drain".
+   * After a gap in the clock, every call counts as too old for a moment. Only balancers ask to
+   * spare a slow node, since a rollout that waited for it would never end. To HAProxy, 404 means
+   * "drain".
    */
   private Response readiness(HttpCall call) {
-    if (!backend.admin().isReady() || backend.loop().clusterClock().isBeforeGap(call.arrivedMillis()))
+    if (!backend.admin().isReady()
+        || backend.loop().clusterClock().isBeforeGap(call.arrivedMillis()))
       return Response.plain(503, "not ready\n");
     return backend.admin().isSlow() && call.query().equals("spare=slow")
         ? Response.plain(404, "slow\n")

@@ -18,7 +18,7 @@ record Delays(
     long diskLowMicros,
     long diskHighMicros,
     RoundTrip link,
- boolean busy,
+    boolean busy,
     boolean starved)
     implements Encodable {
   static final Delays NONE = new Delays(0, 0, 0, 0, RoundTrip.NONE, false, false);
@@ -41,21 +41,25 @@ record Delays(
   boolean isFarAbove(Delays other) {
     return other.loopHighMicros <= CALM_MICROS
         && (((starved || !other.busy) && loopExceeds(loopLowMicros, 4, other))
-            || diskExceeds(diskLowMicros, 4, other) || linkExceeds(link.lowMicros(), 3, other));
+            || diskExceeds(diskLowMicros, 4, other)
+            || linkExceeds(link.lowMicros(), 3, other));
   }
 
   /** Whether this node is often twice as slow as the other. */
   boolean isAbove(Delays other) {
-    return loopExceeds(loopHighMicros, 2, other) || diskExceeds(diskHighMicros, 2, other) || linkExceeds(link.highMicros(), 2, other);
+    return loopExceeds(loopHighMicros, 2, other)
+        || diskExceeds(diskHighMicros, 2, other)
+        || linkExceeds(link.highMicros(), 2, other);
   }
 
   Delays withLink(RoundTrip measured) {
-    return new Delays(loopLowMicros, loopHighMicros, diskLowMicros, diskHighMicros, measured, busy, starved);
+    return new Delays(
+        loopLowMicros, loopHighMicros, diskLowMicros, diskHighMicros, measured, busy, starved);
   }
 
   /**
-   * A node is as quick as its quickest loop, since a hot shard slows its own wherever it is led. But
-   * no shard is to blame for a loop that is starved.
+   * A node is as quick as its quickest loop, since a hot shard slows its own wherever it is led.
+   * But no shard is to blame for a loop that is starved.
    */
   Delays merge(Delays other) {
     var slower = loopLowMicros < other.loopLowMicros ? other : this;
@@ -66,7 +70,7 @@ record Delays(
         Math.min(diskLowMicros, other.diskLowMicros),
         Math.min(diskHighMicros, other.diskHighMicros),
         link,
- busy && other.busy,
+        busy && other.busy,
         starved && other.starved);
   }
 
@@ -94,7 +98,8 @@ record Delays(
   }
 
   static Delays decode(Decoder in) {
-    return new Delays(in.number(), in.number(), in.number(), in.number(), RoundTrip.NONE, in.bool(), in.bool());
+    return new Delays(
+        in.number(), in.number(), in.number(), in.number(), RoundTrip.NONE, in.bool(), in.bool());
   }
 
   @Override
@@ -105,6 +110,8 @@ record Delays(
             loopLowMicros / 1000,
             loopHighMicros / 1000,
             diskLowMicros / 1000,
-            diskHighMicros / 1000, link.lowMicros() / 1000, link.highMicros() / 1000);
+            diskHighMicros / 1000,
+            link.lowMicros() / 1000,
+            link.highMicros() / 1000);
   }
 }

@@ -8,13 +8,11 @@ import org.jspecify.annotations.Nullable;
  * the last step, in which it gets the rest of the log and is told to campaign. A successor that
  * holds that step up is given less time than a caller would notice, and more at each further try.
  *
- * <p>A slow leader may never finish that step, so it tells the successor to campaign without it. What
- * was not yet committed is then lost or kept as in any election.
+ * <p>A slow leader may never finish that step, so it tells the successor to campaign without it.
+ * What was not yet committed is then lost or kept as in any election.
  */
 final class HandOver {
   private static final long FIRST_STEP_MILLIS = 40;
-
-  
 
   /** A campaign takes two syncs and a round trip more than the last step does. */
   private static final int STEPS_PER_CAMPAIGN = 4;
@@ -55,7 +53,7 @@ final class HandOver {
     if (closing || follower == null || follower.equals(successor) || !isFit(follower)) return;
     successor = follower;
     goalIndex = log.appliedIndex();
-    
+
     ticksLeft = group.ticks(group.settings.requestMillis());
     advance();
   }

@@ -1,17 +1,15 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Decoder;
-import java.util.List;
-import java.util.TreeSet;
-
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.storage.Storage;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -23,9 +21,9 @@ import org.slf4j.LoggerFactory;
  * Each echo carries its sender's {@link Delays}. An idle node sends nothing.
  *
  * <p>A commit needs the quicker of a group's other members, so this node's figure is the worst such
- * round trip of any group. One slow peer, or one slow zone, so never makes it look slow. The node is <em>slow</em> from when it is far above most peers, until it has not been above them for a
- * probation. Silent peers count as no quicker, so trouble that
- * half of them share marks nobody.
+ * round trip of any group. One slow peer, or one slow zone, so never makes it look slow. The node
+ * is <em>slow</em> from when it is far above most peers, until it has not been above them for a
+ * probation. Silent peers count as no quicker, so trouble that half of them share marks nobody.
  */
 final class Pulse {
   private static final Logger LOG = LoggerFactory.getLogger(Pulse.class);
@@ -33,7 +31,9 @@ final class Pulse {
   /** A third of these must be long, which one stall of under a second does not cause. */
   private static final int SAMPLES = 30;
 
-  /** A node that only its leads make slow looks well without them, so each relapse costs it more. */
+  /**
+   * A node that only its leads make slow looks well without them, so each relapse costs it more.
+   */
   private static final long LEAST_PROBATION_MILLIS = 2_000;
 
   private static final long MOST_PROBATION_MILLIS = 300_000;
@@ -41,18 +41,17 @@ final class Pulse {
   private static final long RELAPSE_MILLIS = 20_000;
 
   private static final long NONE_AWAITED = Long.MAX_VALUE;
- private static final long SILENT_MILLIS = 5_000;
+  private static final long SILENT_MILLIS = 5_000;
 
   private static final class Peer {
     final long[] samplesMicros = new long[SAMPLES];
     int next;
     long heardMillis;
- long lastMillis;
- long lateMicros;
+    long lastMillis;
+    long lateMicros;
 
- /** When the oldest probe that is still out was sent. */
- long awaitedMillis = NONE_AWAITED;
-
+    /** When the oldest probe that is still out was sent. */
+    long awaitedMillis = NONE_AWAITED;
 
     Delays delays = Delays.NONE;
     RoundTrip roundTrip = RoundTrip.NONE;
@@ -73,7 +72,7 @@ final class Pulse {
   private final Map<Integer, Peer> heard = new TreeMap<>();
   private final Map<Integer, RoundTrip> theirLinks = new ConcurrentHashMap<>();
   private long syncedAddress;
- private long probedMillis;
+  private long probedMillis;
   private long probationMillis;
   private long probationEndMillis = Long.MIN_VALUE;
   private volatile RoundTrip link = RoundTrip.NONE;
@@ -86,10 +85,12 @@ final class Pulse {
   }
 
   void start(Peers peers, Ticker ticker, Supplier<List<List<Integer>>> groups) {
-    peers.listen(Ports.PULSE, (node, in) -> {
-      if (in.bool()) onEcho(node, in);
-      else echo(peers, node, in.fixed64(), ticker);
-    });
+    peers.listen(
+        Ports.PULSE,
+        (node, in) -> {
+          if (in.bool()) onEcho(node, in);
+          else echo(peers, node, in.fixed64(), ticker);
+        });
     var _ = ticker.add(() -> tick(peers, ticker, groups));
   }
 
@@ -99,16 +100,24 @@ final class Pulse {
   }
 
   RoundTrip link() {
- return link;
- }
+    return link;
+  }
 
- RoundTrip linkOf(int node) {
+  RoundTrip linkOf(int node) {
     return theirLinks.getOrDefault(node, RoundTrip.NONE);
   }
 
   private static void echo(Peers peers, int node, long sentMillis, Ticker ticker) {
     var own = ticker.nodeDelays();
-    peers.send(node, Ports.PULSE, out -> out.bool(true).fixed64(sentMillis).number(ticker.loopLateMicros()).value(own).value(own.link()));
+    peers.send(
+        node,
+        Ports.PULSE,
+        out ->
+            out.bool(true)
+                .fixed64(sentMillis)
+                .number(ticker.loopLateMicros())
+                .value(own)
+                .value(own.link()));
   }
 
   private void onEcho(int node, Decoder in) {
@@ -132,7 +141,8 @@ final class Pulse {
     var worst = RoundTrip.NONE;
     for (var others : groups.get()) {
       partners.addAll(others);
-      worst = worst.max(others.stream().map(this::roundTripTo).reduce(RoundTrip::min).orElse(worst));
+      worst =
+          worst.max(others.stream().map(this::roundTripTo).reduce(RoundTrip::min).orElse(worst));
     }
     link = worst;
     if (probes) probe(peers, partners, ticker.loopLateMicros());
@@ -152,7 +162,7 @@ final class Pulse {
   }
 
   private void judge(Delays own, int partners) {
-    
+
     long quicker =
         heard.values().stream()
             .filter(peer -> slow ? own.isAbove(peer.delays) : own.isFarAbove(peer.delays))
@@ -162,7 +172,10 @@ final class Pulse {
       if (!slow) {
         LOG.warn("This node is far slower than its peers: {}", own);
         boolean relapse = now < probationEndMillis + RELAPSE_MILLIS;
-        probationMillis = relapse ? Math.min(PROBATION_GROWTH * probationMillis, MOST_PROBATION_MILLIS) : LEAST_PROBATION_MILLIS;
+        probationMillis =
+            relapse
+                ? Math.min(PROBATION_GROWTH * probationMillis, MOST_PROBATION_MILLIS)
+                : LEAST_PROBATION_MILLIS;
       }
       slow = true;
       probationEndMillis = now + probationMillis;

@@ -1,8 +1,5 @@
 package com.tidewell.tideq.raft;
 
-import java.util.Set;
-import java.util.function.Supplier;
-
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Invariant;
@@ -17,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /** Consensus on one node: what its groups share, and where each gets its host. */
 public final class RaftNode {
@@ -68,8 +66,8 @@ public final class RaftNode {
   }
 
   /** Call it on the housekeeping loop. It is given the other members of each group here. */
- public void startPulse(Peers peers, Supplier<List<List<Integer>>> groups) {
- pulse.start(peers, ticker(housekeepingLoop), groups);
+  public void startPulse(Peers peers, Supplier<List<List<Integer>>> groups) {
+    pulse.start(peers, ticker(housekeepingLoop), groups);
   }
 
   /** Whether this node has been far slower than most of its partners. Safe for any thread. */

@@ -16,11 +16,13 @@ record RoundTrip(long lowMicros, long highMicros) implements Encodable {
   }
 
   RoundTrip min(RoundTrip other) {
-    return new RoundTrip(Math.min(lowMicros, other.lowMicros), Math.min(highMicros, other.highMicros));
+    return new RoundTrip(
+        Math.min(lowMicros, other.lowMicros), Math.min(highMicros, other.highMicros));
   }
 
   RoundTrip max(RoundTrip other) {
-    return new RoundTrip(Math.max(lowMicros, other.lowMicros), Math.max(highMicros, other.highMicros));
+    return new RoundTrip(
+        Math.max(lowMicros, other.lowMicros), Math.max(highMicros, other.highMicros));
   }
 
   @Override

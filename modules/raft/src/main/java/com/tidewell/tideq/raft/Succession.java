@@ -71,7 +71,10 @@ public final class Succession {
     return reluctant ? Fitness.RELUCTANT : Fitness.FIT;
   }
 
-  /** Whether this replica leads, and its node is far slower than most of its peers, or than both here. */
+  /**
+   * Whether this replica leads, and its node is far slower than most of its peers, or than both
+   * here.
+   */
   public boolean isSlow() {
     // Behind a full link one follower may never keep up.
     if (group.node.isSlow()) return core.leadership() != null;
@@ -123,7 +126,8 @@ public final class Succession {
     if (leader == 0 || leader == group.self) return;
     reportedTerm = core.term();
     boolean reluctant = declines || group.peers.isCongested(leader);
-    boolean hasNews = reluctant || !ticker.nodeDelays().withLink(RoundTrip.NONE).equals(Delays.NONE);
+    boolean hasNews =
+        reluctant || !ticker.nodeDelays().withLink(RoundTrip.NONE).equals(Delays.NONE);
     if (hasNews || reportStands)
       group.sendUrgent(leader, new Vitals(core.term(), reluctant, ticker.nodeDelays()));
     reportStands = hasNews;

@@ -1,11 +1,10 @@
 package com.tidewell.tideq.raft;
 
-import java.util.Objects;
-
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.storage.Storage;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +32,8 @@ final class Ticker {
   /** Null while it does not tick. */
   private volatile @Nullable Delays ownDelays;
 
-  Ticker(Loop loop, Storage storage, RaftSettings settings, Pulse pulse, Collection<Ticker> ofNode) {
+  Ticker(
+      Loop loop, Storage storage, RaftSettings settings, Pulse pulse, Collection<Ticker> ofNode) {
     this.pulse = pulse;
     this.loop = loop;
     this.ofNode = ofNode;
@@ -55,8 +55,8 @@ final class Ticker {
   }
 
   long loopLateMicros() {
- return Objects.requireNonNullElse(ownDelays, Delays.NONE).loopHighMicros();
- }
+    return Objects.requireNonNullElse(ownDelays, Delays.NONE).loopHighMicros();
+  }
 
   Delays nodeDelays() {
     return nodeDelays;

@@ -120,7 +120,8 @@ final class SimLoop implements Loop {
 
   private double recentBusyMicros() {
     if (busyMicros == 0) return 0;
-    return busyMicros * StrictMath.exp((busyAtMicros - simulation.nowMicros()) / LOAD_MEMORY_MICROS);
+    return busyMicros
+        * StrictMath.exp((busyAtMicros - simulation.nowMicros()) / LOAD_MEMORY_MICROS);
   }
 
   private void work(int count) {

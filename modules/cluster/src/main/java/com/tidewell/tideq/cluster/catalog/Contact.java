@@ -152,9 +152,14 @@ final class Contact {
       var replicas = new ArrayList<>(topology.placement(Groups.CATALOG_SHARD).replicas());
       Collections.rotate(replicas, replicas.contains(self) ? -replicas.indexOf(self) : self);
       var others = topology.strangers();
-      if (others.isEmpty()) others = topology.members().stream().map(Member::id).toList();
-      replicas.add(others.get(loop.random().nextInt(others.size())));
-      if (tried.containsAll(replicas.subList(0, replicas.size() - 1))) tried.clear();
+      if (others.isEmpty())
+        others =
+            topology.members().stream()
+                .map(Member::id)
+                .filter(id -> !replicas.contains(id))
+                .toList();
+      if (tried.containsAll(replicas)) tried.clear();
+      if (!others.isEmpty()) replicas.add(others.get(loop.random().nextInt(others.size())));
       replicas.stream()
           .filter(replica -> !tried.contains(replica))
           .distinct()

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster.control;
 
-import java.util.function.BooleanSupplier;
-
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.Member;
@@ -28,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster.control;
 
-import java.util.Map;
-
 import com.google.common.collect.ImmutableMap;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -14,6 +12,7 @@ import com.tidewell.tideq.raft.Verdict;
 import com.tidewell.tideq.stream.BodyHealth;
 import com.tidewell.tideq.stream.LocalCopies;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one node can ask of another's replicas, and the answers. */

@@ -1,16 +1,9 @@
 package com.tidewell.tideq.cluster.control;
 
-import java.util.function.BiPredicate;
-import java.util.stream.Collectors;
-
-import com.tidewell.tideq.cluster.placement.StandIns;
-
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import java.util.TreeSet;
-
 import com.google.common.collect.TreeBasedTable;
 import com.tidewell.tideq.api.Member;
-import com.google.common.collect.Maps;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -24,6 +17,7 @@ import com.tidewell.tideq.cluster.placement.Health;
 import com.tidewell.tideq.cluster.placement.Loads;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Planner;
+import com.tidewell.tideq.cluster.placement.StandIns;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
@@ -32,7 +26,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,14 +158,20 @@ public final class Steward {
   private void nameStandIns(Job<?> round, Survey survey, long forMillis) {
     if (!scales.isBusy() || !control.version().isCurrent()) return;
     var active =
-        topology.members().stream().filter(member -> member.role() == Member.Role.ACTIVE).map(Member::id).collect(Collectors.toSet());
-    BiPredicate<Integer, Integer> isFit = (shard, node) -> active.contains(node) && survey.isFitToLead(shard, node);
+        topology.members().stream()
+            .filter(member -> member.role() == Member.Role.ACTIVE)
+            .map(Member::id)
+            .collect(Collectors.toSet());
+    BiPredicate<Integer, Integer> isFit =
+        (shard, node) -> active.contains(node) && survey.isFitToLead(shard, node);
     var placements = topology.placements();
     var loads = new Loads(catalog.tables().weights.sorted(), Map.of(), Map.of(), false);
     var byNode = TreeBasedTable.<Integer, Integer, Integer>create();
-    standIns.plan(placements, loads, isFit, survey::leaderOf).forEach((shard, standIn) -> {
-      for (int node : topology.placement(shard).replicas()) byNode.put(node, shard, standIn);
-    });
+    standIns
+        .plan(placements, loads, isFit, survey::leaderOf)
+        .forEach((shard, standIn) -> {
+          for (int node : topology.placement(shard).replicas()) byNode.put(node, shard, standIn);
+        });
     for (int node : Sets.filter(Sets.union(byNode.rowKeySet(), toldOfStandIns), survey::isUp)) {
       var order = new Orders.StandIn(byNode.row(node), forMillis);
       control.order(round, node, Orders.STAND_IN, order, ALIGN_MILLIS, _ -> {});
@@ -230,7 +232,8 @@ public final class Steward {
   /** Otherwise the planner does not look for trades. */
   private boolean isCalm(Map<Integer, Placement> placements) {
     var health = findings().health();
-    return health.leaderless().isEmpty() && !health.catchingUp()
+    return health.leaderless().isEmpty()
+        && !health.catchingUp()
         && placements.values().stream()
             .allMatch(placement ->
                 !placement.isMoving() && health.up().containsAll(placement.replicas()));

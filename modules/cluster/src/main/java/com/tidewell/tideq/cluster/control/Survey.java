@@ -1,7 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
-import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -110,7 +110,8 @@ final class Survey {
   /** By the node's own word, and by that of the shard's leaders. */
   boolean isFitToLead(int shard, int node) {
     var seats = members(shard).stream().filter(member -> member.node() == node).toList();
-    return isUp(node) && !seats.isEmpty()
+    return isUp(node)
+        && !seats.isEmpty()
         && seats.stream().allMatch(seat -> seat.active() && !isBehind(seat))
         && !says(node, NodeStatus.SLOW)
         && !says(node, Report.DECLINES_LEADS);
@@ -118,7 +119,9 @@ final class Survey {
 
   /** Whether some node has come back, and is still catching up or warming up. */
   boolean isCatchingUp() {
-    return ledVoters().anyMatch(voter -> voter.active() && (isBehind(voter) || says(voter.node(), Report.DECLINES_LEADS)));
+    return ledVoters()
+        .anyMatch(voter ->
+            voter.active() && (isBehind(voter) || says(voter.node(), Report.DECLINES_LEADS)));
   }
 
   private Stream<ReplicaStatus.Member> ledVoters() {

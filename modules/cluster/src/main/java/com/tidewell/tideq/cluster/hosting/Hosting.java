@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster.hosting;
 
-import java.util.Map;
-
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -15,6 +13,7 @@ import com.tidewell.tideq.storage.Storage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -175,7 +174,8 @@ public final class Hosting {
   /** The other replicas of each shard that runs here. */
   public List<List<Integer>> partners() {
     return running.stream()
-        .map(shard -> topology.placement(shard).replicas().stream().filter(node -> node != self).toList())
+        .map(shard ->
+            topology.placement(shard).replicas().stream().filter(node -> node != self).toList())
         .toList();
   }
 

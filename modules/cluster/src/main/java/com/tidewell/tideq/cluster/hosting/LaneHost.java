@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster.hosting;
 
-import java.util.Map;
-
 import com.google.common.collect.ImmutableSortedMap;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -18,6 +16,7 @@ import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.state.ReplicatedStateStore;
 import com.tidewell.tideq.stream.ReplicatedStream;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 

@@ -13,7 +13,11 @@ import java.util.Set;
  * @param catchingUp whether some node has come back, and has yet to do its share
  */
 public record Health(
-    Set<Integer> up, Set<Integer> dead, Set<Integer> leaderless, Map<Integer, Integer> stranded, boolean catchingUp) {
+    Set<Integer> up,
+    Set<Integer> dead,
+    Set<Integer> leaderless,
+    Map<Integer, Integer> stranded,
+    boolean catchingUp) {
   public Health(Set<Integer> up, Set<Integer> dead, Set<Integer> leaderless) {
     this(up, dead, leaderless, Map.of(), false);
   }
