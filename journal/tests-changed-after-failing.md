@@ -473,3 +473,8 @@ Five tests of the pacer's own rules are gone: two of the usual rate, and one eac
 Seed 3000050 failed with "every message is delivered" once the recall's new call had changed its timing. Between two losses it flipped bits in five bodies on nodes 3 and 4, and then wiped nodes 1 and 3.
 No good copy was left, so the test was wrong. It now has the nodes check and repair their bodies before each such loss, and demands three good copies. Applied only after those flips, that made the same history pass.
 Nobody but its author has judged the change yet.
+
+## An overload that allowed no refusal
+
+`SlowNodeTest.moreWorkThanTheNodesCanDoMovesNoLeadAndMarksNobody` demanded that no send fail, and arrived beside the rule that refuses a call after a second in line.
+It now allows refusals until 3 s after the overload, and none later. The class's other tests still allow none.
