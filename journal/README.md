@@ -37,6 +37,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Frames for calls and replies](frames-for-calls.md)
 - [FIFO groups](fifo-groups.md)
 - [Fair queues](fair-queues.md)
+- [Long delays](long-delays.md)
 - [The sweeper](sweeper.md)
 - [Moving messages between queues](moving-messages.md)
 - [Moves across an accepted loss](moves-across-losses.md)

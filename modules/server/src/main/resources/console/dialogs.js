@@ -26,12 +26,15 @@ export function sendDialog(queue, sent) {
   const oninput = () => (dedupId = crypto.randomUUID());
   const body = h("textarea", { rows: 8, required: "", autofocus: "", spellcheck: "false", oninput });
   const group = h("input", { oninput });
-  group.required = queue.name.endsWith(".fifo");
+  const delay = h("input", { type: "number", min: 0, max: 14 * 24 * 3600, oninput });
+  const isFifo = queue.name.endsWith(".fifo");
+  group.required = isFifo;
   async function submit() {
     const message = {
       MessageBody: body.value,
       MessageDeduplicationId: dedupId,
       MessageGroupId: group.value || undefined,
+      DelaySeconds: delay.value ? Number(delay.value) : undefined,
     };
     await announce(`Sending to “${queue.name}”`, async () => {
       const { MessageId } = await queue.call("SendMessage", message, unsettled);
@@ -42,7 +45,7 @@ export function sendDialog(queue, sent) {
   }
   const dialog = showDialog(
     `Send to “${queue.name}”`,
-    form("Send", submit, field("Body", body), field("Group", group)),
+    form("Send", submit, field("Body", body), field("Group", group), !isFifo && field("Delay in seconds", delay)),
   );
 }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -23,7 +24,7 @@ public sealed interface Call<R extends Reply> extends Encodable {
     }
 
     public int delaySeconds() {
-      return SentTag.delaySeconds(tag);
+      return SentTag.delaySeconds(tag) + SleepTag.seconds(tag);
     }
   }
 

@@ -49,7 +49,7 @@ final class CensusTaker {
     long expired = mishaps.expiredMessages.of(subject);
     var oldest = view.oldest() > sent ? null : stores.entry(subject, view.oldest());
     if (oldest == null && lapsed + refused + expired == 0) return;
-    long ageMillis = oldest == null ? 0 : Math.max(0, stores.streamMillis() - oldest.timeMillis());
+    long ageMillis = view.oldestAgeMillis();
     long visible = view.visibleCount(sent);
     if (view.isTopic()) {
       var backlogs = shard.fanouts().backlogs(subject);

@@ -27,4 +27,9 @@ final class Chores {
 
   /** Null unless the queue has too many records to look at all in every search. */
   @Nullable RecentTails recentTails;
+
+  @Nullable ExpiryPass expiryPass;
+
+  /** The cut-off of the last such pass. What is older and still held is gone, or on the move. */
+  long expiredBeforeMillis;
 }

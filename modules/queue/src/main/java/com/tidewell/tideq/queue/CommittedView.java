@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.SleepTag;
 import static com.tidewell.tideq.queue.SequenceSet.NONE;
 
 import com.tidewell.tideq.api.Message;
@@ -188,14 +190,55 @@ abstract class CommittedView extends MessageWindow {
 
   long delayedCount() {
     var delayed = delayed();
-    return delayed == null ? 0 : delayed.count();
+    var sleepers = sleepers();
+    return (delayed == null ? 0 : delayed.count()) + (sleepers == null ? 0 : sleepers.count());
+  }
+
+  @Nullable Sleepers sleepers() {
+    var overflow = overflow();
+    return overflow == null ? null : overflow.sleepers;
+  }
+
+  @CanIgnoreReturnValue
+  Sleepers ensureSleepers() {
+    var overflow = ensureOverflow();
+    if (overflow.sleepers == null) overflow.sleepers = new Sleepers(this);
+    return overflow.sleepers;
+  }
+
+  void dropSleepersIfNone() {
+    var sleepers = sleepers();
+    if (sleepers != null && sleepers.count() == 0) ensureOverflow().sleepers = null;
+  }
+
+  /** Whether a long delay has ended a while ago, and its message is still asleep. */
+  boolean hasLateSleepers() {
+    var sleepers = sleepers();
+    return sleepers != null && sleepers.areLate();
+  }
+
+  /**
+   * When the retention began of the message that has had most of it, in the stream's time. {@link
+   * Chores#NEVER} if none has begun.
+   */
+  long oldestStartMillis() {
+    long first = nextAwake(1);
+    return first > lastSequence()
+        ? Chores.NEVER
+        : context.stores.stream().sleep().firstStartMillis(subject, first - 1);
+  }
+
+  long oldestAgeMillis() {
+    return Math.max(0, context.stores.streamMillis() - oldestStartMillis());
   }
 
   /** Null if the message is gone. */
   Message.@Nullable State stateOf(long sequence) {
     if (isVisible(sequence)) return Message.State.VISIBLE;
     if (isInFlight(sequence)) return Message.State.IN_FLIGHT;
-    return isDelayed(sequence) ? Message.State.DELAYED : null;
+    var sleepers = sleepers();
+    boolean isAsleep = sleepers != null && sleepers.contains(sequence);
+    return isAsleep || isDelayed(sequence) ? Message.State.DELAYED : null;
   }
 
   /** Fills the list with the messages that a receive attempt may hold, in rising order. */
@@ -259,6 +302,11 @@ abstract class CommittedView extends MessageWindow {
   }
 
   void onAppended(long sequence, long timeMillis, long tag) {
+    if (SleepTag.isAsleep(tag)) {
+      ensureSleepers().added(timeMillis, tag);
+      removeVisible(sequence);
+      recharge();
+    }
     int delaySeconds = Tag.delaySeconds(tag);
     if (delaySeconds == 0 || !isVisible(sequence)) return;
     var overflow = ensureOverflow();
@@ -266,6 +314,14 @@ abstract class CommittedView extends MessageWindow {
     if (overflow.delayed == null) overflow.delayed = new Delayed(context.stores, subject);
     overflow.delayed.add(sequence, timeMillis + delaySeconds * 1000L);
     recharge();
+  }
+
+  /** A state store that is ahead may already say what became of the message. */
+  void onWoke(long sequence) {
+    if (sequence <= floor || isInFlight(sequence)) return;
+    var record = context.read(subject, sequence);
+    if (record.isAbsent() ? !context.stores.isRetired(subject, sequence) : record.isLeased())
+      show(sequence);
   }
 
   void onWritten(long sequence, MessageRecord before, MessageRecord after) {
@@ -326,6 +382,7 @@ abstract class CommittedView extends MessageWindow {
     removeInFlight(sequence);
     addFinished(sequence);
     retireBy(finishedMillis + Chores.KEEP_FINISHED_MILLIS);
+    if (before.isAbsent()) removeDelayed(sequence);
     var groups = groups();
     if (!before.isAbsent()) {
       noteGone(sequence, before.tag());

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
@@ -40,9 +41,7 @@ final class Inspection {
     confirmed(
         exchange,
         view -> {
-          var oldest = stores.entry(view.subject(), view.oldest());
-          long ageMillis =
-              oldest == null ? 0 : Math.max(0, stores.streamMillis() - oldest.timeMillis());
+          long ageMillis = view.oldestAgeMillis();
           long visible = view.visibleCount();
           long inFlight = view.inFlightCount();
           long delayed = view.delayedCount();
@@ -239,6 +238,13 @@ final class Inspection {
     return found && !record.isFinished() ? record : record.clear(tag);
   }
 
+  private long delayLeftMillis(long timeMillis, long tag) {
+    var sleep = stores.stream().sleep();
+    return SleepTag.isAsleep(tag)
+        ? sleep.dueMillis(timeMillis, tag) - sleep.nowMillis()
+        : timeMillis + Tag.delaySeconds(tag) * 1000L - stores.streamMillis();
+  }
+
   private final class Page implements Stream.Visitor {
     private final QueueView view;
     private final int max;
@@ -269,7 +275,7 @@ final class Inspection {
           switch (state) {
             case VISIBLE -> 0;
             case IN_FLIGHT -> record.isLeased() ? record.untilMillis() - stores.stateMillis() : 0;
-            case DELAYED -> timeMillis + Tag.delaySeconds(tag) * 1000L - stores.streamMillis();
+            case DELAYED -> delayLeftMillis(timeMillis, tag);
           };
       listed.add(
           new Reply.Listed(

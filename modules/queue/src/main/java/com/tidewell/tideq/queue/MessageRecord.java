@@ -183,6 +183,12 @@ final class MessageRecord implements Encodable {
     return this;
   }
 
+  /** Finished, and by no receipt. */
+  MessageRecord expire(long nowMillis) {
+    claim = 0;
+    return finish(nowMillis);
+  }
+
   /**
    * A loss has taken its body. If it was leaving, only this says where it may be now. If it had
    * come by a move, its source will send it again, and no receipt may seem to have deleted it.

@@ -70,6 +70,12 @@ abstract class MessageWindow {
     return overflow == null ? oldest : Math.min(oldest, overflow.oldest());
   }
 
+  /** The same from that one on, without the {@link Sleepers}. */
+  final long nextAwake(long from) {
+    long next = Math.min(nextLiveInWindow(from), Math.max(from, tailAfter + 1));
+    return overflow == null ? next : Math.min(next, overflow.nextAwake(from));
+  }
+
   final long visibleCount(long lastSequence) {
     long older = overflow == null ? 0 : overflow.visible.size();
     return older + Long.bitCount(visibleBits) + Math.max(0, lastSequence - tailAfter);

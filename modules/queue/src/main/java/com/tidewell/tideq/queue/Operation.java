@@ -292,7 +292,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetcha
 
   private void goOn(QueueView view, boolean both) {
     if (both) view.catchUpWithTime();
-    if (both && view.isBehindTime()) confirmAgainSoon();
+    if (both && (view.isBehindTime() || view.hasLateSleepers())) confirmAgainSoon();
     else confirmed(view);
   }
 

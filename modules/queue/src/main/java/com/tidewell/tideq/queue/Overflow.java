@@ -22,6 +22,9 @@ final class Overflow {
   /** It may have members in the window, which are in none of the window's words. */
   @Nullable Delayed delayed;
 
+  /** Not null while the stream has one above the floor. */
+  @Nullable Sleepers sleepers;
+
   /** Null if no move is under way. */
   @Nullable Departures departures;
 
@@ -41,8 +44,12 @@ final class Overflow {
 
   /** The oldest live message. */
   long oldest() {
-    long oldest = Math.min(visible.first(), inFlight.first());
-    return delayed == null ? oldest : Math.min(oldest, delayed.first());
+    return sleepers == null ? nextAwake(0) : Math.min(nextAwake(0), sleepers.first());
+  }
+
+  long nextAwake(long from) {
+    long next = Math.min(visible.next(from), inFlight.next(from));
+    return delayed == null ? next : Math.min(next, delayed.next(from));
   }
 
   long heapBytes() {

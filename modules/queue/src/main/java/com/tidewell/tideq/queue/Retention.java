@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 /**
  * Closes messages that are older than their queue's retention, by raising the floor. Until that has
  * committed a message has not expired, so a later, longer retention brings nothing back.
+ * After a long delay, retention begins when the message wakes.
  */
 final class Retention {
   /**
@@ -26,21 +27,33 @@ final class Retention {
 
   /** In the stream's time. {@link Chores#NEVER} if the queue is empty. */
   long nextExpiryMillis(QueueView view) {
-    long sequence = view.oldest();
-    var oldest =
-        sequence > view.lastSequence() ? null : stores.entryAfter(view.subject(), sequence - 1);
-    long sentMillis =
-        oldest == null ? stores.stream().replica().appliedTimeMillis() : oldest.timeMillis();
-    view.expiryMillis = (sentMillis / STEP_MILLIS + 1) * STEP_MILLIS + retentionMillis(view);
-    return oldest == null ? Chores.NEVER : view.expiryMillis;
+    long oldestMillis = view.oldestStartMillis();
+    long startMillis =
+        Math.max(
+            Math.min(oldestMillis, stores.stream().replica().appliedTimeMillis()),
+            view.chores().expiredBeforeMillis);
+    view.expiryMillis = (startMillis / STEP_MILLIS + 1) * STEP_MILLIS + retentionMillis(view);
+    return oldestMillis == Chores.NEVER ? Chores.NEVER : view.expiryMillis;
   }
 
   /** False means "not known". */
   void enforce(QueueView view, Consumer<Boolean> done) {
-    long cutOffMillis =
-        Math.floorDiv(stores.streamMillis() - retentionMillis(view), STEP_MILLIS) * STEP_MILLIS;
-    long last = stores.stream().lastBefore(view.subject(), cutOffMillis);
-    stores.raiseFloor(view.subject(), last, done);
+    long cutOffMillis = cutOffMillis(stores, view);
+    var sleep = stores.stream().sleep();
+    long last = sleep.startedThrough(view.subject(), view.floor(), cutOffMillis);
+    boolean mayHaveMore = sleep.isUsedBy(view.subject());
+    stores.raiseFloor(
+        view.subject(),
+        last,
+        raised -> {
+          if (raised && mayHaveMore) ExpiryPass.run(stores, view, cutOffMillis, done);
+          else done.accept(raised);
+        });
+  }
+
+  /** Messages whose retention began before this have expired. */
+  static long cutOffMillis(Stores stores, QueueView view) {
+    return Math.floorDiv(stores.streamMillis() - retentionMillis(view), STEP_MILLIS) * STEP_MILLIS;
   }
 
   /** Tells the view of its new floor, and counts the messages that have expired under it. */

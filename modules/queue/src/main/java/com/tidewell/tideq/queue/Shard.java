@@ -19,6 +19,7 @@ final class Shard implements Views.Observer {
   private final WaitingRooms waitingRooms;
   private final Workspace workspace;
   private final Sweeper sweeper;
+  private final Waker waker;
   private final DeadLetters deadLetters;
   private final Mover mover;
   private final Settler settler;
@@ -59,6 +60,7 @@ final class Shard implements Views.Observer {
             retention,
             subject -> missesALoss() || awaitsCopy(subject),
             () -> recall().followedMillis());
+    waker = new Waker(stores, views, this::leads);
     deadLetters = new DeadLetters(this);
     var moveMemory = limits.bodyBytes().moves;
     var moveCalls = new MoveCalls(id, stores, courier, names, moveMemory);
@@ -206,6 +208,7 @@ final class Shard implements Views.Observer {
       return;
     }
     waitingRooms.stir(view);
+    waker.notice(view);
     mover.notice(view);
     settler.notice(view);
     if (view.isRedriving()) tasks.notice(view);

@@ -78,6 +78,10 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
     return state.keyAfter(Spaces.messages(subject), afterSequence);
   }
 
+  boolean isRetired(long subject, long sequence) {
+    return state.retiredAfter(Spaces.messages(subject), sequence - 1) == sequence;
+  }
+
   /** Returns whether the message has a record. */
   @CanIgnoreReturnValue
   boolean read(long subject, long sequence, MessageRecord into) {

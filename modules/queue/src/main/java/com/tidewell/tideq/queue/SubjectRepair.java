@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.stream.StreamOutcome;
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.WriteListener;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *       becomes one of the {@link StrandedLeases}.
  *   <li>Each run of released numbers gets a finished record at its start, for the {@link
  *       ViewLoader}.
+ *   <li>A sleeper that the state store knows to have woken is woken again.
  *   <li>The profile learns of delayed and moved messages. That of a deleted queue is listed again,
  *       so that its bodies are swept.
  * </ol>
@@ -39,6 +42,7 @@ final class SubjectRepair implements Stream.Visitor {
   private final Consumer<Boolean> done;
   private final List<Write> writes = new ArrayList<>();
 
+  private final List<Long> overslept = new ArrayList<>();
   private int reads;
 
   /** The last message that the present step has dealt with. */
@@ -87,11 +91,11 @@ final class SubjectRepair implements Stream.Visitor {
   private void markReleasedRuns() {
     stores.stream().scan(subject, after, this);
     if (isTurnOver()) {
-      endTurn(this::markReleasedRuns);
+      endTurn(() -> wakeOverslept(this::markReleasedRuns));
       return;
     }
     if (after < stores.stream().last(subject)) markRunFrom(after + 1);
-    endTurn(this::amendProfile);
+    endTurn(() -> wakeOverslept(this::amendProfile));
   }
 
   @Override
@@ -99,15 +103,29 @@ final class SubjectRepair implements Stream.Visitor {
     if (sequence > after + 1) markRunFrom(after + 1);
     if (firstDelayed == 0 && Tag.delaySeconds(tag) > 0) firstDelayed = sequence;
     if (firstMoved == 0 && Tag.isMoved(tag)) firstMoved = sequence;
+    if (SleepTag.isAsleep(tag) && isKnownToState(sequence)) overslept.add(sequence);
     reads++;
     after = sequence;
     return !isTurnOver();
   }
 
   private void markRunFrom(long first) {
-    var record = new MessageRecord();
-    boolean isRetired = stores.state().retiredAfter(Spaces.messages(subject), first - 1) == first;
-    if (!isRetired && !stores.read(subject, first, record)) finish(first, record);
+    if (!isKnownToState(first)) finish(first, new MessageRecord().clear(0));
+  }
+
+  private boolean isKnownToState(long sequence) {
+    return stores.isRetired(subject, sequence)
+        || stores.read(subject, sequence, new MessageRecord());
+  }
+
+  private void wakeOverslept(Runnable next) {
+    var turn = List.copyOf(overslept);
+    overslept.clear();
+    var goOn = pass.then(next, done);
+    Gather.<Long, StreamOutcome>all(
+        turn,
+        (sequence, woken) -> stores.stream().sleep().wakeOne(subject, sequence, woken),
+        all -> goOn.accept(all.stream().allMatch(StreamOutcome.Done.class::isInstance)));
   }
 
   private void amendProfile() {

@@ -124,6 +124,7 @@ final class Sweeper {
     long idleMillis =
         stores.isLeader() ? lead(view, releases, budget) : follow(view, releases, budget);
     idleMillis = Math.min(idleMillis, forgetOldAttempts(view));
+    view.dropSleepersIfNone();
     view.dropOverflowIfEmpty();
     view.dropFairOrderIfIdle();
     view.recharge();

@@ -14,6 +14,8 @@ import it.unimi.dsi.fastutil.HashCommon;
  * bit  11     the body begins with an {@link Envelope}: the message was moved here
  * bits 10-0   delay in seconds; for a moved message, which has none, its earlier receives
  * </pre>
+ *
+ * <p>A message with a long delay has a {@code SleepTag} in its low 24 bits instead.
  */
 final class Tag {
   static final int MAX_DELAY_SECONDS = SentTag.MAX_DELAY_SECONDS;
@@ -34,12 +36,12 @@ final class Tag {
   }
 
   static boolean isDeadLetter(long tag) {
-    return (tag & ID_MASK) != 0;
+    return isMoved(tag) && (tag & ID_MASK) != 0;
   }
 
   /** Only the body can say for sure. */
   static boolean mayHaveId(long tag, long idSubject, long idSequence) {
-    return idHash(tag) == idHash(idSubject, idSequence);
+    return isMoved(tag) && idHash(tag) == idHash(idSubject, idSequence);
   }
 
   private static long idHash(long tag) {
@@ -59,8 +61,9 @@ final class Tag {
     return (tag & MOVED_BIT) != 0;
   }
 
+  /** 0 for one of the {@link Sleepers}. */
   static int delaySeconds(long tag) {
-    return isMoved(tag) ? 0 : (int) (tag & NUMBER_MASK);
+    return SentTag.delaySeconds(tag);
   }
 
   static long delayedAtMost(long tag, long seconds) {

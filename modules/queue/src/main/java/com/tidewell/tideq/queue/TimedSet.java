@@ -47,8 +47,8 @@ abstract class TimedSet {
     return members.countThrough(last);
   }
 
-  final long first() {
-    return members.first();
+  final long next(long from) {
+    return members.next(from);
   }
 
   final boolean contains(long sequence) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.stream.Sleep;
 import com.tidewell.tideq.base.Quota;
 
 /**
@@ -8,7 +9,7 @@ import com.tidewell.tideq.base.Quota;
  * <p>It leaps between the stores: the stream skips each run of released messages, whose records are
  * all finished, and the state store skips each run of waiting messages, which have none. So every
  * released run must begin with a record, a retired key or the floor, or come first. After a loss
- * the {@link Reconciler} sees to that.
+ * the {@link Reconciler} sees to that. The stream skips {@link Sleepers} with the released.
  *
  * <p>A fragmented queue takes many turns, between which the stores change. The view follows the
  * changes to what the loader has passed, and the loader reads the rest as it is by then.
@@ -36,6 +37,7 @@ final class ViewLoader {
 
   /** Returns whether the view is complete. */
   boolean proceed(Quota steps) {
+    if (stores.stream().sleep().countAsleep(view.subject(), view.floor()) > 0) view.ensureSleepers();
     while (recordsThrough != SequenceSet.NONE) {
       if (steps.isSpent()) return false;
       steps.take(1);
@@ -47,6 +49,14 @@ final class ViewLoader {
 
   void onWritten(long sequence, MessageRecord before, MessageRecord after) {
     if (sequence <= recordsThrough) view.onWritten(sequence, before, after);
+  }
+
+  void onAsleep(long sequence, long timeMillis, long tag) {
+    if (sequence <= recordsThrough) view.onAppended(sequence, timeMillis, tag);
+  }
+
+  void onWoke(long sequence) {
+    if (sequence <= recordsThrough) view.onWoke(sequence);
   }
 
   /**
@@ -80,18 +90,26 @@ final class ViewLoader {
   private void leap() {
     long subject = view.subject();
     long done = recordsThrough;
-    var unreleased = stores.entryAfter(subject, done);
+    var sleep = stores.stream().sleep();
+    long unreleased = sleep.nextAwake(subject, done);
+    // A sleeper has no record, unless the stream is behind.
+    if (Stores.position(stores.stream().replica()) < stores.state().reliedOn())
+      unreleased = Math.min(unreleased, sleep.nextAsleep(subject, done));
     long releasedThrough =
-        unreleased == null ? Math.max(done, view.lastSequence()) : unreleased.sequence() - 1;
+        unreleased == Sleep.NEVER ? Math.max(done, view.lastSequence()) : unreleased - 1;
+    long sleeper = sleep.nextAsleep(subject, releasedThrough);
     if (releasedThrough > done) view.removeFromTail(done + 1, releasedThrough);
     recordsThrough =
         Math.min(
             stores.recordAfter(subject, releasedThrough),
             stores.state().retiredAfter(Spaces.messages(subject), releasedThrough));
+    recordsThrough = Math.min(recordsThrough, sleeper);
     if (view.floor() > releasedThrough) recordsThrough = Math.min(recordsThrough, view.floor());
     if (recordsThrough != SequenceSet.NONE) {
       if (record.read(stores.state(), subject, recordsThrough))
         view.onWritten(recordsThrough, absent, record);
+      else if (recordsThrough == sleeper && !stores.isRetired(subject, sleeper))
+        view.removeVisible(sleeper);
       else passRetired(recordsThrough);
     }
     view.recharge();

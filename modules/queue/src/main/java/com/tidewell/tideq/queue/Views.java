@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.state.Change;
@@ -167,10 +169,24 @@ final class Views implements Stream.Listener, StateStore.Listener {
   @Override
   public void appended(long subject, long sequence, long timeMillis, long tag, int bodyBytes) {
     // The tail of a view needs no upkeep, and a follower has nobody to wake.
-    if (Tag.delaySeconds(tag) == 0 && !stores.isLeader() && loaded.containsKey(subject)) return;
+    boolean isAsleep = SleepTag.isAsleep(tag);
+    if (Tag.delaySeconds(tag) == 0 && !isAsleep && !stores.isLeader() && loaded.containsKey(subject)) return;
+    var loader = isAsleep ? partial.get(subject) : null;
+    if (loader != null) loader.onAsleep(sequence, timeMillis, tag);
     var view = loadedBefore(subject);
     if (view == null) return;
     view.onAppended(sequence, timeMillis, tag);
+    observer.changed(view);
+  }
+
+  @Override
+  public void woke(long subject, LongList sequences) {
+    var loader = partial.get(subject);
+    if (loader != null) sequences.forEach(loader::onWoke);
+    var view = loadedBefore(subject);
+    if (view == null) return;
+    sequences.forEach(view::onWoke);
+    view.recharge();
     observer.changed(view);
   }
 

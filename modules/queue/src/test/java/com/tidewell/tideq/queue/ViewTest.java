@@ -1,5 +1,8 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.api.SentTag;
+import com.tidewell.tideq.base.SleepTag;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.receipt;
@@ -37,6 +40,7 @@ class ViewTest {
   private SimulatedShards shards;
   private RandomGenerator random;
   private boolean working;
+  private boolean withSleepers;
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("tideq.seeds", 8));
@@ -53,6 +57,15 @@ class ViewTest {
   @MethodSource("seeds")
   void viewsThatTakeManyTurnsToLoadAgreeToo(long seed) {
     shards = new SimulatedShards(seed, new SimulatedShards.Sizes(200_000, 1, _ -> 1 << 30));
+    checkUnderMixedTraffic();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void viewsWithLongDelaysAndFairGroupsAgreeToo(long seed) {
+    int loadSteps = seed % 2 == 0 ? 1 : 8192;
+    shards = new SimulatedShards(seed, new SimulatedShards.Sizes(200_000, loadSteps, _ -> 1 << 30));
+    withSleepers = true;
     checkUnderMixedTraffic();
   }
 
@@ -235,6 +248,11 @@ class ViewTest {
   private Call.Outgoing message(TestQueue queue) {
     if (queue.rules.fifo())
       return queue.outgoing("m", random.nextInt(40) == 0 ? 1 : 0, random.nextInt(1, 8));
+    if (withSleepers && random.nextBoolean()) {
+      int seconds = random.nextInt(20) == 0 ? LONG_SECONDS : random.nextInt(1, 4);
+      long tag = SentTag.of(random.nextInt(4), 0) | SleepTag.asleepFor(seconds);
+      return new Call.Outgoing(queue.freshKey(), tag, Bytes.utf8("m"));
+    }
     return queue.outgoing(
         "m", random.nextInt(50) == 0 ? LONG_SECONDS : Math.max(0, random.nextInt(-5, 3)), 0);
   }
@@ -259,7 +277,7 @@ class ViewTest {
             (sequence, timeMillis, tag, _) -> {
               var record = new MessageRecord();
               if (!stores.read(subject, sequence, record)) {
-                boolean delayed =
+                boolean delayed = SleepTag.isAsleep(tag) ||
                     timeMillis + Tag.delaySeconds(tag) * 1000L > stores.streamMillis();
                 expected.put(sequence, delayed ? Message.State.DELAYED : Message.State.VISIBLE);
               } else if (record.isLeased()) {

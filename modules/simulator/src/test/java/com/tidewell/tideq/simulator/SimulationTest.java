@@ -60,9 +60,9 @@ class SimulationTest {
   }
 
   @Test
-  void promisesHoldInFairQueues() {
+  void promisesHoldWithFairQueuesAndLongDelays() {
     assertThat(passing(Workload.FIRST_WIDE_SEED + Workload.FIRST_GROUPED_SEED, 60).tally())
-        .containsKey("quiet groups served");
+        .containsKeys("quiet groups served", "long delays");
   }
 
   @Test

@@ -23,6 +23,9 @@ sealed interface Command extends Encodable
         Command.Release,
         Command.Close,
         Command.IndexLabels,
+        Command.Wake,
+        Command.WakeOne,
+        Command.KeepTime,
         Command.Tick {
   /** The first byte of a command. The former kinds are those of formats 1 and 2. */
   enum Kind {
@@ -46,7 +49,10 @@ sealed interface Command extends Encodable
     CLOSE,
     APPEND_TO_INBOX,
     FORGET,
-    INDEX_LABELS;
+    INDEX_LABELS,
+    WAKE,
+    WAKE_ONE,
+    KEEP_TIME;
 
     private static final Kind[] ALL = values();
   }
@@ -189,6 +195,30 @@ sealed interface Command extends Encodable
     }
   }
 
+  /** See {@link Sleep#wakeDue}. */
+  record Wake(long subject, long after) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.WAKE).number(subject).number(after);
+    }
+  }
+
+  /** See {@link Sleep#wakeOne}. */
+  record WakeOne(long subject, long sequence) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.WAKE_ONE).number(subject).number(sequence);
+    }
+  }
+
+  /** See {@link SleepClock}. */
+  record KeepTime(long sinceMillis, long elapsedMillis) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.KEEP_TIME).number(sinceMillis).number(elapsedMillis);
+    }
+  }
+
   /** Brings log time to a quiet stream, so that its dedup keys expire on time. */
   record Tick() implements Command {
     @Override
@@ -219,6 +249,9 @@ sealed interface Command extends Encodable
       case RELEASE -> new Release(in.number(), in.list(Command::decodeRange));
       case CLOSE -> new Close(in.number(), in.number());
       case INDEX_LABELS -> new IndexLabels(in.number());
+      case WAKE -> new Wake(in.number(), in.number());
+      case WAKE_ONE -> new WakeOne(in.number(), in.number());
+      case KEEP_TIME -> new KeepTime(in.number(), in.number());
       case TICK -> new Tick();
     };
   }

@@ -41,6 +41,10 @@ final class IndexPage extends SlotPage {
     return cell(slot, TAG);
   }
 
+  void setTag(int slot, long tag) {
+    set(slot, TAG, tag);
+  }
+
   int bodyBytes(int slot) {
     return (int) cell(slot, SIZE);
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -33,6 +34,7 @@ final class MessageIndex {
   private final RowCache<Subject> subjects;
   private final RowCache<IndexPage> closedPages;
   private final LabelIndex labels;
+  private final SleepIndex sleep;
   private long losses;
 
   MessageIndex(Pages table, long cacheBytes) {
@@ -40,6 +42,7 @@ final class MessageIndex {
     cells = new ArrayPool(cacheBytes / 8);
     rows = new RowWriter(table);
     labels = new LabelIndex(table, cacheBytes / 8);
+    sleep = new SleepIndex(this, table, cacheBytes / 8);
     var row = table.get(RowKind.LOSSES.key());
     losses = row == null ? 0 : new Decoder(row).number();
     subjects =
@@ -84,6 +87,7 @@ final class MessageIndex {
     subject.heldBytes += bodyBytes;
     if (sequence >= subject.labelledFrom)
       labels.add(subject.id, sequence, subject.label(sequence, tag));
+    if (sequence >= subject.sleepFrom || SleepTag.isAsleep(tag)) sleep.appended(subject);
     subjects.changed(subject);
     return sequence;
   }
@@ -142,6 +146,16 @@ final class MessageIndex {
 
   LabelIndex labels() {
     return labels;
+  }
+
+  SleepIndex sleep() {
+    return sleep;
+  }
+
+  void tagsChanged(Subject subject, IndexPage page) {
+    sleep.changed(subject, page);
+    if (page.number == subject.tailNumber()) subjects.changed(subject);
+    else closedPages.changed(page);
   }
 
   void seal(Subject subject) {
@@ -243,6 +257,7 @@ final class MessageIndex {
     subjects.writeBack();
     closedPages.writeBack();
     labels.save();
+    sleep.save();
   }
 
   private void clear(Subject subject, IndexPage page, long slots) {
@@ -254,6 +269,7 @@ final class MessageIndex {
         labels.remove(subject.id, sequence, subject.label(sequence, page.tag(slot)));
     }
     page.clear(slots, cells);
+    sleep.changed(subject, page);
     if (page.number == subject.tailNumber()) return;
     if (page.isEmpty()) {
       rows.delete(RowKind.INDEX_PAGE, page.subject, page.number);
@@ -264,7 +280,7 @@ final class MessageIndex {
   }
 
   /** The first unreleased sequence number after that one, or the next to be appended. */
-  private long nextHeld(Subject subject, long after) {
+  long nextHeld(Subject subject, long after) {
     while (after < subject.last) {
       var page = ceiling(subject, PageId.numberOf(after + 1));
       long slots = page.filled() & ~page.id().slotsThrough(after);
@@ -274,7 +290,7 @@ final class MessageIndex {
     return subject.last + 1;
   }
 
-  /** For reading only, and only until the next call. */
+  /** It lasts until the next call. */
   IndexPage page(Subject subject, long number) {
     if (number >= subject.tailNumber()) return subject.tail;
     return closedPages.get(subject.id, number);

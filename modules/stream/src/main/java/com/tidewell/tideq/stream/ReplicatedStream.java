@@ -36,6 +36,7 @@ public final class ReplicatedStream implements Stream {
   private final Replica<PendingWrite> replica;
   private final Appender appender;
   private final Labels labels;
+  private final Sleep sleep;
 
   public ReplicatedStream(GroupHost host) {
     this(host, StreamSettings.defaults());
@@ -49,13 +50,14 @@ public final class ReplicatedStream implements Stream {
   public ReplicatedStream(GroupHost host, StreamSettings settings, Supplier<List<Integer>> hosts) {
     context = new StreamContext(host, settings, hosts);
     labels = new Labels(this, context);
+    sleep = new Sleep(this, context);
     fetcher = new BodyFetcher(context);
     mender = new Mender(context, fetcher);
     reader = new BodyReader(context, fetcher, mender);
     copies = new LocalCopies(context, reader, mender);
     server = new BodyServer(context, mender);
     crowding = new Crowding(context);
-    machine = new StreamMachine(context, fetcher, mender, crowding);
+    machine = new StreamMachine(context, fetcher, mender, crowding, sleep);
     host.storage().evacuateWith(Evacuation.evacuator(context, reader));
     replica = host.start(machine);
     context.setReplica(replica);
@@ -115,6 +117,11 @@ public final class ReplicatedStream implements Stream {
   @Override
   public Labels labels() {
     return labels;
+  }
+
+  @Override
+  public Sleep sleep() {
+    return sleep;
   }
 
   @Override

@@ -20,6 +20,8 @@ enum RowKind {
   SOURCE('O'),
   INBOX_FLOOR('P'),
   RELIED_ON('R'),
+  SLEEP('S'),
+  OUTAGES('T'),
   CLOSED_THROUGH('U'),
 
   // In the node-local table.

@@ -49,7 +49,7 @@ public interface Stream {
     }
   }
 
-  /** A message to store. The tag is opaque, and can be scanned without reading the body. */
+  /** A message to store. The tag can be scanned without reading the body, and is opaque but to {@link Labels} and {@link Sleep}. */
   record Draft(long tag, Bytes body) {}
 
   /** Encodes itself as {@link #append} takes it. */
@@ -114,6 +114,9 @@ public interface Stream {
       return 0;
     }
 
+    /** See {@link Sleep}. */
+    default void woke(long subject, LongList sequences) {}
+
     /** A snapshot has replaced everything, or every subject has leapt. */
     void reloaded();
   }
@@ -168,6 +171,8 @@ public interface Stream {
   Inbox inbox();
 
   Labels labels();
+
+  Sleep sleep();
 
   /**
    * Gives the subject's last sequence number, and the same one to every retry of the key. A

@@ -15,12 +15,14 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   private final BodyFetcher fetcher;
   private final Mender mender;
   private final Crowding crowding;
+  private final Sleep sleep;
   private final Pruner pruner;
   private final SnapshotKeys keys;
   private final Append append = new Append();
   private final List<Stream.Listener> listeners = new ArrayList<>();
 
-  StreamMachine(StreamContext context, BodyFetcher fetcher, Mender mender, Crowding crowding) {
+  StreamMachine(StreamContext context, BodyFetcher fetcher, Mender mender, Crowding crowding, Sleep sleep) {
+    this.sleep = sleep;
     this.mender = mender;
     this.crowding = crowding;
     this.context = context;
@@ -64,6 +66,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
         command,
         outcome == null || (outcome instanceof StreamOutcome.Done done && !done.duplicate()));
     append.forgetBody();
+    if (command instanceof Command.KeepTime) sleep.timeKept(timeMillis);
     if (waiter == null) return;
     if (outcome == null) waiter.stored(context.index().subject(append.subject).last, false);
     else waiter.decided(outcome);

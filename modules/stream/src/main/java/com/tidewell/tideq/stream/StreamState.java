@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -144,6 +145,12 @@ final class StreamState {
         index.indexLabels(index.subject(id));
         yield new Done(0, false);
       }
+      case Command.Wake wake -> tellWoken(wake.subject(), Waking.due(index, wake, timeMillis));
+      case Command.WakeOne wake -> tellWoken(wake.subject(), Waking.one(index, wake, timeMillis));
+      case Command.KeepTime measured -> {
+        index.sleep().clock().apply(measured, timeMillis);
+        yield new Done(0, false);
+      }
       case Command.Tick _ -> new Done(0, false);
     };
   }
@@ -160,6 +167,12 @@ final class StreamState {
     records.table().save();
     if (reliedOn != savedReliedOn) table.put(RowKind.RELIED_ON.key(), numberRow(reliedOn));
     savedReliedOn = reliedOn;
+  }
+
+  /** Only once all have woken, since a listener may read the stream. */
+  private StreamOutcome tellWoken(long subject, LongList woken) {
+    for (var listener : listeners) listener.woke(subject, woken);
+    return new Done(0, false);
   }
 
   private StreamOutcome markUnlessRetried(Command.Mark mark, long timeMillis) {

@@ -13,6 +13,7 @@ final class Subject extends RowCache.Row implements Encodable {
 
   private static final int SEALED = 1;
   private static final int LABELLED = 2;
+  private static final int SLEEPS = 4;
   private static final int BITS_BELOW_LABEL = 24;
 
   final long id;
@@ -27,6 +28,9 @@ final class Subject extends RowCache.Row implements Encodable {
 
   /** The first message that the {@link LabelIndex} counts. */
   long labelledFrom = NEVER;
+
+  /** The start of the first page that the {@link SleepIndex} covers. */
+  long sleepFrom = NEVER;
 
   /** The page of {@link #last}. */
   IndexPage tail;
@@ -54,6 +58,7 @@ final class Subject extends RowCache.Row implements Encodable {
     int flags = in.u8();
     subject.sealed = (flags & SEALED) != 0;
     if ((flags & LABELLED) != 0) subject.labelledFrom = in.number();
+    if ((flags & SLEEPS) != 0) subject.sleepFrom = in.number();
     subject.tail = new IndexPage(PageId.of(id, subject.last));
     subject.tail.readFrom(in);
     subject.setSerials(Serials.decode(in));
@@ -63,8 +68,9 @@ final class Subject extends RowCache.Row implements Encodable {
   @Override
   public void encode(Encoder out) {
     out.number(last).number(last - floor).number(heldBytes).number(fencedVersion);
-    out.u8((sealed ? SEALED : 0) | (labelledFrom == NEVER ? 0 : LABELLED));
+    out.u8((sealed ? SEALED : 0) | (labelledFrom == NEVER ? 0 : LABELLED) | (sleepFrom == NEVER ? 0 : SLEEPS));
     if (labelledFrom != NEVER) out.number(labelledFrom);
+    if (sleepFrom != NEVER) out.number(sleepFrom);
     out.value(tail).value(serials);
   }
 
@@ -104,7 +110,7 @@ final class Subject extends RowCache.Row implements Encodable {
 
   @Override
   int heapBytes() {
-    return 120 + tail.heapBytes() + (spanFirst == 0 ? 0 : serials.heapBytes());
+    return 128 + tail.heapBytes() + (spanFirst == 0 ? 0 : serials.heapBytes());
   }
 
   private void setSerials(Serials next) {

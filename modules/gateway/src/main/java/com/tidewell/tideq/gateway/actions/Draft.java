@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.api.SentTag;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.encryption.MasterKey;
@@ -57,7 +58,7 @@ final class Draft implements Encodable {
 
   void read(Params params, SendEntry entry) {
     readBody(params, BODY);
-    delaySeconds = params.integer("DelaySeconds", 0, Limits.MAX_DELAY_SECONDS, QUEUES_DELAY);
+    delaySeconds = params.integer("DelaySeconds", 0, SentTag.MAX_LONG_DELAY_SECONDS, QUEUES_DELAY);
     readLabels(params, entry);
     digest(entry);
     readTraceHeader(params, entry.systemAttributesMd5);

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Part;
@@ -357,9 +358,12 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     return route.hasDocuments() && QueueAttributes.dedupsPerGroup(route.queue().settings());
   }
 
-  private static int delaySeconds(Draft draft, QueueRoute route) {
+  private int delaySeconds(Draft draft, QueueRoute route) {
     if (route.isFifo() && draft.delaySeconds > 0)
       throw Params.invalid("DelaySeconds", "In a FIFO queue only the queue can have a delay.");
+    if (draft.delaySeconds > Limits.MAX_DELAY_SECONDS
+        && !exchange().context().backend().version().isCurrent())
+      throw Params.invalid("DelaySeconds", "It is over 900. " + ClusterVersion.REMEDY);
     boolean queuesOwn = route.isFifo() || draft.delaySeconds == Draft.QUEUES_DELAY;
     return queuesOwn ? route.delaySeconds() : draft.delaySeconds;
   }

@@ -43,6 +43,29 @@ final class Backlogs {
     Wait.seconds(9); // for the purged messages' timers to ring
   }
 
+  /** Messages that are set for tomorrow lie between those that workers take, through two restarts. */
+  static void longDelays(Run run) throws IOException {
+    Recording recording = run.startOneShard();
+    var queues = List.of(recording.queues().create("jobs"), recording.queues().create("mails"));
+    recording.traffic().start(100, queues, recording.jobs()::consumeUnruly);
+    recording.traffic().start(20, queues, recording.jobs()::observe);
+    for (TestQueue queue : queues) {
+      recording
+          .traffic()
+          .repeat(
+              run.size(500, 5000),
+              16,
+              _ -> {
+                var batch = recording.jobs().newMessages(Jobs.BATCH, Jobs.SMALL_BODY);
+                var mixed = Lists.transform(batch, m -> m.key() % 3 == 0 ? m.delayed(86_400) : m);
+                recording.jobs().sendSurely(queue, recording.anyNode(), mixed);
+              });
+      run.crashAll();
+      Wait.seconds(8);
+    }
+    for (TestQueue queue : queues) recording.client().purge(queue, recording.anyNode());
+  }
+
   /** Lists a deep queue across a failover, while its records change and others are swept. */
   static void listingChurn(Run run) throws IOException {
     Recording recording = run.startOneShard();

@@ -35,6 +35,7 @@ public enum Scenario {
   CONTENDED_RECEIVE(Leases::contendedReceive),
   EXPIRY_RACE(Leases::expiryRace),
   DEEP_PURGE(Backlogs::deepPurge),
+  LONG_DELAYS(Backlogs::longDelays),
   LISTING_CHURN(Backlogs::listingChurn),
   STALLED_DISKS(BadDisks::stalledDisks),
   DAMAGED_FILES(BadDisks::damagedFiles),

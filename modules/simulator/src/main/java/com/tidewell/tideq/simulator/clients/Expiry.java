@@ -24,21 +24,26 @@ final class Expiry {
   }
 
   void act() {
+    var dice = client.dice();
+    var letter = Letter.plain(0, dice);
+    int delaySeconds =
+        Workload.hasLongDelays(client.world()) && dice.oneIn(3) ? dice.between(1, 8) : 0;
+    int lifeSeconds = delaySeconds + retentionSeconds;
     client
         .wire()
         .call(
             QUEUE,
-            Letter.plain(0, client.dice()).alone(),
+            (delaySeconds == 0 ? letter : letter.asleepFor(delaySeconds)).alone(),
             sent -> {
               if (!sent.ok()) return;
               long keptUntilNanos =
-                  sent.startNanos() + retentionSeconds * 1_000_000_000L - SLACK_NANOS;
+                  sent.startNanos() + lifeSeconds * 1_000_000_000L - SLACK_NANOS;
               var get = new Call.Get(sent.get().sequences().getFirst());
               client
                   .world()
                   .simulation
                   .afterMillis(
-                      client.dice().between(0, 1_000 * retentionSeconds + 2_000),
+                      client.dice().between(0, 1_000 * lifeSeconds + 2_000),
                       () -> look(get, keptUntilNanos));
             });
   }

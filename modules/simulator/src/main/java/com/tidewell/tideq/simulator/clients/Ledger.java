@@ -35,6 +35,7 @@ public final class Ledger {
   private final Wire wire;
   private final int shard;
   private final boolean fifo;
+  private final boolean delays;
 
   /** By serial number. */
   private final NavigableMap<Long, Letter> live = new TreeMap<>();
@@ -51,6 +52,7 @@ public final class Ledger {
     dice = world.dice;
     wire = new Wire(world);
     fifo = dice.oneIn(3);
+    delays = !fifo && Workload.hasLongDelays(world);
     var tenant = new Tenant(new Client(world, dice, wire, new History(world)));
     shard = tenant.create(QUEUE, Tenant.rules(fifo, null)).shard();
   }
@@ -64,6 +66,7 @@ public final class Ledger {
     boolean keepsDeletes = streamFollows || stateFollows;
     for (int rounds = dice.between(1, 2); rounds > 0; rounds--) {
       for (int sends = dice.between(1, 50); sends > 0; sends--) send(streamFollows);
+      awaitDelays();
       for (int receives = dice.between(1, 8); receives > 0; receives--) {
         for (var message : receive()) {
           if (dice.oneIn(4)) {
@@ -83,10 +86,13 @@ public final class Ledger {
     leases.keySet().retainAll(live.keySet());
     // Now and then for so long that the records of deleted messages are retired.
     world.simulation.runFor(dice.oneIn(30) ? 400_000 : SWEEP_MILLIS);
+    // These may wake only once the survivor's stream has fallen behind.
+    for (int sends = delays ? 10 : 0; sends > 0; sends--) send(streamFollows);
   }
 
   /** For a cluster that has recovered. */
   public void demandExactly() {
+    awaitDelays();
     var listed = call(new Call.ListMessages(0, 10_000)).messages();
     var serials = listed.stream().map(Reply.Listed::serial).toList();
     require(serials.containsAll(live.keySet()), "whatever the survivor holds is kept");
@@ -126,9 +132,14 @@ public final class Ledger {
     require(live.isEmpty(), "every message is delivered");
   }
 
+  private void awaitDelays() {
+    if (delays) world.simulation.runFor(2_000);
+  }
+
   private void send(boolean isKept) {
     int group = fifo ? dice.between(1, 20) : 0;
     var letter = Letter.write(++lastKey, Letter.newDedupKey(dice), group, 0, dice);
+    if (delays && dice.oneIn(2)) letter = letter.asleepFor(1);
     long serial = call(letter.alone()).sequences().getFirst();
     require(serial > lastSerial, "serial numbers rise, also past those that were lost");
     lastSerial = serial;

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.simulator.clients;
 
+import com.tidewell.tideq.api.SentTag;
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.base.Bytes;
@@ -29,6 +31,12 @@ record Letter(long key, int group, Call.Outgoing outgoing) {
 
   static long keyIn(Bytes body) {
     return body.asBuffer().getLong();
+  }
+
+  /** It takes the way of a long delay, which would outlast the run, for so few seconds. */
+  Letter asleepFor(int seconds) {
+    long tag = (outgoing.tag() & SentTag.GROUP_MASK) | SleepTag.asleepFor(seconds);
+    return new Letter(key, group, new Call.Outgoing(outgoing.key(), tag, outgoing.payload()));
   }
 
   Call.Send alone() {

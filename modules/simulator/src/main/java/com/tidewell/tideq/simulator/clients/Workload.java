@@ -26,7 +26,7 @@ public final class Workload {
   /** The million seeds from this one on have a second tenant, which floods. */
   public static final long FIRST_FLOODING_SEED = 9_000_000;
 
-  /** In each million seeds, those from this one on give standard queues' messages groups. */
+  /** In each million seeds, those from this one on use groups in standard queues, and long delays. */
   public static final long FIRST_GROUPED_SEED = 500_000;
 
   private final World world;
@@ -69,6 +69,10 @@ public final class Workload {
 
   static boolean hasGroups(World world) {
     return world.simulation.seed() % 1_000_000 >= FIRST_GROUPED_SEED;
+  }
+
+  static boolean hasLongDelays(World world) {
+    return hasGroups(world) && world.isFinalized();
   }
 
   public void createQueues() {

@@ -29,6 +29,7 @@ public final class World {
   public final SimNetwork network;
   private final List<Machine> machines = new ArrayList<>();
   private final RangeSet<Long> undoneNanos = TreeRangeSet.create();
+  private boolean finalized;
 
   public World(long seed, @Nullable Consumer<String> traceReader) {
     simulation = new Simulation(seed);
@@ -67,11 +68,12 @@ public final class World {
     undoneNanos.add(Range.closedOpen(backupNanos, nowNanos()));
   }
 
-  /** Whether every node is up, and on this build's version. */
+  /** Whether a call of this has found every node up, and on this build's version. */
   public boolean isFinalized() {
-    return machines.stream()
+    finalized |= machines.stream()
         .map(Machine::boot)
         .allMatch(boot -> boot.isListening() && boot.node().backend(0).version().isCurrent());
+    return finalized;
   }
 
   /** Whether a restore has undone what the nodes that ran at that time did. */

@@ -1,0 +1,50 @@
+# Long delays
+
+**Decision.** A message with a delay of over 15 minutes stays where it was appended, and the stream marks it as asleep. A tree of summaries finds and counts such messages, and a command wakes them.
+Their clock is log time plus the outages that a replica has measured.
+
+## The problem
+
+A trial of 0.2.0 could not set a job for the next morning, and a Celery job with a countdown ran five times. Raising the limit would not do:
+
+- A view keeps each delayed message in a bitmap and a heap, and a start reads the tags of the longest delay's worth of sends.
+- Retention raises a floor over everything older, so it would take a message before it was due.
+- Log time stops in every outage, and an idle stream loses up to a minute at a restart.
+
+## Where the message waits
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| A second subject, from which it is copied when due | The view and retention would not change. But it needs its first ID in the new place, as a dead letter does, and the tag has no bits left for that. A listing could miss it or show it twice as it crosses, and a million due at once are a million cold reads and writes. |
+| In place, with a row for each timer, sorted by time | A row written and deleted for each message, and a seek over their tombstones. It cannot count those above a purge's floor, or tell a starting node which messages to skip. |
+| **In place, with a tree over the index pages** | Chosen. One row for 2,048 messages. Each child has a count, the first due time, and the first and last start of retention, which answers every question by point reads. |
+
+The price is in retention. A floor cannot pass a sleeper, so ordinary messages behind one expire by a write each. Refusing delays beyond the retention was simpler,
+but then a delay of 14 days could never be delivered, and a lowered retention would still take it early.
+
+## The clock
+
+The leader logs the time twice a second while a shard has sleepers. Each replica notes its monotonic clock when it applies such an entry, and the next entry says how much has passed since.
+That is a lower bound, so the difference from log time can be added safely. It is added only for messages from before the measurement began.
+
+| Build | Fault | Late by |
+|---|---|--:|
+| Only the leader measures | Simulated: two of three nodes down for 100 s, three times | 300 s |
+| A replica that saw more says so. Measurements that begin inside a known outage are dropped. | The same | under 1 s |
+| The same | Real processes: six failovers, and two nodes down for 30 s | 40.5 s |
+| Overlapping outages are merged, and a report that fails is repeated | The same | 0.9 s |
+
+In the first row a restarted node won each election. The likely cause of the third is that a restarted node replayed an older entry, reported its own few seconds first, and so hid the survivor's report. `SleepClockTest` has that case.
+
+When all replicas have been down, only wall clocks know for how long. A clock that is a day ahead after a boot looks the same as an outage of a day, and would run every job early. So that time is not counted.
+
+## After an accepted loss
+
+A stream can lose a wake of which the state store has the lease. The view's loader skips sleepers without reading their records, so the job would get a second worker. The recovery now wakes such a message.
+No seed met this until the simulator's ledger left messages asleep as the stream fell behind. With that step of the recovery removed, 8 of 100 seeds now fail.
+
+## Not measured
+
+A million due at once that lie scattered among many others. Each page with one of them must be read, at most 256 to a command.
