@@ -30,3 +30,16 @@ Quiet groups get every other turn, and not all. With strict priority, a group th
 - A receive whose gateway has no room for a large message picks it, gives it up and asks again. With plain turns the quiet side would get every first pick, and never a delivery. So a message that is given up goes first.
 - A new leader's quiet cursor starts at the newest message that has been received, and a second one covers what lies before. One cursor from the start would first have to step over all quiet messages in flight.
 - The first build did not write the counts at a checkpoint. Every unit test passed, and 51 of 60 simulated clusters failed.
+
+## What it costs
+
+Microseconds of all three nodes' CPU for a message, alternately on one cluster. The generator was patched to draw groups from 3,000, by Zipf's law.
+The disk was saturated by other work, so rates varied threefold, and only large differences mean anything.
+
+| Work | No groups | Groups |
+|---|--:|--:|
+| The main job on 1,000 queues that keep up | 207, 208, 173, 223, 171, 198 | 257, 185, 177, 201, 165, 227 |
+| Filling one queue with 400,000 messages of 512 bytes | 55, 55 | 55, 47 |
+| Draining it | 88, 84 | 153, 147 |
+
+The drain was not profiled. It works at up to 130 places in the backlog at once, where a plain one works at one.

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.api;
 
-import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.SleepTag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

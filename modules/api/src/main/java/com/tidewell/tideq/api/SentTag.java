@@ -27,7 +27,8 @@ public final class SentTag {
   public static long of(long group, int delaySeconds) {
     return (HashCommon.murmurHash3(group) & GROUP_MASK)
         | (delaySeconds > MAX_DELAY_SECONDS
- ? SleepTag.asleepFor(Math.min(delaySeconds, MAX_LONG_DELAY_SECONDS)) : Math.max(0, delaySeconds));
+            ? SleepTag.asleepFor(Math.min(delaySeconds, MAX_LONG_DELAY_SECONDS))
+            : Math.max(0, delaySeconds));
   }
 
   /** 0 for a long delay. */
@@ -38,6 +39,6 @@ public final class SentTag {
 
   static boolean isValid(long tag) {
     return (tag & ~GROUP_MASK) <= MAX_DELAY_SECONDS
- || (SleepTag.isAsleep(tag) && SleepTag.seconds(tag) <= MAX_LONG_DELAY_SECONDS);
+        || (SleepTag.isAsleep(tag) && SleepTag.seconds(tag) <= MAX_LONG_DELAY_SECONDS);
   }
 }

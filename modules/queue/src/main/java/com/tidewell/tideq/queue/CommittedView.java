@@ -1,13 +1,13 @@
 package com.tidewell.tideq.queue;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.tidewell.tideq.base.SleepTag;
 import static com.tidewell.tideq.queue.SequenceSet.NONE;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.SleepTag;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -72,7 +72,8 @@ final class ExpiryPass {
         Replica.NO_DEADLINE,
         WriteListener.of(outcome -> {
           boolean written = outcome instanceof WriteOutcome.Written;
-          if (written && !view.isDiscarded()) stores.mishaps().expiredMessages.count(view.subject());
+          if (written && !view.isDiscarded())
+            stores.mishaps().expiredMessages.count(view.subject());
           done.accept(written);
         }));
   }

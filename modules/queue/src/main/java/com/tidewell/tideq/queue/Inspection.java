@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
@@ -8,6 +7,7 @@ import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -4,8 +4,8 @@ import java.util.function.Consumer;
 
 /**
  * Closes messages that are older than their queue's retention, by raising the floor. Until that has
- * committed a message has not expired, so a later, longer retention brings nothing back.
- * After a long delay, retention begins when the message wakes.
+ * committed a message has not expired, so a later, longer retention brings nothing back. After a
+ * long delay, retention begins when the message wakes.
  */
 final class Retention {
   /**

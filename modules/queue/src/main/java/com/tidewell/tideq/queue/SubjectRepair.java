@@ -1,12 +1,12 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.stream.StreamOutcome;
-import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

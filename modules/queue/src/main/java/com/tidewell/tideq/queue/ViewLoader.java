@@ -1,7 +1,7 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.stream.Sleep;
 import com.tidewell.tideq.base.Quota;
+import com.tidewell.tideq.stream.Sleep;
 
 /**
  * Builds a queue's view from the stores, reading only the records of unreleased messages.
@@ -37,7 +37,8 @@ final class ViewLoader {
 
   /** Returns whether the view is complete. */
   boolean proceed(Quota steps) {
-    if (stores.stream().sleep().countAsleep(view.subject(), view.floor()) > 0) view.ensureSleepers();
+    if (stores.stream().sleep().countAsleep(view.subject(), view.floor()) > 0)
+      view.ensureSleepers();
     while (recordsThrough != SequenceSet.NONE) {
       if (steps.isSpent()) return false;
       steps.take(1);

@@ -1,9 +1,8 @@
 package com.tidewell.tideq.queue;
 
-import it.unimi.dsi.fastutil.longs.LongList;
-import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.base.Quota;
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.state.Change;
 import com.tidewell.tideq.state.Revisioned;
 import com.tidewell.tideq.state.StateStore;
@@ -14,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -170,7 +170,10 @@ final class Views implements Stream.Listener, StateStore.Listener {
   public void appended(long subject, long sequence, long timeMillis, long tag, int bodyBytes) {
     // The tail of a view needs no upkeep, and a follower has nobody to wake.
     boolean isAsleep = SleepTag.isAsleep(tag);
-    if (Tag.delaySeconds(tag) == 0 && !isAsleep && !stores.isLeader() && loaded.containsKey(subject)) return;
+    if (Tag.delaySeconds(tag) == 0
+        && !isAsleep
+        && !stores.isLeader()
+        && loaded.containsKey(subject)) return;
     var loader = isAsleep ? partial.get(subject) : null;
     if (loader != null) loader.onAsleep(sequence, timeMillis, tag);
     var view = loadedBefore(subject);

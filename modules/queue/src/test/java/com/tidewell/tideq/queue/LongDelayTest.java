@@ -1,7 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import it.unimi.dsi.fastutil.longs.LongList;
-import com.tidewell.tideq.stream.Stream;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
@@ -12,6 +10,8 @@ import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.stream.Stream;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,7 +78,8 @@ class LongDelayTest {
 
     var listed = queue.list().getFirst();
     assertThat(listed.state()).isEqualTo(Message.State.DELAYED);
-    assertThat(listed.hiddenMillis() / 1000).isBetween(FORTNIGHT_SECONDS - 11L, FORTNIGHT_SECONDS - 10L);
+    assertThat(listed.hiddenMillis() / 1000)
+        .isBetween(FORTNIGHT_SECONDS - 11L, FORTNIGHT_SECONDS - 10L);
     assertThat(bodies(queue.call(new Call.Get(listed.serial())).messages())).containsExactly("job");
     assertThat(queue.call(new Call.Count()).oldestAgeMillis()).isZero();
 
@@ -144,7 +145,8 @@ class LongDelayTest {
 
   @Test
   void manyWakeOverManyCommands() {
-    queue.sendAll(IntStream.range(0, 50_000).mapToObj(_ -> queue.outgoing("m", SECONDS, 0)).toList());
+    queue.sendAll(
+        IntStream.range(0, 50_000).mapToObj(_ -> queue.outgoing("m", SECONDS, 0)).toList());
     shards.simulation.runFor(MILLIS - 30_000);
     shards.nodes.ids().forEach(shards.nodes::isolate);
     shards.simulation.runFor(40_000);

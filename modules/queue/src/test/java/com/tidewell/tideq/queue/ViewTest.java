@@ -1,8 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.api.SentTag;
-import com.tidewell.tideq.base.SleepTag;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.receipt;
@@ -13,6 +10,9 @@ import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.SentTag;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
@@ -277,8 +277,9 @@ class ViewTest {
             (sequence, timeMillis, tag, _) -> {
               var record = new MessageRecord();
               if (!stores.read(subject, sequence, record)) {
-                boolean delayed = SleepTag.isAsleep(tag) ||
-                    timeMillis + Tag.delaySeconds(tag) * 1000L > stores.streamMillis();
+                boolean delayed =
+                    SleepTag.isAsleep(tag)
+                        || timeMillis + Tag.delaySeconds(tag) * 1000L > stores.streamMillis();
                 expected.put(sequence, delayed ? Message.State.DELAYED : Message.State.VISIBLE);
               } else if (record.isLeased()) {
                 boolean hidden = record.untilMillis() > stores.stateMillis();

@@ -1,9 +1,9 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.stream;
 
-import java.util.function.Supplier;
 import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.raft.Replica;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * A stream's messages that were appended with a {@link SleepTag}, which needs the current version.
@@ -59,7 +59,8 @@ public final class Sleep {
   private void tell(Command.KeepTime measured, int tries) {
     long beganMillis = context.loop().nowMillis() - measured.elapsedMillis();
     Supplier<Command.KeepTime> untilNow =
-        () -> new Command.KeepTime(measured.sinceMillis(), context.loop().nowMillis() - beganMillis);
+        () ->
+            new Command.KeepTime(measured.sinceMillis(), context.loop().nowMillis() - beganMillis);
     Consumer<StreamOutcome> done =
         outcome -> {
           if (outcome instanceof StreamOutcome.Failed && tries > 1) tell(untilNow.get(), tries - 1);

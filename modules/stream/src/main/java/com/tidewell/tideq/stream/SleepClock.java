@@ -1,15 +1,13 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.Encodable;
 import com.google.common.collect.Lists;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.storage.Pages;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The time by which messages sleep: log time, plus the outages that a replica has measured. Log
@@ -25,8 +23,8 @@ final class SleepClock {
   private static final int MOST_OUTAGES = 1024;
 
   /**
-   * Log time has missed something between these two of its readings. From the first on this clock is so far
-   * ahead of it, so no message that came in between gains by the outage.
+   * Log time has missed something between these two of its readings. From the first on this clock
+   * is so far ahead of it, so no message that came in between gains by the outage.
    */
   private record Outage(long sinceMillis, long untilMillis, long aheadMillis) implements Encodable {
     static Outage decode(Decoder in) {
@@ -84,7 +82,8 @@ final class SleepClock {
     long moreMillis = uncountedMillis(measured, logMillis);
     if (sinceMillis == 0 || sinceMillis > logMillis || moreMillis < LEAST_OUTAGE_MILLIS) return;
     var overlapped = outages.subList(countOverBy(sinceMillis), outages.size());
-    if (!overlapped.isEmpty()) sinceMillis = Math.min(sinceMillis, overlapped.getFirst().sinceMillis);
+    if (!overlapped.isEmpty())
+      sinceMillis = Math.min(sinceMillis, overlapped.getFirst().sinceMillis);
     var outage = new Outage(sinceMillis, logMillis, aheadAfter(outages.size()) + moreMillis);
     overlapped.clear();
     outages.add(outage);

@@ -49,7 +49,10 @@ public interface Stream {
     }
   }
 
-  /** A message to store. The tag can be scanned without reading the body, and is opaque but to {@link Labels} and {@link Sleep}. */
+  /**
+   * A message to store. The tag can be scanned without reading the body, and is opaque but to
+   * {@link Labels} and {@link Sleep}.
+   */
   record Draft(long tag, Bytes body) {}
 
   /** Encodes itself as {@link #append} takes it. */

@@ -21,7 +21,8 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   private final Append append = new Append();
   private final List<Stream.Listener> listeners = new ArrayList<>();
 
-  StreamMachine(StreamContext context, BodyFetcher fetcher, Mender mender, Crowding crowding, Sleep sleep) {
+  StreamMachine(
+      StreamContext context, BodyFetcher fetcher, Mender mender, Crowding crowding, Sleep sleep) {
     this.sleep = sleep;
     this.mender = mender;
     this.crowding = crowding;

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.stream;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -10,6 +9,7 @@ import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.StreamOutcome.Done;
 import com.tidewell.tideq.stream.StreamOutcome.Refused;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

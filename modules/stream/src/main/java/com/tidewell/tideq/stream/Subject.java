@@ -68,7 +68,10 @@ final class Subject extends RowCache.Row implements Encodable {
   @Override
   public void encode(Encoder out) {
     out.number(last).number(last - floor).number(heldBytes).number(fencedVersion);
-    out.u8((sealed ? SEALED : 0) | (labelledFrom == NEVER ? 0 : LABELLED) | (sleepFrom == NEVER ? 0 : SLEEPS));
+    out.u8(
+        (sealed ? SEALED : 0)
+            | (labelledFrom == NEVER ? 0 : LABELLED)
+            | (sleepFrom == NEVER ? 0 : SLEEPS));
     if (labelledFrom != NEVER) out.number(labelledFrom);
     if (sleepFrom != NEVER) out.number(sleepFrom);
     out.value(tail).value(serials);

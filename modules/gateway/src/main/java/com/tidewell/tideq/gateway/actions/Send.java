@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Part;
@@ -9,6 +8,7 @@ import com.tidewell.tideq.api.SentFrame;
 import com.tidewell.tideq.api.SentTag;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;

@@ -43,7 +43,9 @@ final class Backlogs {
     Wait.seconds(9); // for the purged messages' timers to ring
   }
 
-  /** Messages that are set for tomorrow lie between those that workers take, through two restarts. */
+  /**
+   * Messages that are set for tomorrow lie between those that workers take, through two restarts.
+   */
   static void longDelays(Run run) throws IOException {
     Recording recording = run.startOneShard();
     var queues = List.of(recording.queues().create("jobs"), recording.queues().create("mails"));

@@ -13,7 +13,10 @@ final class SendCommand extends Subcommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "QUEUE")
   private String queue = "";
 
-  @Option(names = "--delay-seconds", paramLabel = "N", description = "Hide it for this long first, up to 14 days.")
+  @Option(
+      names = "--delay-seconds",
+      paramLabel = "N",
+      description = "Hide it for this long first, up to 14 days.")
   private @Nullable Integer delaySeconds;
 
   @Parameters(

@@ -36,8 +36,7 @@ final class Expiry {
             (delaySeconds == 0 ? letter : letter.asleepFor(delaySeconds)).alone(),
             sent -> {
               if (!sent.ok()) return;
-              long keptUntilNanos =
-                  sent.startNanos() + lifeSeconds * 1_000_000_000L - SLACK_NANOS;
+              long keptUntilNanos = sent.startNanos() + lifeSeconds * 1_000_000_000L - SLACK_NANOS;
               var get = new Call.Get(sent.get().sequences().getFirst());
               client
                   .world()

@@ -63,8 +63,9 @@ final class Senders {
     boolean fifo = queue.declared().fifo();
     int delaySeconds = !fifo && dice.oneIn(8) ? dice.between(1, 4) : 0;
     boolean grouped = fifo || (Workload.hasGroups(client.world()) && !dice.oneIn(3));
-    var letter = Letter.write(
-        ++lastKey, dedupKey, grouped ? dice.between(1, GROUPS) : 0, delaySeconds, dice);
+    var letter =
+        Letter.write(
+            ++lastKey, dedupKey, grouped ? dice.between(1, GROUPS) : 0, delaySeconds, dice);
     if (fifo || !Workload.hasLongDelays(client.world()) || !dice.oneIn(3)) return letter;
     client.world().trace.count("long delays", 1);
     return letter.asleepFor(dice.between(1, 12));

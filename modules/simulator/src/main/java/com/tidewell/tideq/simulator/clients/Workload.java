@@ -26,7 +26,9 @@ public final class Workload {
   /** The million seeds from this one on have a second tenant, which floods. */
   public static final long FIRST_FLOODING_SEED = 9_000_000;
 
-  /** In each million seeds, those from this one on use groups in standard queues, and long delays. */
+  /**
+   * In each million seeds, those from this one on use groups in standard queues, and long delays.
+   */
   public static final long FIRST_GROUPED_SEED = 500_000;
 
   private final World world;

@@ -70,9 +70,10 @@ public final class World {
 
   /** Whether a call of this has found every node up, and on this build's version. */
   public boolean isFinalized() {
-    finalized |= machines.stream()
-        .map(Machine::boot)
-        .allMatch(boot -> boot.isListening() && boot.node().backend(0).version().isCurrent());
+    finalized |=
+        machines.stream()
+            .map(Machine::boot)
+            .allMatch(boot -> boot.isListening() && boot.node().backend(0).version().isCurrent());
     return finalized;
   }
 
