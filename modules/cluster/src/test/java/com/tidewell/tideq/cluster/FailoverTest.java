@@ -169,6 +169,23 @@ class FailoverTest {
   }
 
   @Test
+  void sendThatWasDroppedWithAPartedLinkIsRepeatedAtOnce() {
+    var wider = new TestCluster(3, 6, 1);
+    var jobs = wider.create(GATEWAY, "jobs");
+    int leader = wider.leader(0);
+    wider.network.cut(leader, GATEWAY);
+    var send = wider.call(GATEWAY, jobs, wider.sendOf("job"));
+    wider.simulation.runFor(50);
+    wider.network.heal();
+
+    wider.network.partLink(GATEWAY, leader);
+    wider.simulation.runFor(50);
+
+    assertThat(send).isDone();
+    assertThat(wider.drain(GATEWAY, jobs)).containsExactly("job");
+  }
+
+  @Test
   void pollWhoseRepeatIsLostFetchesWhatItsFirstAttemptClaimed() {
     var wider = new TestCluster(3, 6, 1);
     var jobs = wider.create(GATEWAY, "jobs");

@@ -255,12 +255,12 @@ final class Route {
     if (lead.epoch != epoch && size > 0) search.probeAll(now);
   }
 
-  /** Other calls are soon repeated anyway, but a poll only once its wait is over. */
+  /** A link that parts drops what it was carrying, either way. */
   void linkParted(int node, long now) {
-    if (node != lead.firstHop() || size == prompt) return;
-    for (var poll : calls.select(shard, held -> held.parks() && held.sentTo != 0)) {
-      endAttempt(poll);
-      sendOrLineUp(poll, now);
+    if (node != lead.firstHop() || size == 0) return;
+    for (var call : calls.select(shard, held -> held.sentTo != 0)) {
+      endAttempt(call);
+      sendOrLineUp(call, now);
     }
   }
 
