@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /**
  * One thread's connections to the nodes, handed out as a load balancer would: to the node with the
- * fewest calls under way. One that has failed to answer is passed over until it says that it is
+ * fewest calls under way. One that has failed to answer, or is stopping, is passed over until it says that it is
  * ready.
  *
  * <p>Each node has a pool of its own, as in an SDK: a call that finds it empty dials.
@@ -24,6 +24,9 @@ final class NodePool {
   static final int NO_NODE = -1;
 
   private static final long CHECK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** For a node that is up, as in deploy/haproxy.cfg. */
+  private static final long WATCH_EVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The most connections that are opened at once to follow a leader, while others lie idle. */
   static final int MOST_OPENING = 4;
@@ -112,6 +115,7 @@ final class NodePool {
   private Lease lease(int index) {
     Node node = nodes.get(index);
     node.busy++;
+    if (!node.down) checkIfDue(node);
     while (!node.idle.isEmpty()) {
       Lease lease = node.idle.pop();
       if (lease.connection.isOpen()) return lease;
@@ -130,7 +134,8 @@ final class NodePool {
   }
 
   private void checkIfDue(Node node) {
-    if (node.beingChecked || System.nanoTime() - node.checkedNanos < CHECK_EVERY_NANOS) return;
+    long everyNanos = node.down ? CHECK_EVERY_NANOS : WATCH_EVERY_NANOS;
+    if (node.beingChecked || System.nanoTime() - node.checkedNanos < everyNanos) return;
     node.beingChecked = true;
     var connection = connect.apply(node.endpoint);
     connection.call(
@@ -139,7 +144,7 @@ final class NodePool {
           connection.close();
           node.beingChecked = false;
           node.checkedNanos = System.nanoTime();
-          node.down = !(outcome instanceof Outcome.Answered answer && answer.isSuccess());
+          if (outcome instanceof Outcome.Answered answer) node.down = !answer.isSuccess();
         });
   }
 
