@@ -1,15 +1,36 @@
 # Stopping a node without failing a call
 
-**Decision.** On SIGTERM a node hands its leads over, closes its port, and ends each connection with an answer, for a second at most. Long polls that outlast that are cut, not answered empty.
+**Decision.** On SIGTERM a node hands its leads over one by one, serves until its long polls have run out, and only then closes its port and ends each connection with an answer.
 
 SIGTERM handed a node's leads over and then ended the process. Other nodes' clients noticed nothing, but its own had their calls cut off halfway. An SDK's retry hides that,
 and only fault tests with SIGKILL existed, so nothing showed it. A client that does not retry could not know whether its send was stored.
 
-The node now closes its port after the hand-over, and marks every answer `Connection: close`, for a second at most. It then hands over again, since steering gives a lead back
+The first fix closed its port after the hand-over, and marked every answer `Connection: close`, for a second at most. It then hands over again, since steering gives a lead back
 to a preferred node after 2 s of keeping up.
 
-Long polls that outlast the second are cut. Answering them empty was reasoned about and dropped: a claim could be on its way, and its messages would stay hidden for
+Long polls that outlasted the second were cut. Answering them empty was reasoned about and dropped: a claim could be on its way, and its messages would stay hidden for
 their timeout, while the retry of a cut call asks for that claim.
+
+## Under load
+
+`bin/stress restart` has nine nodes of one core, and 3,300 idle polls on each. At 16,800 messages a second, one stop showed three faults:
+
+| When | What | Slowest call |
+|---|---|---|
+| All seven leads leave at once | Their heirs get every waiting poll again, and the clients that follow the leads, in the same moment. | 606 ms |
+| The port closes, before a balancer's next check | 81 attempts fail. | 651 ms |
+| The process exits | 3,300 polls are cut, and all their workers shake hands elsewhere. | 1,212 ms |
+
+| Option for the polls | Verdict |
+|---|---|
+| Cut them gradually | Reasoned about only. Each is still a failed call. |
+| Cancel each at its shard, and ask again with no wait | Reasoned about only. It is safe, but needs a new path through the router and wide queues, and its own pacing. |
+| **Wait for them** | Chosen. They end within 20 s, spread as they came. A rolling restart takes that much longer for each node, which is a full replica meanwhile. |
+
+Leads now leave over up to 4 s, by the loop's load. The generator checks its nodes every 2 s, as the shipped balancer does; before, it could learn of a stop only by failing.
+At 13,000 a second, two stops then failed no attempt, and the first one's slowest call took 142 ms. That run also had trap limits of 0, and these changes were not timed apart.
+
+A node that must keep a lead does not wait. It is alone, or the whole cluster is stopping.
 
 ## The test
 

@@ -43,7 +43,7 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: tideq}
     spec:
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 60
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

@@ -74,6 +74,30 @@ class RollingRestartTest {
     }
   }
 
+  @Test
+  void aLongPollThatIsOpenAsItsNodeStopsGetsItsMessage() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "3");
+        var threads = Executors.newVirtualThreadPerTaskExecutor();
+        var other = cluster.sdk(2).build();
+        var stopping =
+            cluster
+                .sdk(1)
+                .overrideConfiguration(c -> c.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                .build()) {
+      var queue = stopping.createQueue(r -> r.queueName("jobs")).queueUrl();
+      stopping.receiveMessage(r -> r.queueUrl(queue));
+      DevCluster.await("node 1 can stop", workers, () -> canStop(cluster, 1));
+      var poll =
+          threads.submit(() -> stopping.receiveMessage(r -> r.queueUrl(queue).waitTimeSeconds(20)));
+      other.receiveMessage(r -> r.queueUrl(queue).waitTimeSeconds(1));
+      other.sendMessage(r -> r.queueUrl(queue).messageBody("job").delaySeconds(5));
+
+      cluster.stop(1);
+
+      assertThat(poll.get().messages()).hasSize(1);
+    }
+  }
+
   private void work(String queue) {
     while (working) {
       var body = UUID.randomUUID().toString();

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import java.util.function.BiConsumer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Backend;
@@ -60,13 +61,22 @@ public final class Gateway {
    * future never completes while one is idle or holds a long poll, so wait only for a while.
    */
   public CompletableFuture<Void> windDown() {
-    var emptied = new ArrayList<CompletableFuture<Boolean>>();
+    return onEachLoop(Connections::windDown);
+  }
+
+  /** See {@link Connections#letClientsLeave}. Safe for any thread. */
+  public CompletableFuture<Void> letClientsLeave() {
+    return onEachLoop(Connections::letClientsLeave);
+  }
+
+  private CompletableFuture<Void> onEachLoop(BiConsumer<Connections, Runnable> step) {
+    var ends = new ArrayList<CompletableFuture<Boolean>>();
     loops.forEach((loop, connections) -> {
-      var empty = new CompletableFuture<Boolean>();
-      loop.execute(() -> connections.windDown(() -> empty.complete(true)));
-      emptied.add(empty);
+      var end = new CompletableFuture<Boolean>();
+      loop.execute(() -> step.accept(connections, () -> end.complete(true)));
+      ends.add(end);
     });
-    return CompletableFuture.allOf(emptied.toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new));
   }
 
   /** Each tenant's calls, by account. Safe for any thread. */

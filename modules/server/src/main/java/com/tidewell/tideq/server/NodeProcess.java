@@ -24,12 +24,6 @@ public final class NodeProcess {
       "has been removed from the cluster, and serves no more. To use this machine again, make a new node with 'tideq join'.";
   private static final String FORGOTTEN =
       "is unknown to the catalog, which was restored from a copy older than this node. It may have the only copies of messages, so it stops and keeps its data. See 'A node that the catalog has forgotten' in docs/cluster.md.";
-  private static final long HAND_OVER_SECONDS = 5;
-
-  /** With the other waits, under the 30 s that the systemd unit allows. */
-  private static final long CHECKPOINT_SECONDS = 15;
-
-  private static final long WIND_DOWN_MILLIS = 1_000;
   private static final int EXIT_FAILED = 70;
 
   private final NodeConfig config;
@@ -128,31 +122,11 @@ public final class NodeProcess {
   /** Lets the process end without failing a call. Nothing needs saving: every start recovers. */
   public synchronized void stop() {
     stopping = true;
-    var _ = handOver();
-    if (clientListener != null) clientListener.close().awaitUninterruptibly();
-    server
-        .gateway()
-        .windDown()
-        .completeOnTimeout(null, WIND_DOWN_MILLIS, TimeUnit.MILLISECONDS)
-        .join();
-    // A lead may have been steered back here meanwhile.
-    boolean handedOver = handOver();
-    if (checkpoint()) heapCeiling.lowerIfDataFits();
+    var shutdown = new Shutdown(config.id(), server);
+    boolean handedOver = shutdown.endService(clientListener);
+    if (shutdown.checkpoint()) heapCeiling.lowerIfDataFits();
     LOG.info(
         "Node {} stops{}", config.id(), handedOver ? "" : ", though it still leads some groups");
-  }
-
-  /** What a start replays waits on the heap, and the next start may have a smaller one. */
-  private boolean checkpoint() {
-    var saved = new CompletableFuture<Boolean>();
-    server.storage().checkpoint(() -> saved.complete(true));
-    return saved.completeOnTimeout(false, CHECKPOINT_SECONDS, TimeUnit.SECONDS).join();
-  }
-
-  private boolean handOver() {
-    var handedOver = new CompletableFuture<Boolean>();
-    node.handOver(() -> handedOver.complete(true));
-    return handedOver.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join();
   }
 
   /** Skips shutdown hooks: after a failed sync or a broken invariant, nothing more may be said. */

@@ -40,6 +40,7 @@ final class Hosted {
 
   private int openBarriers;
   private long ledMillis;
+  private long leavesMillis;
   private volatile int leaderlessTicks;
   private volatile boolean caughtUp;
   private volatile boolean leaderless;
@@ -91,12 +92,22 @@ final class Hosted {
     steering.tick(placement, standIn, declines, now);
   }
 
+  boolean leads() {
+    return replicas.values().stream().anyMatch(replica -> replica.leader() == self);
+  }
+
+  /** It takes no more leads, and keeps those that it has until then. */
+  void leaveAt(long millis) {
+    steering.leave();
+    leavesMillis = millis;
+  }
+
   /**
    * Passes on every lead that another node can take. Returns whether any is still to go. One that
    * comes back stays, since the others are leaving too.
    */
-  boolean handOver() {
-    steering.leave();
+  boolean handOver(long now) {
+    if (now < leavesMillis) return leads();
     for (var entry : replicas.entrySet()) {
       var replica = entry.getValue();
       if (replica.leader() != self) continue;

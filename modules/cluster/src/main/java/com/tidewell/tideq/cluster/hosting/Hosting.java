@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class Hosting {
   private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
   private static final long POLL_MILLIS = 50;
-  private static final long HAND_OVER_MILLIS = 3_000;
+  private static final long HAND_OVER_MILLIS = LaneHost.SPREAD_MILLIS + 3_000;
   private static final long LONGEST_RUSH_MILLIS = 10_000;
 
   private final int self;

@@ -22,6 +22,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Starts, steers and drops the replicas that one loop owns. It belongs to that loop. */
 public final class LaneHost {
+  /** Over how long a saturated loop passes its leads on. */
+  static final long SPREAD_MILLIS = 4_000;
+
   private static final long TICK_MILLIS = 100;
 
   private final Loop loop;
@@ -90,11 +93,24 @@ public final class LaneHost {
     if (found != null) found.replicas.forEach(eras::heed);
   }
 
-  /** Stops steering, and passes leads on. Returns whether any is still to go. */
+  /**
+   * Stops steering, and passes leads on. Returns whether any is still to go. Each lead brings its
+   * heir a burst of repeated calls, so the busier this loop is, the further apart they go.
+   */
   boolean handOver() {
+    long now = loop.nowMillis();
+    if (!leaving) {
+      long led = hosted.values().stream().filter(Hosted::leads).count();
+      long gapMillis = (long) (SPREAD_MILLIS * Math.min(1, loop.load()) / Math.max(1, led));
+      long turnMillis = now;
+      for (var each : hosted.values()) {
+        each.leaveAt(each.leads() ? turnMillis : now);
+        if (each.leads()) turnMillis += gapMillis;
+      }
+    }
     leaving = true;
     boolean leads = false;
-    for (var each : hosted.values()) leads |= each.handOver();
+    for (var each : hosted.values()) leads |= each.handOver(now);
     return leads;
   }
 

@@ -379,6 +379,10 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     return http.isAbandoned();
   }
 
+  boolean isNodeStopping() {
+    return http.isNodeStopping();
+  }
+
   /** The caller's. */
   long account() {
     return account;

@@ -29,12 +29,16 @@ final class Receive extends MessageAction {
   private static final int QUEUES_OWN = -1;
   private static final int PROVISIONAL_SECONDS = 5;
 
+  /** On a node that is stopping. Its worker is soon sent to another. */
+  private static final long LAST_WAIT_MILLIS = 500;
+
   private final WantedAttributes wanted;
   private int max;
   private int visibilitySeconds;
   private int waitSeconds;
   private boolean hasAttemptId;
   private boolean triedBefore;
+  private boolean cameDuringStop;
 
   /** These are set anew for each route. */
   private long attempt;
@@ -91,6 +95,7 @@ final class Receive extends MessageAction {
     // Until a key has been chosen there is only the first, which every node has.
     isProvisional =
         askedSeconds() == 0 && !exchange.context().backend().tenants().masterKeysInUse().isEmpty();
+    if (!triedBefore) cameDuringStop = exchange.isNodeStopping();
     exchange.noteWait(wholeWaitMillis());
     var call = exchange.invocation();
     attempt = attemptIn(route.subject(0));
@@ -279,7 +284,8 @@ final class Receive extends MessageAction {
   }
 
   private long wholeWaitMillis() {
-    return 1000L * (waitSeconds == QUEUES_OWN ? route().waitSeconds() : waitSeconds);
+    long millis = 1000L * (waitSeconds == QUEUES_OWN ? route().waitSeconds() : waitSeconds);
+    return cameDuringStop ? Math.min(millis, LAST_WAIT_MILLIS) : millis;
   }
 
   Call.Receive toRecord(int waitMillis) {

@@ -175,7 +175,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
   }
 
   void respond(HttpCall answered, Response response) {
-    keepAlive &= !connections.isWindingDown();
+    keepAlive &= connections.keepsOpen(this);
     int expectedBytes = answered.answer().bufferBytes();
     var bytes = connections.encoder().encode(response, keepAlive, answerHasBody, expectedBytes);
     call = null;
@@ -249,6 +249,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
 
   boolean isLingering(long nowMillis) {
     return nowMillis - (deadlineMillis - phase.limitMillis) >= LINGER_MILLIS;
+  }
+
+  boolean isServingSince(long millis) {
+    return phase == Phase.SERVING && deadlineMillis - phase.limitMillis <= millis;
   }
 
   /** How many are counted with this one. */

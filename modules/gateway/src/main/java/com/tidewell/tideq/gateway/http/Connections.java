@@ -25,6 +25,12 @@ public final class Connections {
   /** Moving more idle connections at once would hold the loop up. */
   private static final int MOVES_PER_SWEEP = 1_000;
 
+  /** By then a load balancer's checks have shown it that the node is stopping. */
+  private static final long NOTICE_MILLIS = 4_000;
+
+  /** After so long with no answer, nobody is likely to be about to call. */
+  private static final long QUIET_MILLIS = 200;
+
   /** About the most that a spare slot and its attachment keep. */
   private static final int SLOT_BYTES = 4 << 10;
 
@@ -57,6 +63,8 @@ public final class Connections {
   /** The next such time, once the loop has run for long enough after it. */
   private long drainingMillis;
 
+  private long answeredMillis = Long.MIN_VALUE / 2;
+  private boolean isStopping;
   private @Nullable Runnable whenEmpty;
   private long turnAwayUntilMillis = Long.MIN_VALUE;
 
@@ -96,6 +104,23 @@ public final class Connections {
     }
   }
 
+  /**
+   * Begins a stop. The task runs once the calls that are open now have ended, and clients have left
+   * or have had their notice.
+   */
+  public void letClientsLeave(Runnable done) {
+    isStopping = true;
+    awaitLeaving(nowMillis(), done);
+  }
+
+  private void awaitLeaving(long sinceMillis, Runnable done) {
+    long now = nowMillis();
+    boolean mayCall = now - answeredMillis < QUIET_MILLIS && now - sinceMillis < NOTICE_MILLIS;
+    if (mayCall || open.all().stream().anyMatch(each -> each.isServingSince(sinceMillis)))
+      loop.schedule(QUIET_MILLIS, () -> awaitLeaving(sinceMillis, done));
+    else done.run();
+  }
+
   /** Every answer from now on closes its connection. The task runs once none is left. */
   public void windDown(Runnable done) {
     whenEmpty = done;
@@ -109,8 +134,14 @@ public final class Connections {
     loop.execute(connection::moveIfIdle);
   }
 
-  boolean isWindingDown() {
-    return whenEmpty != null;
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  /** Takes a connection that is being answered, and says whether it may carry another call. */
+  boolean keepsOpen(Connection connection) {
+    answeredMillis = awakeMillis;
+    return whenEmpty == null && !(isStopping && connection.isLingering(awakeMillis));
   }
 
   /** Reads the cluster clock, and closes every connection if there may have been a pause. */

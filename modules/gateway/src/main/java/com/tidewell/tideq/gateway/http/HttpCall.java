@@ -98,6 +98,10 @@ public final class HttpCall {
     return connection == null ? "" : connection.remoteAddress();
   }
 
+  public boolean isNodeStopping() {
+    return owner.isStopping();
+  }
+
   /** Whether the call came over TLS. */
   public boolean isEncrypted() {
     return encrypted;
