@@ -43,3 +43,16 @@ With 48 busy loops beside a saturated cluster for 35 s, followers found fault wi
 - **A dead leader's last append called the election off.** It came after the reset of another link. The worst of 1,000 simulated kills under traffic fell from 116 to 5 ms. The earlier table had timed an idle group, where it cannot happen.
 
 Four of those five were found by [the bound on stalls](bounding-stalls.md) or by timing the simulator, and none breaks a promise.
+
+## Overloaded followers
+
+In a collapse of three one-core nodes, followers found 36 times that a leader got nowhere. In the stalls that we read, its loop was 2 to 47 ms late, and theirs 40 to 380.
+Heartbeats have their own link and came at once, while entries waited in the followers' sockets. A follower excused its leader for its own pause or disk, but not for that backlog.
+
+| Option | Verdict |
+|---|---|
+| Excuse every leader while the follower is busy | Reasoned about only. Loops are busy at an ordinary peak, and a stuck leader would stay for as long. |
+| Scale by the longest recent gap, as silence does | Reasoned about only. One collection would then slow a real failover by seconds. |
+| **Add 64 times the lower quartile of its own lateness** | Chosen. That is nothing on a calm node, and 3 s at 50 ms. The factor is fitted to that one run. |
+
+`overloadedFollowersDoNotBlameTheLeaderUntilTheyAreCalm` failed for five of its ten seeds before. The collapse itself was not run again. On nine nodes, twice the ceiling and a zone's cut had accused no healthy leader even before this.

@@ -15,8 +15,15 @@ final class LeaderWatch {
   /** So long without trouble takes one doubling back. */
   private static final long FORGIVE_MILLIS = 5_000;
 
+  /**
+   * An overloaded follower reads its leader's entries many turns after they were sent. So it is
+   * patient for that many times its own delay: journal/noticing-a-failed-leader.md.
+   */
+  private static final int TURNS_PER_COMMIT = 64;
+
   private final Core<?> core;
   private final Group group;
+  private final Ticker ticker;
   private final FailureDetector detector;
   private FailureDetector.Peer peer;
   private int leader;
@@ -32,7 +39,8 @@ final class LeaderWatch {
   LeaderWatch(Core<?> core) {
     this.core = core;
     group = core.group;
-    detector = group.node.ticker(group.loop).detector;
+    ticker = group.node.ticker(group.loop);
+    detector = ticker.detector;
     peer = detector.peer(group.self);
   }
 
@@ -88,6 +96,10 @@ final class LeaderWatch {
   long millisUntilFailing() {
     if (detector.nowMillis() < goneUntilMillis) return 0;
     if (trouble == Trouble.NONE) return Long.MAX_VALUE;
+    return millisUntilBlamed() + TURNS_PER_COMMIT * ticker.nodeDelays().loopLowMicros() / 1000;
+  }
+
+  private long millisUntilBlamed() {
     if (trouble == Trouble.STUCK) return millisUntilStuck();
     // It has gone unanswered for a tick or two before it says so.
     long timeoutMillis = peer.timeoutMillis() - group.settings.heartbeatMillis();

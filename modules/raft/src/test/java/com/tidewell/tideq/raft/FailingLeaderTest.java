@@ -178,6 +178,27 @@ class FailingLeaderTest {
     assertThat(newestTerm()).isEqualTo(term);
   }
 
+  /** Their links are full because they read them slowly, which no other leader would mend. */
+  @Story
+  void overloadedFollowersDoNotBlameTheLeaderUntilTheyAreCalm(long seed) {
+    settle(seed);
+    keepProposing();
+    overloadFollowers(2_000);
+
+    for (int node : followers()) trio.nodes.network().congest(old, node);
+    overloadFollowers(2_000);
+    assertThat(newestTerm()).isEqualTo(term);
+
+    awaitSuccessor(1_100);
+  }
+
+  private void overloadFollowers(long millis) {
+    for (long left = millis; left > 0; left -= 83) {
+      pause(followers(), 82);
+      trio.simulation.runFor(1);
+    }
+  }
+
   @Story
   void followersThatWerePausedDoNotBlameTheLeader(long seed) {
     settle(seed);
