@@ -58,7 +58,11 @@ public record NodeConfig(
   static final String SECRET_FORM = "[A-Za-z0-9+/]{43}=";
   static final int MIN_MEMORY_MB = 256;
   private static final int DEFAULT_MEMORY_MB = 4096;
-  private static final int DEFAULT_WARM_UP_SECONDS = 27;
+  private static final int LEAST_DEFAULT_WARM_UP_SECONDS = 27;
+
+  /** About what a start, a catch-up and a whole warm-up take. */
+  private static final int WARM_UP_CORE_SECONDS = 80;
+
   private static final int MAX_DEFAULT_THREADS = 8;
 
   /** A node's report on all its replicas must fit in one message. */
@@ -292,7 +296,9 @@ public record NodeConfig(
 
   /** How long after the start of the process a warm-up may last. */
   public long warmUpMillis() {
-    return 1000L * Objects.requireNonNullElse(warmUpSeconds, DEFAULT_WARM_UP_SECONDS);
+    int byCores = WARM_UP_CORE_SECONDS / Runtime.getRuntime().availableProcessors();
+    return 1000L
+        * Objects.requireNonNullElse(warmUpSeconds, Math.max(LEAST_DEFAULT_WARM_UP_SECONDS, byCores));
   }
 
   /** Without the setting it is the launcher's choice, which follows a container's limit. */
