@@ -1,7 +1,7 @@
 # Warming a returning node up
 
 **Decision.** A node that returns to a busy cluster catches up, and then carries messages through a scratch cluster in its own process until the compiler
-goes quiet, for at most 27 s from its start. It replicates and votes meanwhile. The JVM inlines less. There is no AOT cache.
+goes quiet, for at most 27 s from its start, or [longer on few cores](kills-and-returns.md). It replicates and votes meanwhile. The JVM inlines less. There is no AOT cache.
 
 ## The problem
 A node said that it was ready once its logs were level. None of its gateway's or leader's code had run by then, and calls through it took up to 12 s.

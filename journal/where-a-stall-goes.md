@@ -1,6 +1,6 @@
 # Where a stall goes
 
-**Decision.** A listener accepts all waiting connections, and the JIT's trap limits are 1. The figures here have been replaced by [Timing faults](timing-faults.md), and the timeouts by [Noticing a failed leader](noticing-a-failed-leader.md).
+**Decision.** A listener accepts all waiting connections, and the JIT's trap limits were 1, and are [now 0](kills-and-returns.md). The figures here have been replaced by [Timing faults](timing-faults.md), and the timeouts by [Noticing a failed leader](noticing-a-failed-leader.md).
 
 A kill at 60,000 messages a second should stall nothing for over 0.5 s. An election takes 6 ms in the simulator, yet the stall was 3.1 s.
 All runs had three nodes and the generator on 20 cores, beside builds that shared the host and the disk. A scratch build printed the
