@@ -55,4 +55,4 @@ Heartbeats have their own link and came at once, while entries waited in the fol
 | Scale by the longest recent gap, as silence does | Reasoned about only. One collection would then slow a real failover by seconds. |
 | **Add 64 times the lower quartile of its own lateness** | Chosen. That is nothing on a calm node, and 3 s at 50 ms. The factor is fitted to that one run. |
 
-`overloadedFollowersDoNotBlameTheLeaderUntilTheyAreCalm` failed for five of its ten seeds before. The collapse itself was not run again. On nine nodes, twice the ceiling and a zone's cut had accused no healthy leader even before this.
+`overloadedFollowersDoNotBlameTheLeaderUntilTheyAreCalm` failed for five seeds before. The collapse itself was not run again. On nine nodes, twice the ceiling and a zone's cut had accused no healthy leader even before this.

@@ -28,7 +28,7 @@ their timeout, while the retry of a cut call asks for that claim.
 | **Wait for them** | Chosen. They end within 20 s, spread as they came. A rolling restart takes that much longer for each node, which is a full replica meanwhile. |
 
 Leads now leave over up to 4 s, by the loop's load. The generator checks its nodes every 2 s, as the shipped balancer does; before, it could learn of a stop only by failing.
-At 13,000 a second, two stops then failed no attempt, and the first one's slowest call took 142 ms. That run also had trap limits of 0, and these changes were not timed apart.
+At 13,000 a second, two stops then failed no attempt, and the first one's slowest call took 142 ms. That run also had [trap limits of 0](kills-and-returns.md), and these changes were not timed apart.
 
 A node that must keep a lead does not wait. It is alone, or the whole cluster is stopping.
 

@@ -15,8 +15,8 @@ import java.util.function.Function;
 
 /**
  * One thread's connections to the nodes, handed out as a load balancer would: to the node with the
- * fewest calls under way. One that has failed to answer, or is stopping, is passed over until it says that it is
- * ready.
+ * fewest calls under way. One that has failed to answer, or is stopping, is passed over until it
+ * says that it is ready.
  *
  * <p>Each node has a pool of its own, as in an SDK: a call that finds it empty dials.
  */

@@ -123,6 +123,9 @@ final class Dispatcher implements HttpService {
    * "drain".
    */
   private Response readiness(HttpCall call) {
+    // A balancer cuts the open calls of a node that it takes for down.
+    if (call.isNodeStopping() && call.query().equals("spare=slow"))
+      return Response.plain(404, "stopping\n");
     if (!backend.admin().isReady()
         || backend.loop().clusterClock().isBeforeGap(call.arrivedMillis()))
       return Response.plain(503, "not ready\n");

@@ -21,6 +21,17 @@ class ReadinessTest {
   }
 
   @Test
+  void stoppingNodeHasItsBalancerDrainIt() {
+    var node = new TestNode();
+
+    var left = node.gateway.letClientsLeave();
+    node.loop.runFor(1);
+
+    assertThat(left).isDone();
+    assertThat(node.exchange(HEALTH.replace("ready", "ready?spare=slow")).status()).isEqualTo(404);
+  }
+
+  @Test
   void aNodeBackFromALongCutIsReadyOnlyOnceItTakesCalls() {
     var node = new TestNode();
     var clock = node.loop.clusterClock();

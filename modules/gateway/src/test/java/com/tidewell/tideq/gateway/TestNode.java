@@ -40,7 +40,7 @@ final class TestNode {
 
   final FakeCalls calls = new FakeCalls(loop, shards);
   private final Backend backend;
-  private final Gateway gateway;
+  final Gateway gateway;
 
   TestNode() {
     this(64 << 20);

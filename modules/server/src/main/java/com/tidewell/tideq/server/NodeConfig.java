@@ -298,7 +298,8 @@ public record NodeConfig(
   public long warmUpMillis() {
     int byCores = WARM_UP_CORE_SECONDS / Runtime.getRuntime().availableProcessors();
     return 1000L
-        * Objects.requireNonNullElse(warmUpSeconds, Math.max(LEAST_DEFAULT_WARM_UP_SECONDS, byCores));
+        * Objects.requireNonNullElse(
+            warmUpSeconds, Math.max(LEAST_DEFAULT_WARM_UP_SECONDS, byCores));
   }
 
   /** Without the setting it is the launcher's choice, which follows a container's limit. */

@@ -76,6 +76,9 @@ record Shutdown(int self, NodeServer server) {
   }
 
   private static boolean endsWithin(long millis, CompletableFuture<?> future) {
-    return future.thenApply(_ -> true).completeOnTimeout(false, millis, TimeUnit.MILLISECONDS).join();
+    return future
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, millis, TimeUnit.MILLISECONDS)
+        .join();
   }
 }
