@@ -48,3 +48,9 @@ No seed met this until the simulator's ledger left messages asleep as the stream
 ## Not measured
 
 A million due at once that lie scattered among many others. Each page with one of them must be read, at most 256 to a command.
+
+## What other queues pay
+
+A build with this and [fair queues](fair-queues.md) ran beside one with neither, both at once on a crowded machine, with plain messages of 512 bytes. In eight pairs its CPU for a message
+differed by +1, +2, +4, −19, +3, −3, +8 and +11%. Two alternating pairs at saturation gave +20% and 0%, while the older build's own runs differed by 50%.
+In a profile, the new code is on the stack in 10 of 1,783 samples of Java code, and part of that replaces older code. A quiet machine has yet to settle it.
