@@ -102,6 +102,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Cells](cells.md)
 - [Steering the leads](steering-the-leads.md)
 - [Slow networks, and stand-ins for an unfit leader](slow-nodes.md)
+- [Nine nodes in three zones on one machine](nine-nodes-on-one-machine.md)
 - [Finding a shard's leader](finding-the-leader.md)
 - [The router holds bytes](calls-in-slots.md)
 - [Routing stock SDKs to their queues' leaders](routing-to-leaders.md)

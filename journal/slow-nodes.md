@@ -50,3 +50,23 @@ Returns in slots of 250 ms, and not 500, gave a node that each lead slows two at
 
 A test can now charge processor time for each task, and give a process a share of a processor. That showed at once that a node with one starved loop and one idle loop counted as quick.
 A starved loop now speaks for its node. The seeded sweeps still charge nothing.
+
+## The runs
+
+`bin/stress` at 16,000 messages a second, on a machine whose disk and caches other work shared. Each cell is one run's p99 through healthy nodes from the sixth second, in ms. Calm it was 13 to 57. Every message passed its checks.
+
+| Build | A quarter of the CPU | 20 ms each way | 100 Mbit/s | 15% loss |
+|---|--:|--:|--:|--:|
+| 0.2.0 | 3,277 | 45 | 7,078 | |
+| This release, before the change | 33 | | | |
+| The quickest peer's round trip, and stand-ins | 721 | 1,901 | 7,078 | 59 |
+| The worst group's round trip | 1,704 | 49 | | |
+| A slow leader gets no extra time to hand over | 15 | | 2,621 | |
+| The node's own verdict suffices to resign | | | 61 | |
+| A node that misses the survey is no stand-in | 30 | 43 | 32 | 15 |
+
+In the first column, a stall of over two seconds made the generator dial thousands of connections, and its handshakes then filled its cores. So those runs fall on one side of a cliff or the other, and one pass proves little.
+The third row's network faults also overloaded the benchmark's own relay. In the sixth, stand-ins were given to the slow node whenever its report came late: 126 new terms, against 32 in the last.
+Offered twice the ceiling for 15 s, the fifth row's build moved no lead.
+
+**Open.** In the three runs in which the narrow link lasted 20 s or more, the slowest calls rose to 0.6 to 1.5 s from about the fifteenth second. We suspect that leaders hold writes back for that follower, and have not proved it.
