@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       ZoneCut.class,
       Rebuild.class,
       Overload.class,
+      Flood.class,
       SlowNode.Cpu.class,
       SlowNode.Disk.class,
       SlowNode.Delay.class,

@@ -1,0 +1,49 @@
+package com.tidewell.tideq.harness.stress;
+
+import com.tidewell.tideq.harness.support.Wait;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** A flood is also a backlog: behind a full pool of connections, the nodes see the same. */
+@Command(
+    name = "flood",
+    showDefaultValues = true,
+    description = "A new tenant offers ten times the ceiling, beside the steady load.")
+final class Flood implements Case {
+  /** Its generator compiles its code and dials, on the cores of the others. */
+  private static final int STARTING_SECONDS = 10;
+
+  @Option(names = "--seconds")
+  int seconds = 20;
+
+  @Option(names = "--connections")
+  int connections = 6_000;
+
+  @Override
+  public void run(Stage stage, Findings findings) throws IOException {
+    Settings settings = stage.settings;
+    var trial = Trial.start(stage, List.of(), "");
+    Generators flood =
+        stage.generate(
+            "flood",
+            1,
+            "--tenants=1 --queues=200 --zipf=0 --threads=3 --warmup=0s --max-late=1s"
+                + " --rate=%d --connections=%d".formatted(10 * settings.ceiling(), connections));
+    flood.awaitStart();
+    Wait.seconds(STARTING_SECONDS);
+    long fromMillis = System.currentTimeMillis();
+    Wait.seconds(seconds);
+    double floods = flood.since(fromMillis).goodput();
+    Timeline others = stage.traffic().since(fromMillis);
+    flood.stop();
+    double calmMillis = trial.finish().calm().healthyCalls().p99Millis();
+
+    findings.note(
+        "flood %.0f/s, all together %.0f%% of ceiling",
+        floods, 100 * (floods + others.goodput()) / settings.ceiling());
+    findings.atLeast("others' % of their rate", 100 * others.goodput() / settings.rate(), 95);
+    findings.atMost("others' p99", others.healthyCalls().p99Millis(), 2 * calmMillis);
+  }
+}
