@@ -28,6 +28,7 @@ The delay follows the size of the batches, and not the load. A send waits out ab
 | The signal | A turn's length | A call's delay includes disks and links, and needs a baseline. [An earlier limiter](fair-sharing.md) failed on both. |
 | A rate, a window or a ration a turn? | The ration | Both others can leave the loop idle while calls wait. |
 | Where? | At the router and at the shards | Either can be the saturated one. With both, no node needs news of another, and long polls count, which take no credit. |
+| When to widen | Its leader is saturated | A served rate of 3,000 sends a second is more than a slow node reaches, and far less than a fast one carries. Demand beyond a full pool cannot be seen, but saturation can. |
 | When to refuse | After a second in line, and up to half a second more | A 503 costs about half of what a call does, and an SDK is back within 0.1 s. Sooner makes more work. Later, a client with a timeout of 2 s dials again. |
 
 ## How short a turn?

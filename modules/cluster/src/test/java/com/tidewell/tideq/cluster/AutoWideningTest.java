@@ -25,7 +25,13 @@ class AutoWideningTest {
 
   private TestCluster cluster;
 
+  private int nodes;
+
+  /** The sends a second that saturate a node. */
+  private int capacity = HOT;
+
   private Queue start(int nodes) {
+    this.nodes = nodes;
     cluster = new TestCluster(91, nodes, 2 * nodes);
     return cluster.create(1, "jobs");
   }
@@ -33,6 +39,7 @@ class AutoWideningTest {
   /** The sends are repeats, so nothing piles up. Gives the queue as it is afterwards. */
   private Queue load(Queue queue, int perSecond, int seconds) {
     var message = cluster.sendOf("load").messages().getFirst();
+    reportLoad((double) perSecond / capacity);
     for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
       var route = cluster.lookUp(1, queue.name());
       int sends = perSecond / STEPS_PER_SECOND / route.parts().size();
@@ -42,7 +49,12 @@ class AutoWideningTest {
       }
       cluster.simulation.runFor(1000 / STEPS_PER_SECOND);
     }
+    reportLoad(0);
     return cluster.lookUp(1, queue.name());
+  }
+
+  private void reportLoad(double load) {
+    for (int id = 1; id <= nodes; id++) cluster.process(id).setLoad(Math.min(1, load));
   }
 
   private List<Object> send(Queue route, Call.Outgoing message) {
@@ -124,6 +136,18 @@ class AutoWideningTest {
       cluster.simulation.runFor(30_000);
     }
     assertThat(load(queue, HOT / 2, 45).parts()).hasSize(1);
+  }
+
+  @Test
+  void aHighRateThatItsShardCarriesLeavesItNarrow() {
+    capacity = 10 * HOT;
+    assertThat(load(start(4), HOT, 45).parts()).hasSize(1);
+  }
+
+  @Test
+  void aLowRateThatIsAllItsShardCanServeWidensIt() {
+    capacity = HOT / 2;
+    assertThat(load(start(4), capacity, 45).parts()).hasSize(4);
   }
 
   @Test

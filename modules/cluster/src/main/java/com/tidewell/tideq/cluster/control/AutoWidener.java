@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * again, so it asks more of a queue than the advice to an operator does.
  */
 public final class AutoWidener {
-  /** Below this one node carries a part with ease, however idle the others are. */
-  private static final long LEAST_PART_SENDS_PER_SECOND = 3_000;
+  /**
+   * A leader this busy has calls waiting. What it serves is then less than what is asked of it, so
+   * no rate can say whether it carries its queue.
+   */
+  static final double SATURATED_LOAD = 0.8;
 
   private static final long LASTING_MILLIS = 30_000;
 
@@ -58,7 +61,7 @@ public final class AutoWidener {
           if (queue != null
               && width > busy.width()
               && busy.advisedWidth() >= 2 * busy.width()
-              && busy.sendsPerSecond() >= LEAST_PART_SENDS_PER_SECOND * busy.width()
+              && queue.parts().stream().anyMatch(part -> survey.isSaturated(part.shard()))
               && hasLasted(name, queue, now)) {
             streaks.remove(name);
             directory.widen(queue, width, MOST_BACKLOG_SECONDS * busy.sendsPerSecond());

@@ -173,6 +173,7 @@ public final class Control {
 
   SortedMap<String, Long> vitals() {
     var all = new TreeMap<>(vitals.get());
+    if (home.load() >= AutoWidener.SATURATED_LOAD) all.put(Report.SATURATED, 1L);
     if (orphans > 0) all.put(Orphans.VITAL, (long) orphans);
     if (isSlow()) all.put(NodeStatus.SLOW, 1L);
     if (hosting.declinesLeads()) all.put(Report.DECLINES_LEADS, 1L);

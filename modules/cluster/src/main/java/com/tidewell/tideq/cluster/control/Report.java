@@ -34,6 +34,9 @@ record Report(
   /** The vital that is there while the node warms up or stops. */
   static final String DECLINES_LEADS = "declinesLeads";
 
+  /** The vital that is there while the node's loops have no time to spare. */
+  static final String SATURATED = "saturated";
+
   /** The vital that is there while the node's replica of that shard recovers from a loss. */
   static String recovering(int shard) {
     return "recoveringShard" + shard;

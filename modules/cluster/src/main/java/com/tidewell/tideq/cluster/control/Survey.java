@@ -204,10 +204,18 @@ final class Survey {
         && !leader.status().hasMajority(voter -> left.contains(voter) && !isFull(voter));
   }
 
+  boolean isSaturated(int shard) {
+    return leaderReports(shard, Report.SATURATED);
+  }
+
   private boolean isRecovering(int shard) {
+    return leaderReports(shard, Report.recovering(shard));
+  }
+
+  private boolean leaderReports(int shard, String vital) {
     var leader = leader(Groups.state(shard));
     var report = leader == null ? null : byNode.get(leader.node());
-    return report != null && report.vitals().containsKey(Report.recovering(shard));
+    return report != null && report.vitals().containsKey(vital);
   }
 
   private boolean isFull(int node) {
