@@ -98,13 +98,15 @@ final class SimLoop implements Loop {
     simulation.afterMicros(random().nextInt(1, MAX_WAKE_MICROS), this::turn);
   }
 
-  /** Work is paid for first. Tasks that come meanwhile wait for the next turn. */
+  /** It waits for no work that began after its wake-up, or one busy loop would starve the rest. */
   private void turn() {
     long waitMicros = process.freeAtMicros() - simulation.nowMicros();
-    if (waitMicros > 0) {
-      simulation.afterMicros(waitMicros, this::turn);
-      return;
-    }
+    if (waitMicros > 0) simulation.afterMicros(waitMicros, this::beginTurn);
+    else beginTurn();
+  }
+
+  /** Work is paid for first. Tasks that come meanwhile wait for the next turn. */
+  private void beginTurn() {
     int count = tasks.size();
     long costMicros = process.taskMicros() * (count + (hasBackgroundWork() ? 1 : 0));
     if (costMicros == 0 || !process.isRunning()) {

@@ -31,6 +31,7 @@ final class Flooder {
   private static final String QUEUE = "flood";
   private static final int PINNED_BYTES = 1 << 10;
   private static final int QUEUED_MILLIS = 12;
+  private static final int TURN_MICROS = 4_000;
   private static final int BATCH = 50;
 
   /** Its other calls store nothing, which keeps a run short. */
@@ -64,6 +65,9 @@ final class Flooder {
     for (var each : boots) {
       if (dice.oneIn(4)) continue;
       setSaturated(each, boot, true);
+      var loop = each.node().backend(0).loop();
+      long untilMillis = world.simulation.nowMillis() + millis;
+      loop.execute(() -> takeLongTurns(each, untilMillis));
       world.simulation.afterMillis(millis, () -> setSaturated(each, boot, false));
     }
     // The gateway would refuse more.
@@ -95,7 +99,13 @@ final class Flooder {
     }
   }
 
-  /** Simulated work takes no time, so a late link stands for the queue of a saturated node. */
+  private void takeLongTurns(Boot node, long untilMillis) {
+    if (world.simulation.nowMillis() >= untilMillis) return;
+    node.process().spend(dice.between(TURN_MICROS, 3 * TURN_MICROS));
+    node.node().backend(0).loop().schedule(0, () -> takeLongTurns(node, untilMillis));
+  }
+
+  /** A late link stands for the queues in a saturated node's sockets. */
   private void setSaturated(Boot node, Boot gateway, boolean is) {
     node.process().setLoad(is ? 1 : 0);
     world.network.delay(node.id(), gateway.id(), is ? QUEUED_MILLIS : 0);
