@@ -24,6 +24,9 @@ With 12,000 connections a core, those took a third of the capacity. A connection
 
 The price is that a quiet tenant's new connection waits with the flood's, since its tenant is not known yet. Addresses therefore take turns. On one address its p99 was often 4 s.
 
+At first "calls wait" meant 250 ms. With 90 equal tenants at 70% of the ceiling no call waited that long, handshakes kept their fifth, and only 86% of the offer was served 10 to 30 s after a pause.
+With 20 ms it was 102%. A flood's own calls always wait longer than that, so beside a quiet tenant the 250 stayed.
+
 ## Not done
 
 - **A cheaper key exchange.** Three quarters of a handshake's arithmetic is X25519MLKEM768, and over half of that is its post-quantum part. To drop it would weaken what clients ask for. Resumption in TLS 1.3 repeats the exchange, and saves only the signature, which is 4%.

@@ -13,6 +13,12 @@ import java.util.function.Consumer;
  * idle.
  */
 final class AdmissionQueue<T> {
+  /** A few turns. See {@link FlowControl#isOverloaded}. */
+  private static final long LONG_WAIT_MILLIS = 20;
+
+  /** An overload keeps new connections out, which would harm the quiet tenant too. */
+  private static final long LONG_WAIT_OF_FLOOD_MILLIS = 250;
+
   private final Loop loop;
   private final FlowControl flow;
   private final Consumer<T> start;
@@ -99,11 +105,12 @@ final class AdmissionQueue<T> {
     long now = loop.nowMillis();
     if (isStanding) ration.steer(now - turnEndedMillis, now);
     turnEndedMillis = now;
+    long longMillis = ration.shields(now) ? LONG_WAIT_OF_FLOOD_MILLIS : LONG_WAIT_MILLIS;
     boolean areFew = isStanding && backlogs <= Ration.FEW_TENANTS;
     while (!waiting.isEmpty() && ration.allowsMoreThan(spent)) {
       var place = waiting.take();
       ration.noteCall(areFew && place.sinceTurn != releases);
-      flow.noteWait(now - place.sinceMillis, now);
+      if (now - place.sinceMillis > longMillis) flow.noteLongWait(now);
       spend(place.weight());
       start.accept(place.call);
     }

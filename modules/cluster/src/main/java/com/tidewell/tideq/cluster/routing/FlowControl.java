@@ -17,9 +17,6 @@ public final class FlowControl {
       long resent,
       long returned) {}
 
-  /** Longer than a burst or a collection keeps calls from their turns. */
-  private static final long LONG_WAIT_MILLIS = 250;
-
   /** Only some calls wait that long, so the sign must outlast the gaps between them. */
   private static final long OVERLOADED_MILLIS = 1_000;
 
@@ -66,8 +63,8 @@ public final class FlowControl {
     return waitingForTurn.get() > 0 && nowMillis - longWaitMillis < OVERLOADED_MILLIS;
   }
 
-  void noteWait(long waitedMillis, long nowMillis) {
-    if (waitedMillis > LONG_WAIT_MILLIS && nowMillis > longWaitMillis) longWaitMillis = nowMillis;
+  void noteLongWait(long nowMillis) {
+    if (nowMillis > longWaitMillis) longWaitMillis = nowMillis;
   }
 
   /** One shard's, for sends and again for other calls. */

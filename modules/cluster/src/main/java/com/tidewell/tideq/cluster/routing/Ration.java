@@ -52,7 +52,7 @@ final class Ration {
     if (now - intervalMillis < INTERVAL_MILLIS) return;
     if (now - usedMillis > MEMORY_MILLIS) {
       long mean = intervalWeight / intervalTurns;
-      weight = mean > LARGE_TURN ? Math.min(mean, MOST) : Double.POSITIVE_INFINITY;
+      weight = mean > LARGE_TURN ? LARGE_TURN : Double.POSITIVE_INFINITY;
     }
     intervalMillis = now;
     intervalWeight = 0;
@@ -67,11 +67,15 @@ final class Ration {
     floodLead = Math.clamp(floodLead + (isOfFewTenantsBacklog ? 1L : -FLOOD_RATIO), -MOST, MOST);
   }
 
+  /** Whether a quiet tenant is calling beside a flood. */
+  boolean shields(long now) {
+    return floodLead > 0 && now - quietMillis < MEMORY_MILLIS;
+  }
+
   /** Takes a turn that began with calls waiting. A pause counts for no more than a long turn. */
   void steer(long tookMillis, long now) {
-    boolean shields = floodLead > 0 && now - quietMillis < MEMORY_MILLIS;
     double errorMillis =
-        (shields ? SHORT_TURN_MILLIS : LONG_TURN_MILLIS)
+        (shields(now) ? SHORT_TURN_MILLIS : LONG_TURN_MILLIS)
             - Math.min(tookMillis, 4 * LONG_TURN_MILLIS);
     weight = Math.clamp(weight + errorMillis, LEAST, MOST);
     usedMillis = now;
