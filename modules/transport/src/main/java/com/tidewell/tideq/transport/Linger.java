@@ -5,33 +5,40 @@ package com.tidewell.tideq.transport;
  * packet for each peer and a sync of the log, however little it carries. So threads begin turns at
  * most so often, and sleep in between, where neither packets nor other threads wake them.
  *
- * <p>A turn is as long as the node's load makes worth while, and as its calls' latency allows. The
- * longer it is, the fuller threads may be, so that fewer of them take turns.
+ * <p>A turn is as long as the calls under way make worth while, and as their latency allows. The
+ * more latency is left, the fuller threads may be, so that fewer of them take turns.
  */
 final class Linger {
   private static final double LONGEST_TURN_MILLIS = 1.5;
 
-  /** Calls that are slow anyway would hardly gain by shorter turns. */
+  /** Calls would hardly gain by shorter turns. */
   private static final double SHORT_TURN_MILLIS = 0.3;
 
-  /** A node that uses less of a core answers at once. */
-  private static final double CALM_CORES = 0.2;
+  /** The shares of a core between which a node begins to linger. */
+  private static final double CALM = 0.2;
 
-  private static final double TURN_MILLIS_PER_CORE = 1.5;
+  private static final double STEADY = 0.4;
 
-  /** The mean latency at which none is left to spend. The p99 is then past 20 ms. */
-  private static final int SPENT_MILLIS = 14;
+  /**
+   * Independent calls grow in number as they slow down, and so earn still longer turns. A few
+   * clients that each wait for their last answer do not, and would only be held back.
+   */
+  private static final double TURN_MILLIS_PER_CALL = 0.02;
+
+  /** The mean latency at which none is left to spend. Clients' p99 is then about 20 ms. */
+  private static final int SPENT_MILLIS = 10;
 
   /**
    * A call waits for about seven turns, so they take most of what is left and never all. Nodes that
    * each steered for a fixed latency would end with one lingering for all of them.
    */
-  private static final double TURN_PER_MILLI_LEFT = 0.25;
+  private static final double TURN_PER_MILLI_LEFT = 0.35;
 
-  /** How full threads may be with no lingering, and with turns of a millisecond or more. */
-  private static final double LEAST_FULL = 0.65;
+  /** How full threads may be with no latency left, and with plenty. */
+  private static final double LEAST_FULL = 0.6;
 
   private static final double FULLEST = 0.92;
+  private static final double PLENTY_MILLIS = 2.5;
 
   /** The kernel lets a sleep run over by this much. */
   private static final long TIMER_SLACK_NANOS = 50_000;
@@ -43,7 +50,10 @@ final class Linger {
   private static final long LONGEST_HOLD_NANOS = 4_000_000;
 
   private volatile long turnNanos;
+  private double cores;
   private double latencyMillis;
+  private double callsUnderWay;
+  private double leftMillis;
 
   /** What a call counts for in the mean, which a few that wait for a dead shard must not decide. */
   static long counted(long millis) {
@@ -51,25 +61,26 @@ final class Linger {
   }
 
   /**
-   * Only one thread at a time may call it.
+   * Takes what has happened since the last call. Only one thread at a time may review.
    *
-   * @param cores the load of all threads together
-   * @param recentMillis the mean latency since the last call
+   * @param load that of all threads together
+   * @param callMillis the time that the answered calls took together
+   * @param haste whether to spend no latency at all
    */
-  void follow(double cores, double recentMillis, long sinceMillis) {
-    latencyMillis += ThreadScaler.weight(sinceMillis) * (recentMillis - latencyMillis);
-    double worthMillis = Math.max(0, cores - CALM_CORES) * TURN_MILLIS_PER_CORE;
-    double allowedMillis =
-        Math.clamp(
-            (SPENT_MILLIS - latencyMillis) * TURN_PER_MILLI_LEFT,
-            SHORT_TURN_MILLIS,
-            LONGEST_TURN_MILLIS);
-    turnNanos = (long) (1e6 * Math.min(worthMillis, allowedMillis));
+  void review(double load, long calls, long callMillis, boolean haste, long sinceMillis) {
+    double weight = ThreadScaler.weight(sinceMillis);
+    cores += weight * (load - cores);
+    latencyMillis += weight * ((double) callMillis / Math.max(1, calls) - latencyMillis);
+    callsUnderWay += weight * ((double) callMillis / sinceMillis - callsUnderWay);
+    leftMillis = haste ? 0 : SPENT_MILLIS - latencyMillis;
+    double steadiness = haste ? 0 : Math.clamp((cores - CALM) / (STEADY - CALM), 0, 1);
+    double millis = Math.min(callsUnderWay * TURN_MILLIS_PER_CALL, leftMillis * TURN_PER_MILLI_LEFT);
+    turnNanos = (long) (1e6 * steadiness * Math.clamp(millis, SHORT_TURN_MILLIS, LONGEST_TURN_MILLIS));
   }
 
-  /** The load above which threads should get help. */
+  /** The load above which threads should get help. It is for the thread that reviews. */
   double fullLoad() {
-    return LEAST_FULL + (FULLEST - LEAST_FULL) * Math.sqrt(Math.min(1, turnNanos / 1e6));
+    return LEAST_FULL + (FULLEST - LEAST_FULL) * Math.clamp(leftMillis / PLENTY_MILLIS, 0, 1);
   }
 
   int turnMicros() {

@@ -35,7 +35,6 @@ public final class LoopGroup {
   private final @Nullable ThreadPools pools;
   private final HotLoop hotLoop;
   private final long[] shardBytes;
-  private double cores;
   private long countedCalls;
   private long countedCallMillis;
   private final long[] countedBusyNanos;
@@ -46,7 +45,8 @@ public final class LoopGroup {
   private volatile long reviewedNanos = System.nanoTime();
   private volatile double load;
   private volatile List<LoopThread> threadsInUse;
-  private volatile int linkThreads;
+  private volatile boolean haste;
+  private volatile int shardThreadsInUse;
   private volatile int overworked = ThreadScaler.NONE;
 
   /**
@@ -69,7 +69,7 @@ public final class LoopGroup {
     recentLoads = new double[size];
     countedBackgroundNanos = new long[size];
     foregroundLoads = new double[size];
-    linkThreads = shardLoops;
+    shardThreadsInUse = shardLoops;
     threads = IntStream.range(0, size).mapToObj(i -> new LoopThread(this, i, onFailure)).toList();
     loops = threads.stream().map(home -> new MovableLoop(this, home)).toList();
     loops.forEach(loop -> loop.host().takeOn(loop));
@@ -125,9 +125,9 @@ public final class LoopGroup {
     return threadsInUse;
   }
 
-  /** How many threads run shards now. They are always the first so many. */
+  /** The first so many carry links. In haste all do, which spares a call two changes of thread. */
   int linkThreads() {
-    return linkThreads;
+    return haste ? size() : shardThreadsInUse;
   }
 
   boolean isForShards(int loop) {
@@ -158,7 +158,7 @@ public final class LoopGroup {
 
   synchronized void loopHasMoved() {
     threadsInUse = loops.stream().map(MovableLoop::host).distinct().toList();
-    linkThreads = 1 + IntStream.range(0, shardLoops).map(i -> loop(i).host().index()).max().orElse(0);
+    shardThreadsInUse = 1 + IntStream.range(0, shardLoops).map(i -> loop(i).host().index()).max().orElse(0);
   }
 
   void reviewIfDue(long nowNanos) {
@@ -198,20 +198,19 @@ public final class LoopGroup {
   private void reviewLinger(long elapsedMillis) {
     Arrays.setAll(shardBytes, i -> loop(i).shardBytes());
     hotLoop.review(shardBytes, elapsedMillis);
-    double recentCores = 0;
+    double cores = 0;
     long calls = -countedCalls;
     long callMillis = -countedCallMillis;
     for (int i = 0; i < size(); i++) {
-      recentCores += recentLoads[i];
+      cores += recentLoads[i];
       calls += loop(i).answeredCalls();
       callMillis += loop(i).answeredMillis();
     }
-    cores += ThreadScaler.weight(elapsedMillis) * (recentCores - cores);
     countedCalls += calls;
     countedCallMillis += callMillis;
     // With one hot loop and threads to spare, the node spends CPU to shorten its waits.
-    boolean haste = size() >= FEWEST_LOOPS_FOR_HASTE && hotLoop.exists();
-    linger.follow(haste ? 0 : cores, (double) callMillis / Math.max(1, calls), elapsedMillis);
+    haste = size() >= FEWEST_LOOPS_FOR_HASTE && hotLoop.exists();
+    linger.review(cores, calls, callMillis, haste, elapsedMillis);
   }
 
   private void reviewForeground(long elapsedNanos) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import java.util.function.DoubleUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -11,24 +12,30 @@ class LingerTest {
 
   @Test
   void aNearlyIdleNodeNeverWaits() {
-    assertThat(settle(0.15, 1)).isEqualTo(1);
+    assertThat(settle(0.15, 1, _ -> 1)).isEqualTo(1);
   }
 
   @Test
   void aBusyNodeSpendsOnlyTheLatencyThatIsLeft() {
-    assertThat(settle(2, 1)).isBetween(8.0, 12.0);
+    assertThat(settle(2, 1, _ -> 10)).isBetween(7.0, 9.0);
     double fullLoad = linger.fullLoad();
 
-    assertThat(settle(2, 7)).isBetween(8.0, 12.0);
-    assertThat(settle(2, 20)).isLessThan(22.5);
+    assertThat(settle(2, 6, _ -> 10)).isBetween(7.0, 9.0);
+    assertThat(settle(2, 20, _ -> 10)).isLessThan(22.5);
     assertThat(linger.fullLoad()).isLessThan(fullLoad);
   }
 
+  @Test
+  void aFewClientsThatWaitForEachAnswerGetShortTurns() {
+    assertThat(settle(2, 1, millis -> 15 / millis)).isLessThan(3.5);
+  }
+
   /** Gives the latency of calls that would take that long with no lingering. */
-  private double settle(double cores, double ownMillis) {
+  private double settle(double cores, double ownMillis, DoubleUnaryOperator callsPerMilli) {
     double millis = ownMillis;
     for (int step = 0; step < 200; step++) {
-      linger.follow(cores, millis, 50);
+      long calls = Math.round(50 * callsPerMilli.applyAsDouble(millis));
+      linger.review(cores, calls, Math.round(calls * millis), /* haste= */ false, 50);
       millis = ownMillis + TURNS_PER_CALL * linger.turnMicros() / 1000.0;
     }
     return millis;
