@@ -478,3 +478,8 @@ Nobody but its author has judged the change yet.
 
 `SlowNodeTest.moreWorkThanTheNodesCanDoMovesNoLeadAndMarksNobody` demanded that no send fail, and arrived beside the rule that refuses a call after a second in line.
 It now allows refusals until 3 s after the overload, and none later. The class's other tests still allow none.
+
+## An overworked thread's clients
+
+`AcceptorTest.anOverworkedThreadGetsNoConnections` used two like threads, between which clients are no longer shifted. It now has a node's own two pools, and first waits until all clients are on the shards' thread. Its assertions and its time limit are unchanged.
+Nobody but its author has judged the change yet.

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway;
 
-import com.tidewell.tideq.gateway.actions.Kind;
 import static com.tidewell.tideq.gateway.http.ResponseHead.latin1;
 
 import com.tidewell.tideq.api.Refusal;
@@ -10,6 +9,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.gateway.actions.Context;
 import com.tidewell.tideq.gateway.actions.Exchange;
+import com.tidewell.tideq.gateway.actions.Kind;
 import com.tidewell.tideq.gateway.actions.Outcome;
 import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.gateway.auth.Signature;

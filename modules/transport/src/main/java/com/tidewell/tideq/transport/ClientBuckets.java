@@ -30,8 +30,8 @@ final class ClientBuckets {
   }
 
   /**
-   * Deals them evenly to the clients' threads, or to the shards' if there are none, and moves as few
-   * as it can. Those that have spilled over stay, unless their own pool has changed.
+   * Deals them evenly to the clients' threads, or to the shards' if there are none, and moves as
+   * few as it can. Those that have spilled over stay, unless their own pool has changed.
    */
   void deal(int forShards, int forClients) {
     if (forClients == 0) deal(0, forShards, 0);

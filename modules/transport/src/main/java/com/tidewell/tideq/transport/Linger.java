@@ -74,8 +74,10 @@ final class Linger {
     callsUnderWay += weight * ((double) callMillis / sinceMillis - callsUnderWay);
     leftMillis = haste ? 0 : SPENT_MILLIS - latencyMillis;
     double steadiness = haste ? 0 : Math.clamp((cores - CALM) / (STEADY - CALM), 0, 1);
-    double millis = Math.min(callsUnderWay * TURN_MILLIS_PER_CALL, leftMillis * TURN_PER_MILLI_LEFT);
-    turnNanos = (long) (1e6 * steadiness * Math.clamp(millis, SHORT_TURN_MILLIS, LONGEST_TURN_MILLIS));
+    double millis =
+        Math.min(callsUnderWay * TURN_MILLIS_PER_CALL, leftMillis * TURN_PER_MILLI_LEFT);
+    turnNanos =
+        (long) (1e6 * steadiness * Math.clamp(millis, SHORT_TURN_MILLIS, LONGEST_TURN_MILLIS));
   }
 
   /** The load above which threads should get help. It is for the thread that reviews. */

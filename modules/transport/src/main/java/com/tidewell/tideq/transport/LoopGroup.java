@@ -1,6 +1,5 @@
 package com.tidewell.tideq.transport;
 
-import org.jspecify.annotations.Nullable;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
@@ -32,7 +31,7 @@ public final class LoopGroup {
   private final ReentrantLock reviewing = new ReentrantLock();
 
   private final Linger linger = new Linger();
-  private final @Nullable ThreadPools pools;
+  private final ThreadPools pools;
   private final HotLoop hotLoop;
   private final long[] shardBytes;
   private long countedCalls;
@@ -64,7 +63,7 @@ public final class LoopGroup {
     hotLoop = new HotLoop(size);
     shardBytes = new long[size];
     buckets = new ClientBuckets(size, shardLoops);
-    pools = shardLoops < size ? new ThreadPools(shardLoops, size - shardLoops, buckets) : null;
+    pools = new ThreadPools(shardLoops, size - shardLoops, buckets);
     countedBusyNanos = new long[size];
     recentLoads = new double[size];
     countedBackgroundNanos = new long[size];
@@ -158,7 +157,8 @@ public final class LoopGroup {
 
   synchronized void loopHasMoved() {
     threadsInUse = loops.stream().map(MovableLoop::host).distinct().toList();
-    shardThreadsInUse = 1 + IntStream.range(0, shardLoops).map(i -> loop(i).host().index()).max().orElse(0);
+    shardThreadsInUse =
+        1 + IntStream.range(0, shardLoops).map(i -> loop(i).host().index()).max().orElse(0);
   }
 
   void reviewIfDue(long nowNanos) {
@@ -181,18 +181,19 @@ public final class LoopGroup {
       recentLoads[i] = (double) busyNanos / elapsedNanos;
     }
     reviewLinger(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
-    if (pools != null) reviewPools(pools, TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
+    reviewPools(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
     reviewForeground(elapsedNanos);
   }
 
-  private void reviewPools(ThreadPools both, long elapsedMillis) {
-    int forShards = both.shardThreads();
-    int forClients = both.clientThreads();
-    both.review(recentLoads, linger.fullLoad(), elapsedMillis);
-    overworked = both.overworked();
-    if (both.shardThreads() == forShards && both.clientThreads() == forClients) return;
-    LOG.debug("Threads for shards: {}, for clients: {}", both.shardThreads(), both.clientThreads());
-    spreadOver(both.shardThreads(), both.clientThreads());
+  private void reviewPools(long elapsedMillis) {
+    int forShards = pools.shardThreads();
+    int forClients = pools.clientThreads();
+    pools.review(recentLoads, linger.fullLoad(), elapsedMillis);
+    overworked = pools.overworked();
+    if (pools.shardThreads() == forShards && pools.clientThreads() == forClients) return;
+    LOG.debug(
+        "Threads for shards: {}, for clients: {}", pools.shardThreads(), pools.clientThreads());
+    spreadOver(pools.shardThreads(), pools.clientThreads());
   }
 
   private void reviewLinger(long elapsedMillis) {
@@ -226,6 +227,9 @@ public final class LoopGroup {
       if (isForShards(i)) ofShards = total;
     }
     int hot = overworked;
-    load = Math.max(total / size(), hot == ThreadScaler.NONE ? ofShards / shardLoops : foregroundLoads[hot]);
+    load =
+        Math.max(
+            total / size(),
+            hot == ThreadScaler.NONE ? ofShards / shardLoops : foregroundLoads[hot]);
   }
 }

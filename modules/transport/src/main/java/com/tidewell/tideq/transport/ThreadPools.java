@@ -7,8 +7,8 @@ import java.util.Arrays;
  * clients. A thread wakes with cold caches, so one that runs half of the code pays half as much for
  * a turn. And only the first pool sends packets to peers.
  *
- * <p>While one thread can do it all, the second pool is empty. Otherwise each has as many threads as
- * its own load needs, and clients spill over to the shards' threads once all theirs are full.
+ * <p>While one thread can do it all, the second pool is empty. Otherwise each has as many threads
+ * as its own load needs, and clients spill over to the shards' threads once all theirs are full.
  */
 final class ThreadPools {
   private static final double UNEVEN_BY = 0.1;
@@ -31,6 +31,7 @@ final class ThreadPools {
   }
 
   int shardThreads() {
+    if (clientLoads.length == 0) return shardLoads.length;
     return isDivided() ? shards.inUse() : 1;
   }
 
@@ -50,6 +51,7 @@ final class ThreadPools {
     // The one thread's load says nothing about the shards' part in it.
     if (!isDivided()) Arrays.fill(shardLoads, 0);
     shards.review(shardLoads, fullLoad, sinceMillis);
+    if (clientLoads.length == 0) return;
     clients.review(clientLoads, fullLoad, sinceMillis);
     pools.review(poolLoads, fullLoad, sinceMillis);
     if (isDivided()) spill(fullLoad);

@@ -12,10 +12,10 @@ final class ThreadScaler {
   private static final double OVERWORKED_ABOVE = 0.8;
 
   /** How far under a full load the remaining threads must stay, for one to be given up. */
-  private static final double SHRINK_MARGIN = 0.08;
+  private static final double SHRINK_MARGIN = 0.1;
 
   /** The least that a thread's own turns cost, which goes with it. */
-  private static final double SAVED_WITH_A_THREAD = 0.2;
+  private static final double SAVED_WITH_A_THREAD = 0.15;
 
   /** A thread this busy has work waiting, and its load no longer tells how much. */
   private static final double SATURATED = 0.93;
@@ -45,8 +45,8 @@ final class ThreadScaler {
   private long saturatedMillis;
   private long calmMillis;
 
-  /** The highest total of this calm. A dip at its end must not decide how many threads stay. */
-  private double calmPeak;
+  /** The most threads that this calm has needed. A dip at its end must not decide how many stay. */
+  private int calmPeak;
 
   private long neededCalmMillis = SHORTEST_CALM_MILLIS;
   private long sinceChangeMillis;
@@ -101,8 +101,9 @@ final class ThreadScaler {
       recentTotal += recent[i];
     }
     int busiest = busiest();
-    boolean calm = threadsFor(total, fullLoad) < inUse && loads[busiest] < fullLoad;
-    calmPeak = calmMillis == 0 ? total : Math.max(calmPeak, total);
+    int needed = threadsFor(total, fullLoad);
+    boolean calm = needed < inUse && loads[busiest] < fullLoad;
+    calmPeak = calmMillis == 0 ? needed : Math.max(calmPeak, needed);
     calmMillis = calm ? calmMillis + elapsedMillis : 0;
     saturatedMillis = recentTotal > inUse * SATURATED ? saturatedMillis + elapsedMillis : 0;
     sinceChangeMillis += elapsedMillis;
@@ -114,14 +115,13 @@ final class ThreadScaler {
     } else if (total > inUse * fullLoad || sharedAndFull) {
       if (sinceChangeMillis >= SMOOTHING_MILLIS) use(inUse + 1);
     } else if (calmMillis >= neededCalmMillis) {
-      use(threadsFor(calmPeak, fullLoad));
+      use(calmPeak);
     }
   }
 
   /** How few could carry a load that more carry now. */
   private int threadsFor(double total, double fullLoad) {
-    return Math.max(
-        1, (int) Math.ceil((total - SAVED_WITH_A_THREAD) / (fullLoad - SHRINK_MARGIN)));
+    return Math.max(1, (int) Math.ceil((total - SAVED_WITH_A_THREAD) / (fullLoad - SHRINK_MARGIN)));
   }
 
   private void judgeOverwork(int busiest, double total) {

@@ -52,7 +52,9 @@ class AcceptorTest {
   @Test
   @Timeout(30)
   void anOverworkedThreadGetsNoConnections() throws Exception {
-    var group = TestLoops.onOwnThreads(2, Throwable::printStackTrace);
+    var group = new LoopGroup(2, Throwable::printStackTrace);
+    TestLoops.keepTicking(group.loop(0));
+    TestLoops.await(() -> IntStream.range(0, 1_000).allMatch(group.loop(0)::keepsClient));
     var busy = new AtomicBoolean(true);
     TestLoops.keepBusy(group.loop(0), busy::get);
     var served = new LinkedBlockingQueue<Integer>();

@@ -1,8 +1,8 @@
 package com.tidewell.tideq.transport;
 
-import java.util.function.DoubleUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class LingerTest {

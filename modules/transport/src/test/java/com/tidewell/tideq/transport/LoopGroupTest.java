@@ -2,7 +2,6 @@ package com.tidewell.tideq.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -57,7 +56,7 @@ class LoopGroupTest {
   void anIdleNodeGathersOnOneThreadAndSpreadsOutUnderLoad() {
     var group = new LoopGroup(4, failures::add);
     groups.add(group);
-    tick(group.loop(3));
+    TestLoops.keepTicking(group.loop(3));
     TestLoops.await(() -> group.activeThreads() == 1);
 
     var busy = new AtomicBoolean(true);
@@ -146,9 +145,5 @@ class LoopGroupTest {
   private LoopGroup pinned(int size) {
     groups.add(TestLoops.onOwnThreads(size, failures::add));
     return groups.getLast();
-  }
-
-  private static void tick(Loop loop) {
-    loop.onNextBeat(100, () -> tick(loop));
   }
 }

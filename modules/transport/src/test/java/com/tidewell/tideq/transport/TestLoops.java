@@ -34,6 +34,11 @@ public final class TestLoops {
     });
   }
 
+  /** A group with no turns is never reviewed. */
+  static void keepTicking(Loop loop) {
+    loop.execute(() -> loop.onNextBeat(100, () -> keepTicking(loop)));
+  }
+
   /** The test's own timeout ends the wait. */
   static void await(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {

@@ -52,7 +52,8 @@ class ThreadPoolsTest {
   private void run(double shardCores, double clientCores) {
     for (long passed = 0; passed < 60_000; passed += STEP_MILLIS) {
       Arrays.setAll(loads, i -> i < pools.shardThreads() ? shardCores / pools.shardThreads() : 0);
-      for (int hash = 0; hash < HASHES; hash++) loads[buckets.threadOf(hash)] += clientCores / HASHES;
+      for (int hash = 0; hash < HASHES; hash++)
+        loads[buckets.threadOf(hash)] += clientCores / HASHES;
       Arrays.setAll(loads, i -> Math.min(1, loads[i]));
       pools.review(loads, 0.9, STEP_MILLIS);
       buckets.deal(pools.shardThreads(), pools.clientThreads());

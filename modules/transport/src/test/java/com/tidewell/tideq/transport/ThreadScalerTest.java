@@ -113,6 +113,17 @@ class ThreadScalerTest {
     assertThat(scaler.inUse()).isEqualTo(3);
   }
 
+  @Test
+  void aCalmEndsThoughThreadsComeToCountAsFullSooner() {
+    fullLoad = 0.9;
+    run(4.5, 1_500);
+
+    fullLoad = 0.6;
+    run(0.05, 30_000);
+
+    assertThat(scaler.inUse()).isEqualTo(1);
+  }
+
   private void run(double cores, long millis) {
     for (long passed = 0; passed < millis; passed += STEP_MILLIS) {
       int before = scaler.inUse();

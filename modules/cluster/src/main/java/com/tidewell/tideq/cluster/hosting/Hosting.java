@@ -68,7 +68,8 @@ public final class Hosting {
     this.catalog = catalog;
     this.topology = catalog.topology();
     this.lanes = lanes;
-    shardLanes = topology.lanes((int) lanes.stream().filter(lane -> lane.loop().takesShards()).count());
+    shardLanes =
+        topology.lanes((int) lanes.stream().filter(lane -> lane.loop().takesShards()).count());
   }
 
   /** Sets what runs its task once a shard that has moved needs no body from here, or is back. */
