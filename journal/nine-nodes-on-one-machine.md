@@ -24,3 +24,13 @@ On 14 cores: one for each node, one for the relay and four for the generators.
 - Round trips between nodes measure 4 to 5 ms under load, with both loops' waits, where 2 are asked for.
 - When `late` is high and the generators' cores are full, the run measures the generator.
 - A case leaves traces in the next, such as a node's [probation](slow-nodes.md#flapping).
+
+## Through HAProxy
+
+One run with `--haproxy` at 5,000 messages a second. HAProxy shared the generators' four cores, and the idle polls went past it. Every message passed its checks. The causes were not traced.
+
+| Case | Result |
+|---|---|
+| One node with 20 ms each way | HAProxy drained it, and the p99 was 70 ms against a calm 45. As it came back, all calls slowed for 4 s, clients dialled 3,500 connections, and the slowest call took 15 s. |
+| A zone cut off for 15 s | 38% of the rate in the worst 5 s, with the nodes half idle. Sends took up to 16 s. |
+| 30,000 a second for 15 s | About 7,500 a second, with no election and no new connections. |

@@ -33,7 +33,8 @@ final class Generators {
   private boolean awaited;
   private long checked;
 
-  Generators(Stage stage, Path folder, int count, String options) throws IOException {
+  Generators(Stage stage, Path clusterFile, Path folder, int count, String options)
+      throws IOException {
     this.folder = folder;
     report = stage.report;
     for (int part = 1; part <= count; part++) {
@@ -43,7 +44,7 @@ final class Generators {
       Collections.addAll(
           command,
           Build.current().launcher().toString(),
-          "--cluster=" + stage.cluster.clusterFile(),
+          "--cluster=" + clusterFile,
           "bench",
           "--json",
           "--duration=600m",

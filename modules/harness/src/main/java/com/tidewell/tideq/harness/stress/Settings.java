@@ -55,6 +55,12 @@ final class Settings {
   boolean anyNode;
 
   @Option(
+      names = "--haproxy",
+      description =
+          "Send the main traffic through deploy/haproxy.cfg. All calls then count as healthy, and shares of leads mean nothing.")
+  boolean haproxy;
+
+  @Option(
       names = "--set",
       paramLabel = "NAME=N",
       description = "For each node.yaml (memoryMb=2048).")

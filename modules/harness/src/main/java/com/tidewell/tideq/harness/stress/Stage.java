@@ -40,6 +40,7 @@ final class Stage implements AutoCloseable {
   final Admin admin;
 
   private final List<Generators> generators = new CopyOnWriteArrayList<>();
+  private final @Nullable Balancer balancer;
   private @Nullable Generators traffic;
   private final Thread cleanUpAtExit = new Thread(this::cleanUp);
 
@@ -55,6 +56,7 @@ final class Stage implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(cleanUpAtExit);
     seating.clients().pinThisProcess();
     var file = ClusterFile.read(cluster.clusterFile());
+    balancer = settings.haproxy ? new Balancer(file, dir, seating.clients()) : null;
     wire = new Wire(file);
     admin = new Admin(wire, file.admin());
   }
@@ -71,9 +73,10 @@ final class Stage implements AutoCloseable {
         generate(
             "main",
             trafficParts(),
-            "--queues=%d --threads=2 --connections=12000 --rate=1 --warmup=0s --changes=%s %s"
+            "--queues=%d --threads=2 --connections=%d --rate=1 --warmup=0s --changes=%s %s"
                 .formatted(
                     settings.queues,
+                    balancer == null ? 12_000 : Balancer.MOST_CALLS / trafficParts(),
                     dir.resolve("offer"),
                     String.join(" ", settings.benchOptions)));
     if (settings.polls > 0) {
@@ -127,8 +130,11 @@ final class Stage implements AutoCloseable {
   Generators generate(String name, int parts, String options) throws IOException {
     Path folder = Files.createDirectory(dir.resolve("%02d-%s".formatted(generators.size(), name)));
     String routing = settings.anyNode ? "" : "--follow-leaders";
+    Path clusterFile =
+        balancer != null && name.equals("main") ? balancer.clusterFile() : cluster.clusterFile();
     generators.add(
-        new Generators(this, folder, parts, "--name=%s %s %s".formatted(name, routing, options)));
+        new Generators(
+            this, clusterFile, folder, parts, "--name=%s %s %s".formatted(name, routing, options)));
     return generators.getLast();
   }
 
@@ -138,6 +144,7 @@ final class Stage implements AutoCloseable {
 
   private void cleanUp() {
     generatorProcesses().forEach(ProcessHandle::destroyForcibly);
+    if (balancer != null) balancer.close();
     cluster.close();
     for (NodeProcess node : cluster.nodes()) {
       try {
