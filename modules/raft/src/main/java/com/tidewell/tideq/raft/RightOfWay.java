@@ -57,8 +57,10 @@ final class RightOfWay {
     if (!heldBack) usualEntries = written;
     boolean farBehind = heldBack || backlog > usualEntries / PERIOD_SECONDS;
     boolean withinReach = usualEntries > 0 && taken >= LEAST_PACE * usualEntries;
+    // A limit above the mean pace would still hold back every burst.
+    boolean gainsUnaided = !heldBack && NEW_SHARE * taken >= written;
     entriesPerTick =
-        farBehind && withinReach ? NEW_SHARE * taken / periodTicks : Double.POSITIVE_INFINITY;
+        farBehind && withinReach && !gainsUnaided ? NEW_SHARE * taken / periodTicks : Double.POSITIVE_INFINITY;
     heldBack = false;
   }
 }

@@ -64,6 +64,20 @@ class CatchUpTest {
   }
 
   @Story
+  void followerThatGainsUnaidedHoldsNoBurstBack(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1 << 20, 1_000, 1 << 20), 0);
+    int follower = trio.follower(0);
+    missWrites(trio, follower, 30);
+    trio.nodes.network().delay(trio.leader(), follower, 100);
+    offer(trio, 5, 7_000);
+
+    offer(trio, 50, 100);
+
+    assertThat(lag(trio, follower)).isGreaterThan(1_000);
+    assertThat(refused).isZero();
+  }
+
+  @Story
   void followerThatDiesWhileCatchingUpHoldsNothingBack(long seed) {
     var trio = overThinLinks(seed);
     int follower = trio.follower(0);
