@@ -8,6 +8,9 @@ import java.util.List;
  * node. Live traffic shares the network with them, and so waits behind no more than that. The
  * longer a round trip takes, the less gets through.
  *
+ * <p>Groups get it one after another, those first that the node is to lead. If they shared it, all
+ * would finish last, and the node would take no work off the others until then.
+ *
  * <p>Invariant: a follower that acknowledges nothing holds the window once. Its entries are then
  * written off, and it gets no more room until it has them or has refused them.
  */
@@ -21,14 +24,21 @@ final class CatchUpWindow {
     }
   }
 
+  /** A group that still wants room asks at every tick at least. */
+  private static final long CLAIM_MILLIS = 150;
+
+  /** A wish for room. The lowest rank goes first. */
+  private record Claim(Progress follower, long rank, long atMillis) {}
+
   private final long limitBytes;
   private final List<Sent> underWay = new ArrayList<>();
+  private final List<Claim> claims = new ArrayList<>();
 
   CatchUpWindow(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
-  boolean hasRoom(Progress follower, long nowMillis) {
+  boolean hasRoom(Progress follower, Group group, long nowMillis) {
     underWay.removeIf(Sent::isOver);
     while (!underWay.isEmpty() && nowMillis - underWay.getFirst().atMillis > FORGET_MILLIS) {
       var oldest = underWay.removeFirst();
@@ -36,7 +46,30 @@ final class CatchUpWindow {
     }
     long bytes = 0;
     for (var sent : underWay) bytes += sent.follower.node == follower.node ? sent.bytes : 0;
-    return bytes < limitBytes && !follower.isInFlight(follower.writtenOffIndex);
+    long rank = group.id + (follower.node == group.preferredLeader ? 0 : 1L << Integer.SIZE);
+    return claim(follower, rank, nowMillis) && bytes < limitBytes && canUseRoom(follower);
+  }
+
+  /** Returns whether no group that could use the room comes before this one. */
+  private boolean claim(Progress follower, long rank, long nowMillis) {
+    claims.removeIf(
+        claim -> claim.follower.equals(follower) || nowMillis - claim.atMillis > CLAIM_MILLIS);
+    claims.add(new Claim(follower, rank, nowMillis));
+    for (var claim : claims) {
+      if (claim.rank < rank && claim.follower.node == follower.node && canUseRoom(claim.follower))
+        return false;
+    }
+    return true;
+  }
+
+  private static boolean canUseRoom(Progress follower) {
+    return !follower.isInFlight(follower.writtenOffIndex)
+        && !follower.readAhead.isAwaited(follower.nextIndex);
+  }
+
+  /** For a follower that has been sent all that is committed. */
+  void withdraw(Progress follower) {
+    claims.removeIf(claim -> claim.follower.equals(follower));
   }
 
   /** Takes note of the entries that the follower has just been sent. */

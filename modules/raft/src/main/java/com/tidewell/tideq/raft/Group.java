@@ -16,6 +16,10 @@ final class Group {
   final GroupStorage storage;
   final Witness witness;
   final Scratch scratch;
+
+  /** See {@link Succession#prefer}. */
+  int preferredLeader;
+
   private boolean closed;
 
   Group(RaftNode node, GroupHost host) {

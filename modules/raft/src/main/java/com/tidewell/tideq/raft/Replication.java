@@ -171,6 +171,7 @@ final class Replication {
           follower.inLine = false;
           if (ended || !follower.equals(followers.find(follower.node))) return;
           if (canTakeMore(follower)) catchUp(follower);
+          if (follower.nextIndex > log.appliedIndex()) group.scratch.catchUpWindow.withdraw(follower);
           feed(follower);
         }));
   }
@@ -189,7 +190,7 @@ final class Replication {
   }
 
   private boolean hasWindow(Progress follower) {
-    return group.scratch.catchUpWindow.hasRoom(follower, group.loop.nowMillis());
+    return group.scratch.catchUpWindow.hasRoom(follower, group, group.loop.nowMillis());
   }
 
   private void sendBatch(Progress follower) {

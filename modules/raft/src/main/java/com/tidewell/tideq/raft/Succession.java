@@ -49,6 +49,11 @@ public final class Succession {
     report();
   }
 
+  /** Names the node that should lead. If it lags, this group catches it up before others do. */
+  public void prefer(int node) {
+    group.preferredLeader = node;
+  }
+
   /** Whether this follower lacks what its leader had committed two ticks ago. */
   public boolean isBehind() {
     return core.leadership() == null && core.log.appliedIndex() < recentCommit;

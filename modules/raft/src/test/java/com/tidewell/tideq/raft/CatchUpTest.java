@@ -13,6 +13,44 @@ class CatchUpTest {
 
   private int refused;
 
+  /** Two groups with one leader, whose follower has missed 50 entries of each. */
+  private record TwoGroups(SimulatedNodes<List<Ledger>> nodes, int one, int other, int follower) {
+    static TwoGroups withFollowerCutOff(long seed) {
+      // Some node must lead two of four groups.
+      var groups = List.of(0, 1, 2, 3);
+      var nodes =
+          new SimulatedNodes<List<Ledger>>(
+              seed,
+              3,
+              RaftSettings.defaults().withBuffers(1 << 20, PADDING_BYTES, 1 << 20),
+              node -> groups.stream().map(group -> new Ledger(node.host(group))).toList());
+      var led =
+          groups.stream().collect(groupingBy(nodes::leader)).values().stream()
+              .filter(each -> each.size() > 1)
+              .findFirst()
+              .orElseThrow();
+      int one = led.get((int) seed % 2);
+      int other = led.get(1 - (int) seed % 2);
+      var ledgers = nodes.get(nodes.leader(other));
+      int follower = nodes.followers(other).getFirst();
+      nodes.simulation().runFor(1_000);
+      nodes.isolate(follower);
+      nodes.simulation().runFor(3_000);
+      for (int group : List.of(one, other)) {
+        for (int i = 0; i < 50; i++) {
+          var command = Ledger.command(i, PADDING_BYTES);
+          ledgers.get(group).replica.propose(command, NO_DEADLINE, Outcomes.ofOne(_ -> {}));
+          nodes.simulation().runFor(10);
+        }
+      }
+      return new TwoGroups(nodes, one, other, follower);
+    }
+
+    int held(int group) {
+      return nodes.get(follower).get(group).values.size();
+    }
+  }
+
   @Story
   void followerGainsOnWritesThatOutrunOneAppendATripToTheDisk(long seed) {
     var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1 << 20, 256, 1 << 20), 0);
@@ -123,43 +161,32 @@ class CatchUpTest {
 
   @Story
   void groupWhoseEntriesGetNoAnswerLeavesTheWindowToTheOthers(long seed) {
-    // Some node must lead two of four groups.
-    var groups = List.of(0, 1, 2, 3);
-    var nodes =
-        new SimulatedNodes<List<Ledger>>(
-            seed,
-            3,
-            RaftSettings.defaults().withBuffers(1 << 20, PADDING_BYTES, 1 << 20),
-            node -> groups.stream().map(group -> new Ledger(node.host(group))).toList());
-    var led =
-        groups.stream().collect(groupingBy(nodes::leader)).values().stream()
-            .filter(each -> each.size() > 1)
-            .findFirst()
-            .orElseThrow();
-    int unanswered = led.get((int) seed % 2);
-    int other = led.get(1 - (int) seed % 2);
-    var ledgers = nodes.get(nodes.leader(other));
-    int follower = nodes.followers(other).getFirst();
-    nodes.simulation().runFor(1_000);
-    nodes.isolate(follower);
-    nodes.simulation().runFor(3_000);
-    for (int group : List.of(unanswered, other)) {
-      for (int i = 0; i < 50; i++) {
-        var command = Ledger.command(i, PADDING_BYTES);
-        ledgers.get(group).replica.propose(command, NO_DEADLINE, Outcomes.ofOne(_ -> {}));
-        nodes.simulation().runFor(10);
-      }
-    }
+    var two = TwoGroups.withFollowerCutOff(seed);
 
-    nodes.heal();
-    nodes.network().starve(follower, Ports.raft(unanswered));
-    nodes.simulation().runFor(4_000);
+    two.nodes.heal();
+    two.nodes.network().starve(two.follower, Ports.raft(two.one));
+    two.nodes.simulation().runFor(4_000);
 
-    assertThat(nodes.get(follower).get(unanswered).values).isEmpty();
-    assertThat(nodes.get(follower).get(other).values).hasSize(50);
-    nodes.heal();
-    nodes.simulation().runFor(4_000);
-    assertThat(nodes.get(follower).get(unanswered).values).hasSize(50);
+    assertThat(two.held(two.one)).isZero();
+    assertThat(two.held(two.other)).isEqualTo(50);
+    two.nodes.heal();
+    two.nodes.simulation().runFor(4_000);
+    assertThat(two.held(two.one)).isEqualTo(50);
+  }
+
+  @Story
+  void groupThatTheFollowerIsToLeadCatchesUpFirst(long seed) {
+    var two = TwoGroups.withFollowerCutOff(seed);
+    int leader = two.nodes.leader(two.one);
+    two.nodes.get(leader).get(two.one).replica.succession().prefer(two.follower);
+
+    two.nodes.heal();
+    two.nodes.network().delay(two.follower, leader, 20);
+    two.nodes.simulation().runUntil(() -> two.held(two.one) == 50);
+
+    assertThat(two.held(two.other)).isLessThan(5);
+    two.nodes.simulation().runFor(4_000);
+    assertThat(two.held(two.other)).isEqualTo(50);
   }
 
   @Story

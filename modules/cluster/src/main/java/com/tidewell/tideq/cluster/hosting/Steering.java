@@ -82,6 +82,8 @@ final class Steering {
     logStall(now);
     long apartMillis = apart.update(stream.isLeader() && !state.isLeader(), now);
     int preferred = placement.preferred();
+    stream.succession().prefer(preferred);
+    state.succession().prefer(preferred);
     long trialMillis =
         preferredKeepsUp.update(stream.isLeader() && fitness(preferred) != Fitness.BEHIND, now);
     if (!stream.isLeader()) {
