@@ -13,7 +13,11 @@ final class Replication {
   /** Room that another program took may be back by then, and the log is cheaper than a snapshot. */
   private static final long STARVED_MILLIS = 5_000;
 
+  /** Pages pass through a database at both ends, so each byte costs more than one of the log. */
+  private static final int SNAPSHOT_BYTE_COST = 2;
+
   private final Group group;
+  private final StateMachine<?> machine;
   private final boolean retainsCommands;
   private final RaftLog log;
   private final Followers followers;
@@ -27,6 +31,7 @@ final class Replication {
   Replication(Core<?> core, Followers followers) {
     group = core.group;
     log = core.log;
+    machine = core.machine;
     retainsCommands = core.machine.retainsCommands();
     term = core.term();
     this.followers = followers;
@@ -59,11 +64,19 @@ final class Replication {
     long candidate = log.window().newestWithTermAtMost(reject.hintIndex(), reject.hintTerm());
     if (candidate < log.baseIndex()) {
       offerSnapshot(follower, Math.max(1, log.baseIndex()));
+    } else if (isSnapshotCheaper(candidate)) {
+      offerSnapshot(follower, log.appliedIndex());
     } else {
       follower.nextIndex = candidate + 1;
       follower.enter(Mode.PROBING);
       probe(follower);
     }
+  }
+
+  /** Where consumers keep up, nearly all the bodies in the log that a follower has missed are dead. */
+  private boolean isSnapshotCheaper(long heldIndex) {
+    long logBytes = log.window().bytesBetween(heldIndex, log.appliedIndex());
+    return (logBytes - group.settings.inFlightBytes()) / SNAPSHOT_BYTE_COST > machine.snapshotBytes();
   }
 
   /** Spares the reading and sending of entries for a follower that is not there to take them. */

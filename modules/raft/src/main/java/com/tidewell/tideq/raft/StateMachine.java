@@ -58,6 +58,11 @@ public interface StateMachine<W extends Waiter> {
     return false;
   }
 
+  /** About how much a snapshot would take to send, with all that it refers to, if it can tell. */
+  default long snapshotBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Whether its log time runs leases. That time then stops while nothing can commit, as it does
    * while there is no leader, and is saved often enough that a restart adds little to any lease.

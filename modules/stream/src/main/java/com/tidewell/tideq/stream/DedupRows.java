@@ -25,6 +25,9 @@ final class DedupRows {
     void visit(long number, Entry entry);
   }
 
+  /** About what an entry takes in a row. */
+  static final int ENTRY_BYTES = 28;
+
   private static final int ROW_ENTRIES = 128;
 
   private final DedupWindow window;

@@ -83,6 +83,12 @@ final class StreamMachine implements StateMachine<PendingWrite> {
     return true;
   }
 
+  /** The index is left out, since it is smaller than the records that it lists. */
+  @Override
+  public long snapshotBytes() {
+    return context.storage().retainedBytes() + context.state().keyCount() * DedupRows.ENTRY_BYTES;
+  }
+
   @Override
   public void begin(Epoch epoch) {
     context.state().begin(epoch);

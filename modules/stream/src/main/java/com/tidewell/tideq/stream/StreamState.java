@@ -77,6 +77,10 @@ final class StreamState {
     return !dedup.isEmpty() || !retried.table().isEmpty() || !records.table().isEmpty();
   }
 
+  long keyCount() {
+    return dedup.size() + retried.table().size() + records.table().size();
+  }
+
   /** Frees the memory of the dedup keys. */
   void close() {
     dedup.close();

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.raft.RaftSettings;
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.tidewell.tideq.stream.SimulatedStream.body;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -169,6 +171,46 @@ class RepairTest {
     cluster.simulation.runFor(1_000);
 
     assertThat(cluster.locations(away)).hasSize(1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"490, 10", "10, 0"})
+  void aReturningReplicaTakesASnapshotOnlyIfMostOfWhatItMissedIsDead(int released, int fetched) {
+    var roomy = new SimulatedStream(1, RaftSettings.defaults().withBuffers(1 << 20, 16 << 10, 32 << 10));
+    int away = roomy.follower();
+    roomy.catchUp(away);
+    roomy.nodes.crash(away);
+    roomy.appendAll(ORDERS, 1, 500);
+    roomy.release(ORDERS, 1, released);
+
+    roomy.nodes.restart(away);
+
+    roomy.assertHoldsIntact(away, ORDERS, 500 - released);
+    assertThat(roomy.faults(away).copies - roomy.faults(away).copiesByEvacuation).isEqualTo(fetched);
+  }
+
+  @Test
+  void aRebuildThatOutlastsThePinnedLogEndsThoughWritesGoOn() {
+    var narrow = new SimulatedStream(1, RaftSettings.defaults().withWindow(8, 1 << 20));
+    narrow.appendAll(ORDERS, 1, 10_000);
+    int wiped = narrow.follower();
+    narrow.nodes.wipe(wiped);
+    var faults = narrow.faults(wiped);
+    faults.copies = faults.copiesByEvacuation;
+    for (int node : narrow.nodes.ids()) narrow.nodes.network().delay(node, wiped, node == wiped ? 0 : 40);
+    narrow.nodes.restart(wiped);
+
+    long last = 10_000;
+    while (narrow.on(wiped).last(ORDERS) < last - 50) {
+      assertThat(last).as("messages sent before it is level").isLessThan(15_000);
+      narrow.appendAll(ORDERS, last + 1, last + 5);
+      last += 5;
+      narrow.simulation.runFor(10);
+    }
+
+    // More than the pin's 256 entries came by later snapshots, and no body came twice.
+    assertThat(faults.copies - faults.copiesByEvacuation).isBetween(10_500L, last);
+    narrow.assertHoldsIntact(wiped, ORDERS, (int) last);
   }
 
   @Test
