@@ -33,6 +33,7 @@ final class CatchUpWindow {
   private final long limitBytes;
   private final List<Sent> underWay = new ArrayList<>();
   private final List<Claim> claims = new ArrayList<>();
+  private long sentMillis = Long.MIN_VALUE;
 
   CatchUpWindow(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -47,7 +48,7 @@ final class CatchUpWindow {
     long bytes = 0;
     for (var sent : underWay) bytes += sent.follower.node == follower.node ? sent.bytes : 0;
     long rank = group.id + (follower.node == group.preferredLeader ? 0 : 1L << Integer.SIZE);
-    return claim(follower, rank, nowMillis) && bytes < limitBytes && canUseRoom(follower);
+    return claim(follower, rank, nowMillis) && bytes < limitBytes && canUseRoom(follower) && nowMillis >= sentMillis + group.catchUpRestMillis();
   }
 
   /** Returns whether no group that could use the room comes before this one. */
@@ -74,6 +75,7 @@ final class CatchUpWindow {
 
   /** Takes note of the entries that the follower has just been sent. */
   void add(Progress follower, long bytes, long nowMillis) {
+    sentMillis = nowMillis;
     underWay.add(new Sent(follower, follower.nextIndex - 1, bytes, nowMillis));
   }
 }

@@ -40,6 +40,7 @@ final class DelayMeter {
   private long loopSumMillis;
   private long diskSumMillis;
 
+  private long lastLateMillis;
   private long sampledAddress;
   private long syncedAddress;
   private boolean probing;
@@ -93,6 +94,11 @@ final class DelayMeter {
     diskSumMillis = 0;
   }
 
+  /** The latest sample, which is about how long a call now waits for each turn. */
+  long lastLateMillis() {
+    return lastLateMillis;
+  }
+
   /** An idle node is spared the wake-ups. */
   private void probeWhileWriting() {
     if (storage.syncedAddress() == syncedAddress) return;
@@ -116,6 +122,7 @@ final class DelayMeter {
   private void sample(long lateMillis) {
     samples++;
     loopSumMillis += lateMillis;
+    lastLateMillis = lateMillis;
     boolean synced = storage.syncedAddress() != sampledAddress;
     sampledAddress = storage.syncedAddress();
     long waitMillis = Math.max(storage.stalledMillis(), synced ? storage.lastSyncMillis() : 0);

@@ -66,6 +66,17 @@ final class Group {
     else loop.inBackground(whileOpen(step));
   }
 
+  /** As {@link #catchUp}, for a donor. It waits the longer, the later its loop is. */
+  void give(boolean urgent, Runnable step) {
+    long restMillis = urgent ? 0 : catchUpRestMillis();
+    if (restMillis == 0) catchUp(urgent, step);
+    else after(restMillis, () -> catchUp(false, step));
+  }
+
+  long catchUpRestMillis() {
+    return node.ticker(loop).catchUpRestMillis();
+  }
+
   Runnable whileOpen(Runnable task) {
     return () -> {
       if (!closed) task.run();

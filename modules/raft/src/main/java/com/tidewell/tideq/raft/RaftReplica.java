@@ -113,11 +113,11 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   @Override
   public void catchUp(Runnable step) {
     var leadership = core.leadership();
-    group.catchUp(
-        leadership == null
+    boolean urgent = leadership == null
             ? core.puller.isUrgent()
-            : leadership.followers.needCatchUp(appliedIndex()),
-        step);
+            : leadership.followers.needCatchUp(appliedIndex());
+    if (core.puller.holdsSlot()) group.catchUp(urgent, step);
+    else group.give(urgent, step);
   }
 
   @Override

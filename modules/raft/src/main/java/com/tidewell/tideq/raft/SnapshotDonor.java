@@ -47,7 +47,7 @@ final class SnapshotDonor {
   void onPull(Progress follower, Pull pull) {
     boolean inLine = waiting.put(follower.node, pull) != null;
     boolean urgent = followers.needCatchUp(core.log.appliedIndex());
-    if (urgent || !inLine) group.catchUp(urgent, () -> serveWaiting(follower.node));
+    if (urgent || !inLine) group.give(urgent, () -> serveWaiting(follower.node));
   }
 
   private void serveWaiting(int node) {

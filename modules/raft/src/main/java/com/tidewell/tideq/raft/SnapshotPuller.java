@@ -140,7 +140,8 @@ final class SnapshotPuller {
     restTicks = group.ticks(STARVED_MILLIS);
   }
 
-  private boolean holdsSlot() {
+  /** Whether a snapshot is being fetched. */
+  boolean holdsSlot() {
     return stage == Stage.PULLING || stage == Stage.PREPARING;
   }
 

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class Ticker {
   private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
 
+  private static final int USUAL_LATE_MILLIS = 2;
+  private static final int REST_PER_LATENESS = 8;
+
   final FailureDetector detector;
 
   private final Loop loop;
@@ -60,6 +63,14 @@ final class Ticker {
 
   Delays nodeDelays() {
     return nodeDelays;
+  }
+
+  /**
+   * How long this loop puts off a step of giving a peer what it lacks. Those that give are the ones
+   * that do the peer's work meanwhile, and may not have even the background's share to spare.
+   */
+  long catchUpRestMillis() {
+    return Math.clamp(REST_PER_LATENESS * (meter.lastLateMillis() - USUAL_LATE_MILLIS), 0, periodMillis);
   }
 
   private void schedule() {
