@@ -29,6 +29,7 @@ public final class RaftNode {
   private final Map<Loop, Ticker> tickers = new ConcurrentHashMap<>();
   private final Map<Loop, Scratch> scratches = new ConcurrentHashMap<>();
   private final SharedQuota pendingBytes;
+  private volatile long rebuildingUntilMillis = Long.MIN_VALUE;
 
   /** Call it on the housekeeping loop, before any peer is heard. It attaches storage group -1. */
   public RaftNode(int self, Storage storage, Loop housekeepingLoop, RaftSettings settings) {
@@ -98,6 +99,16 @@ public final class RaftNode {
 
   Quota newPendingQuota() {
     return pendingBytes.newPart();
+  }
+
+  /** Whether some suspect replica here has been fetching a snapshot just now. Safe for any loop. */
+  boolean isBeingRebuilt(long nowMillis) {
+    return nowMillis < rebuildingUntilMillis;
+  }
+
+  /** It lasts long enough to span the pause before the next group's snapshot. */
+  void noteRebuilding(long nowMillis) {
+    rebuildingUntilMillis = nowMillis + settings.electionMillis();
   }
 
   WindowLimit newWindowLimit() {

@@ -104,6 +104,7 @@ final class SnapshotPuller {
     restTicks = exhausted ? Math.max(0, restTicks - 1) : 0;
     starvedTicks = exhausted && stage == Stage.PREPARING ? starvedTicks + 1 : 0;
     if (!holdsSlot()) return;
+    if (core.suspicion.isSuspect()) group.node.noteRebuilding(group.loop.nowMillis());
     if (starvedTicks > group.ticks(STARVED_MILLIS)) giveUp();
     else if (++ticksSinceOffer > group.ticks(group.settings.requestMillis())) pause();
     else if (++ticksSincePull > group.electionTicks() / 2) pull();
