@@ -1,5 +1,7 @@
 package com.tidewell.tideq.acceptance;
 
+import java.util.concurrent.CompletableFuture;
+import com.tidewell.tideq.client.Call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -93,6 +95,20 @@ class TlsTest {
           .isInstanceOf(Outcome.NeverSent.class)
           .asString()
           .contains("certification path");
+    }
+  }
+
+  @Test
+  void aConnectionThatWasDialledApartAnswersOnItsOwnLoop() {
+    try (var client = Client.diallingApart(1, cluster.file().trust())) {
+      var connection = client.connection(cluster.endpoint(1));
+      var call = new Call(cluster.file().admin(), Actions.admin("NodeInfo"), "{}".getBytes(UTF_8));
+      for (int calls = 0; calls < 2; calls++) {
+        var answeredAtHome = new CompletableFuture<Boolean>();
+        connection.call(call, outcome -> answeredAtHome.complete(outcome instanceof Outcome.Answered && client.loops().getFirst().inEventLoop()));
+
+        assertThat(answeredAtHome.join()).isTrue();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.raft.Succession.Fitness;
 import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,6 +143,60 @@ class CatchUpTest {
     assertThat(lag(trio, follower)).isGreaterThan(400);
     trio.nodes.process(trio.leader()).setSpareTime(true);
     assertThat(trio.read(follower)).hasSize(500);
+  }
+
+  @Story
+  void leaderWhoseLoopIsLateGivesSlowlyButToTheEnd(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1 << 20, 1_000, 1 << 20), 0);
+    int follower = trio.follower(0);
+    int leader = trio.leader();
+    missWrites(trio, follower, 5);
+
+    runInFits(trio, leader, 200);
+    assertThat(trio.values(follower)).hasSizeLessThan(1_200);
+
+    runInFits(trio, leader, 1_500);
+    assertThat(trio.values(follower)).hasSize(1_500);
+  }
+
+  private static void runInFits(Trio trio, int node, int fits) {
+    for (int i = 0; i < fits; i++) {
+      trio.nodes.process(node).pause();
+      trio.simulation.runFor(22);
+      trio.nodes.process(node).resume();
+      trio.simulation.runFor(1);
+    }
+  }
+
+  @Story
+  void wipedNodeWouldRatherLeadNothingUntilItsLastSnapshotHasCome(long seed) {
+    var nodes =
+        new SimulatedNodes<List<Ledger>>(
+            seed,
+            3,
+            RaftSettings.defaults().withBuffers(1 << 20, 1, 1 << 20),
+            node -> List.of(new Ledger(node.host(0)), new Ledger(node.host(1))));
+    var small = nodes.get(nodes.leader(0)).getFirst().replica;
+    var large = nodes.get(nodes.leader(1)).getLast().replica;
+    int wiped = nodes.followers(0).stream().filter(nodes.followers(1)::contains).findFirst().orElseThrow();
+    for (int i = 0; i < 3_000; i++) {
+      large.propose(Ledger.command(i, 0), NO_DEADLINE, Outcomes.ofOne(_ -> {}));
+      nodes.simulation().runFor(1);
+    }
+    nodes.simulation().runFor(1_000);
+
+    nodes.wipe(wiped);
+    nodes.simulation().runUntil(() -> small.succession().fitness(wiped) == Fitness.BEHIND);
+    nodes.network().delay(large.leader(), wiped, 50);
+    nodes.restart(wiped);
+    nodes.simulation().runUntil(() -> small.succession().fitness(wiped) != Fitness.BEHIND);
+    nodes.simulation().runFor(500);
+
+    assertThat(nodes.get(wiped).getLast().values).isEmpty();
+    assertThat(small.succession().fitness(wiped)).isEqualTo(Fitness.RELUCTANT);
+    nodes.heal();
+    nodes.simulation().runUntil(() -> small.succession().fitness(wiped) == Fitness.FIT);
+    assertThat(nodes.get(wiped).getLast().values).hasSize(3_000);
   }
 
   @Story
