@@ -19,6 +19,7 @@ final class Replication {
   private final Group group;
   private final StateMachine<?> machine;
   private final boolean retainsCommands;
+  private final Succession succession;
   private final RaftLog log;
   private final Followers followers;
   private final long term;
@@ -32,6 +33,7 @@ final class Replication {
     group = core.group;
     log = core.log;
     machine = core.machine;
+    succession = core.succession;
     retainsCommands = core.machine.retainsCommands();
     term = core.term();
     this.followers = followers;
@@ -110,7 +112,9 @@ final class Replication {
               ? log.appliedIndex() + 1 - follower.nextIndex
               : 0;
       if (backlog <= 0) follower.floor.reset();
-      follower.rightOfWay.tick(log.lastIndex(), follower.syncedIndex, backlog);
+      // Right of way is for an equal. A sick node must not set the pace.
+      boolean sick = backlog > 0 && succession.isFarSlower(follower.node);
+      follower.rightOfWay.tick(log.lastIndex(), follower.syncedIndex, sick ? 0 : backlog);
     }
     feedSoon();
   }

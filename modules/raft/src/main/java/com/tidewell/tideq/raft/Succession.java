@@ -88,6 +88,10 @@ public final class Succession {
         && core.log.membership().hasMajority(node -> keepsUp(node) && own.isFarAbove(delays(node)));
   }
 
+  boolean isFarSlower(int node) {
+    return delays(node).isFarAbove(ticker.nodeDelays());
+  }
+
   /** For the log: this node's delays, and those of each member that has reported any. */
   public String describeDelays() {
     var text = new StringBuilder("here ").append(ticker.nodeDelays());

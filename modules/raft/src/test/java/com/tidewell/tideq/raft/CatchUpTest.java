@@ -93,6 +93,18 @@ class CatchUpTest {
   }
 
   @Story
+  void sickFollowerThatNearlyKeepsPaceHoldsNothingBack(long seed) {
+    var trio = overThinLinks(seed);
+    long usual = offer(trio, 10, 4_000);
+    trio.nodes.disk(trio.follower(0)).setLatency(8_000, 9_000);
+
+    offer(trio, 10, 20_000);
+
+    assertThat(lag(trio, trio.follower(0))).isGreaterThan(500);
+    assertThat(offer(trio, 10, 4_000)).isGreaterThan(usual * 95 / 100);
+  }
+
+  @Story
   void distantFollowerThatKeepsPaceHoldsNothingBack(long seed) {
     var trio = new Trio(seed);
     trio.nodes.network().delay(trio.leader(), trio.follower(0), 300);
