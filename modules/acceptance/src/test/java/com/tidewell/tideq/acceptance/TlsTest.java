@@ -1,7 +1,5 @@
 package com.tidewell.tideq.acceptance;
 
-import java.util.concurrent.CompletableFuture;
-import com.tidewell.tideq.client.Call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -105,7 +104,12 @@ class TlsTest {
       var call = new Call(cluster.file().admin(), Actions.admin("NodeInfo"), "{}".getBytes(UTF_8));
       for (int calls = 0; calls < 2; calls++) {
         var answeredAtHome = new CompletableFuture<Boolean>();
-        connection.call(call, outcome -> answeredAtHome.complete(outcome instanceof Outcome.Answered && client.loops().getFirst().inEventLoop()));
+        connection.call(
+            call,
+            outcome ->
+                answeredAtHome.complete(
+                    outcome instanceof Outcome.Answered
+                        && client.loops().getFirst().inEventLoop()));
 
         assertThat(answeredAtHome.join()).isTrue();
       }

@@ -48,7 +48,10 @@ final class CatchUpWindow {
     long bytes = 0;
     for (var sent : underWay) bytes += sent.follower.node == follower.node ? sent.bytes : 0;
     long rank = group.id + (follower.node == group.preferredLeader ? 0 : 1L << Integer.SIZE);
-    return claim(follower, rank, nowMillis) && bytes < limitBytes && canUseRoom(follower) && nowMillis >= sentMillis + group.catchUpRestMillis();
+    return claim(follower, rank, nowMillis)
+        && bytes < limitBytes
+        && canUseRoom(follower)
+        && nowMillis >= sentMillis + group.catchUpRestMillis();
   }
 
   /** Returns whether no group that could use the room comes before this one. */

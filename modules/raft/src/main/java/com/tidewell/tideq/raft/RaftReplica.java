@@ -113,7 +113,8 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   @Override
   public void catchUp(Runnable step) {
     var leadership = core.leadership();
-    boolean urgent = leadership == null
+    boolean urgent =
+        leadership == null
             ? core.puller.isUrgent()
             : leadership.followers.needCatchUp(appliedIndex());
     if (core.puller.holdsSlot()) group.catchUp(urgent, step);

@@ -75,10 +75,13 @@ final class Replication {
     }
   }
 
-  /** Where consumers keep up, nearly all the bodies in the log that a follower has missed are dead. */
+  /**
+   * Where consumers keep up, nearly all the bodies in the log that a follower has missed are dead.
+   */
   private boolean isSnapshotCheaper(long heldIndex) {
     long logBytes = log.window().bytesBetween(heldIndex, log.appliedIndex());
-    return (logBytes - group.settings.inFlightBytes()) / SNAPSHOT_BYTE_COST > machine.snapshotBytes();
+    return (logBytes - group.settings.inFlightBytes()) / SNAPSHOT_BYTE_COST
+        > machine.snapshotBytes();
   }
 
   /** Spares the reading and sending of entries for a follower that is not there to take them. */
@@ -188,7 +191,8 @@ final class Replication {
           follower.inLine = false;
           if (ended || !follower.equals(followers.find(follower.node))) return;
           if (canTakeMore(follower)) catchUp(follower);
-          if (follower.nextIndex > log.appliedIndex()) group.scratch.catchUpWindow.withdraw(follower);
+          if (follower.nextIndex > log.appliedIndex())
+            group.scratch.catchUpWindow.withdraw(follower);
           feed(follower);
         }));
   }

@@ -60,7 +60,9 @@ final class RightOfWay {
     // A limit above the mean pace would still hold back every burst.
     boolean gainsUnaided = !heldBack && NEW_SHARE * taken >= written;
     entriesPerTick =
-        farBehind && withinReach && !gainsUnaided ? NEW_SHARE * taken / periodTicks : Double.POSITIVE_INFINITY;
+        farBehind && withinReach && !gainsUnaided
+            ? NEW_SHARE * taken / periodTicks
+            : Double.POSITIVE_INFINITY;
     heldBack = false;
   }
 }

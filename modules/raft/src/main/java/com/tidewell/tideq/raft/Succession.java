@@ -135,8 +135,12 @@ public final class Succession {
     if (leader == 0 || leader == group.self) return;
     reportedTerm = core.term();
     // A rebuild fills the node's disk or link, and a lead's calls would queue behind it.
-    boolean reluctant = declines || group.peers.isCongested(leader) || group.node.isBeingRebuilt(group.loop.nowMillis());
-    boolean hasNews = reluctant || !ticker.nodeDelays().withLink(RoundTrip.NONE).equals(Delays.NONE);
+    boolean reluctant =
+        declines
+            || group.peers.isCongested(leader)
+            || group.node.isBeingRebuilt(group.loop.nowMillis());
+    boolean hasNews =
+        reluctant || !ticker.nodeDelays().withLink(RoundTrip.NONE).equals(Delays.NONE);
     if (hasNews || reportStands)
       group.sendUrgent(leader, new Vitals(core.term(), reluctant, ticker.nodeDelays()));
     reportStands = hasNews;

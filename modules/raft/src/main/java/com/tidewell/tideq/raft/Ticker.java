@@ -70,7 +70,8 @@ final class Ticker {
    * that do the peer's work meanwhile, and may not have even the background's share to spare.
    */
   long catchUpRestMillis() {
-    return Math.clamp(REST_PER_LATENESS * (meter.lastLateMillis() - USUAL_LATE_MILLIS), 0, periodMillis);
+    return Math.clamp(
+        REST_PER_LATENESS * (meter.lastLateMillis() - USUAL_LATE_MILLIS), 0, periodMillis);
   }
 
   private void schedule() {

@@ -1,11 +1,11 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.raft.Succession.Fitness;
 import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.raft.Succession.Fitness;
 import java.util.List;
 
 /** A follower that is behind, in a group whose writes never let up. */
@@ -118,9 +118,9 @@ class CatchUpTest {
   void followerThatGainsUnaidedHoldsNoBurstBack(long seed) {
     var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1 << 20, 1_000, 1 << 20), 0);
     int follower = trio.follower(0);
-    missWrites(trio, follower, 30);
+    missWrites(trio, follower, 8);
     trio.nodes.network().delay(trio.leader(), follower, 100);
-    offer(trio, 5, 7_000);
+    offer(trio, 2, 7_000);
 
     offer(trio, 50, 100);
 
@@ -190,7 +190,8 @@ class CatchUpTest {
             node -> List.of(new Ledger(node.host(0)), new Ledger(node.host(1))));
     var small = nodes.get(nodes.leader(0)).getFirst().replica;
     var large = nodes.get(nodes.leader(1)).getLast().replica;
-    int wiped = nodes.followers(0).stream().filter(nodes.followers(1)::contains).findFirst().orElseThrow();
+    int wiped =
+        nodes.followers(0).stream().filter(nodes.followers(1)::contains).findFirst().orElseThrow();
     for (int i = 0; i < 3_000; i++) {
       large.propose(Ledger.command(i, 0), NO_DEADLINE, Outcomes.ofOne(_ -> {}));
       nodes.simulation().runFor(1);

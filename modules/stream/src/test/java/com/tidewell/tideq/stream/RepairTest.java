@@ -1,17 +1,17 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.raft.RaftSettings;
-import org.junit.jupiter.params.provider.CsvSource;
 import static com.tidewell.tideq.stream.SimulatedStream.body;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.stream.Stream.Range;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
@@ -176,7 +176,8 @@ class RepairTest {
   @ParameterizedTest
   @CsvSource({"490, 10", "10, 0"})
   void aReturningReplicaTakesASnapshotOnlyIfMostOfWhatItMissedIsDead(int released, int fetched) {
-    var roomy = new SimulatedStream(1, RaftSettings.defaults().withBuffers(1 << 20, 16 << 10, 32 << 10));
+    var roomy =
+        new SimulatedStream(1, RaftSettings.defaults().withBuffers(1 << 20, 16 << 10, 32 << 10));
     int away = roomy.follower();
     roomy.catchUp(away);
     roomy.nodes.crash(away);
@@ -186,7 +187,8 @@ class RepairTest {
     roomy.nodes.restart(away);
 
     roomy.assertHoldsIntact(away, ORDERS, 500 - released);
-    assertThat(roomy.faults(away).copies - roomy.faults(away).copiesByEvacuation).isEqualTo(fetched);
+    assertThat(roomy.faults(away).copies - roomy.faults(away).copiesByEvacuation)
+        .isEqualTo(fetched);
   }
 
   @Test
@@ -197,7 +199,8 @@ class RepairTest {
     narrow.nodes.wipe(wiped);
     var faults = narrow.faults(wiped);
     faults.copies = faults.copiesByEvacuation;
-    for (int node : narrow.nodes.ids()) narrow.nodes.network().delay(node, wiped, node == wiped ? 0 : 40);
+    for (int node : narrow.nodes.ids())
+      narrow.nodes.network().delay(node, wiped, node == wiped ? 0 : 40);
     narrow.nodes.restart(wiped);
 
     long last = 10_000;

@@ -34,7 +34,9 @@ final class Rebuild implements Case {
   public void run(Stage stage, Findings findings) throws IOException {
     stage.offer("--rate=" + stage.settings.rate());
     if (messages > 0) {
-      String fill = "--mode=fill --batch=10 --body=random --messages=%d --queues=%d".formatted(messages, queues);
+      String fill =
+          "--mode=fill --batch=10 --body=random --messages=%d --queues=%d"
+              .formatted(messages, queues);
       stage.generate("backlog" + System.currentTimeMillis(), 1, fill).await();
     }
     Fabric fabric = stage.cluster.fabric();
