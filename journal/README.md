@@ -72,6 +72,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Snapshots are pulled into a spare table](pulled-snapshots.md)
 - [Catching up under load](catching-up-under-load.md)
 - [Two donors for a rebuild](two-donors.md)
+- [A zone's return, and rebuilding a node](a-zones-return.md)
 - [Suspect replicas](suspect-replicas.md)
 - [Data that does not say whose it is](unmarked-data.md)
 - [An epoch after every full stop](epochs-after-a-restore.md)
