@@ -8,6 +8,8 @@ import com.tidewell.tideq.client.Outcome;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -82,10 +84,13 @@ final class NodePool {
 
   private final Function<URI, Connection> connect;
   private final List<Node> nodes;
+  private final int maxConnections;
   private int turn;
 
-  NodePool(List<URI> endpoints, Function<URI, Connection> connect) {
+  /** Past {@code maxConnections}, which must cover all leases, a dial closes an idle connection. */
+  NodePool(List<URI> endpoints, int maxConnections, Function<URI, Connection> connect) {
     this.connect = connect;
+    this.maxConnections = maxConnections;
     this.nodes = endpoints.stream().map(Node::new).toList();
     turn = ThreadLocalRandom.current().nextInt(nodes.size());
   }
@@ -120,6 +125,10 @@ final class NodePool {
       Lease lease = node.idle.pop();
       if (lease.connection.isOpen()) return lease;
       lease.connection.close();
+    }
+    if (nodes.stream().mapToInt(each -> each.busy + each.idle.size()).sum() > maxConnections) {
+      var spare = Collections.max(nodes, Comparator.comparingInt(each -> each.idle.size()));
+      spare.idle.removeLast().connection.close();
     }
     return new Lease(index);
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.bench;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.Call;
@@ -10,6 +11,7 @@ import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.client.Outcome;
 import io.netty.channel.EventLoop;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -28,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 
 /** What every mode works with: the cluster, the client's threads and the progress output. */
 final class Session implements AutoCloseable {
+  private static final int SPARE_FILES = 2_000;
   private static final int BULK_CALLS_AT_ONCE = 256;
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -93,10 +96,18 @@ final class Session implements AutoCloseable {
     return client.loops().getFirst();
   }
 
+  /** A caller's share of the files that this process may open. Its pools could outgrow that. */
+  private int filesFor(int capacity) {
+    if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean os))
+      return Integer.MAX_VALUE;
+    double share = (double) capacity / Math.max(capacity, options.connections);
+    return Math.max(capacity, (int) (share * (os.getMaxFileDescriptorCount() - SPARE_FILES)));
+  }
+
   Caller caller(EventLoop loop, int capacity) {
     return new Caller(
         loop,
-        new NodePool(gateways, endpoint -> client.connection(endpoint, loop)),
+        new NodePool(gateways, filesFor(capacity), endpoint -> client.connection(endpoint, loop)),
         capacity,
         troubles,
         leaders,

@@ -21,7 +21,7 @@ class NodePoolTest {
   private final FakeCluster cluster = new FakeCluster();
   private final Client client = new Client(1);
   private final EventLoop loop = client.loops().getFirst();
-  private final NodePool pool = new NodePool(cluster.file().endpoints(), client::connection);
+  private final NodePool pool = new NodePool(cluster.file().endpoints(), 2 * CALLS, client::connection);
   private final Call call =
       new Call(cluster.file().admin(), Actions.admin("NodeInfo"), "{}".getBytes(UTF_8));
   private final Semaphore arrived = new Semaphore(0);
@@ -56,6 +56,15 @@ class NodePoolTest {
     overlappingCalls(1);
 
     assertThat(overlappingCalls(0)).hasSameElementsAs(first);
+  }
+
+  @Test
+  void atTheLimitOnFilesADialClosesAnIdleConnection() {
+    var first = overlappingCalls(0);
+    overlappingCalls(1);
+    overlappingCalls(2);
+
+    assertThat(overlappingCalls(0)).filteredOn(first::contains).hasSize(CALLS / 2);
   }
 
   @Test
