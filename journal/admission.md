@@ -44,6 +44,20 @@ One tenant offered ten times capacity over 6,000 connections. The target was cha
 | 2 | 15,174 | 22 | 78 |
 | 5 | 14,812; 17,125 | 35; 43 | 123; 139 |
 
+With data in memory, and rationing switched off and on in the running nodes:
+
+| | Off | On |
+|---|--:|--:|
+| The flood's messages a second | 21,799 | 15,634; 18,534 |
+| Quiet p50, ms (1.9 alone) | 86 | 7.4; 9.7 |
+| Quiet p99, ms (10 alone) | 229 | 39; 102 |
+| A closed loop of 90 tenants, messages a second | 17,418; 22,152 | 17,749; 22,244 |
+| Its send p99, ms | 115; 78 | 377; 229 |
+
+**The aim of a quiet p99 at most doubled is missed,** which [pacing mostly met](credit.md#the-floods) by leaving a flood a third of the capacity. Six turns of 1 ms explain the median. The tail was not traced:
+on one core the collector, the compiler and the log's writer all take the loop's time. The last row is the price of fairness: at saturation the largest tenants do all the waiting.
+Nodes with several loops were not measured.
+
 ## What went wrong
 
 | Seen | Cause | Now |

@@ -19,6 +19,9 @@ In a profile the handshake thread had 33% of a node, and the loop's part in open
 | And a fiftieth while calls wait | 13,200 to 17,400 | 7,700 | Recovering: 10,600 |
 | A two-hundredth | 11,300 to 13,700 | 7,000 | |
 
+That ceiling was soft, since the compiler was still at work. Against a firm one of 19,900, with data in memory, the fourth row's rule kept 12,200 to 16,400, or **73%, where the aim is 85%**.
+Turning away 2,400 dials a second took 12% of each node.
+
 We had expected the second row to be the fix. But every connection that is let in makes a call each second or two, whether or not it can be served: a send that is refused, or a poll for a message that was never stored.
 With 12,000 connections a core, those took a third of the capacity. A connection that is kept out costs an accept and a close, about 45 µs, nearly all in the kernel. So the cheapest place to shed load is before the handshake.
 

@@ -21,7 +21,8 @@ class NodePoolTest {
   private final FakeCluster cluster = new FakeCluster();
   private final Client client = new Client(1);
   private final EventLoop loop = client.loops().getFirst();
-  private final NodePool pool = new NodePool(cluster.file().endpoints(), 2 * CALLS, client::connection);
+  private final NodePool pool =
+      new NodePool(cluster.file().endpoints(), 2 * CALLS, client::connection);
   private final Call call =
       new Call(cluster.file().admin(), Actions.admin("NodeInfo"), "{}".getBytes(UTF_8));
   private final Semaphore arrived = new Semaphore(0);
