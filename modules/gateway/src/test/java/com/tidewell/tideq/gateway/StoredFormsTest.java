@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -67,7 +65,7 @@ class StoredFormsTest {
     call("ListMessages", "{'QueueUrl':'jobs','MaxResults':1}");
     call("PurgeQueue", "{'QueueUrl':'jobs'}");
     call("DeleteQueue", "{'QueueUrl':'jobs'}");
-    node.shards.calls.forEach(this::describe);
+    node.shards.calls.forEach(call -> describe(call, finalized));
     lines.add(node.catalog.stamps.toString().replaceAll(", arrivedMillis=-?\\d+", ""));
 
     var recorded = Resources.readLines(Resources.getResource("stored-forms.txt"), UTF_8);
@@ -81,13 +79,12 @@ class StoredFormsTest {
     lines.add(action + " " + node.call(action, json, SDK).body());
   }
 
-  private void describe(Call<?> call) {
+  private void describe(Call<?> call, boolean isEncrypted) {
     switch (call) {
       case Call.Send send -> {
         for (var message : send.messages()) {
           var stored = message.payload();
-          var plain =
-              PayloadCipher.isEncrypted(new Decoder(stored)) ? TestNode.decrypted(stored) : stored;
+          var plain = isEncrypted ? TestNode.decrypted(stored) : stored;
           String payload = HexFormat.of().formatHex(plain.toArray());
           lines.add(message.key() + " tag " + message.tag() + " payload " + payload);
         }

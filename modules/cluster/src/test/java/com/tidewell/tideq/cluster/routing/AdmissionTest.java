@@ -126,6 +126,43 @@ class AdmissionTest {
   }
 
   @Test
+  void aFloodThatTakesFiveSecondsToStartSparesTheQuiet() {
+    var tenant = flood(2, Kind.SEND);
+    tenant.perSecond = CAPACITY / 2;
+    model.runFor(5_000);
+    tenant.perSecond = 10 * CAPACITY;
+
+    assertQuietIsShieldedAfter(5_000);
+  }
+
+  @Test
+  void aTenantsRateOfAMinuteAgoDoesNotExcuseItsFlood() {
+    var tenant = flood(2, Kind.SEND);
+    tenant.perSecond = CAPACITY * 8 / 10;
+    model.runFor(12_000);
+    tenant.perSecond = 0;
+    model.runFor(60_000);
+    tenant.perSecond = 10 * CAPACITY;
+
+    assertQuietIsShieldedAfter(5_000);
+  }
+
+  @Test
+  void aFloodThatKeepsOpeningConnectionsSlowlySparesTheQuiet() {
+    var flood = flood(2, Kind.SEND);
+    for (int round = 0; round < 4; round++) {
+      if (round == 0) model.runFor(5_000);
+      else assertQuietIsShieldedAfter(round == 1 ? 10_000 : 0);
+      for (int step = 0; step < 20; step++) {
+        flood.connections += 40;
+        model.runFor(20);
+      }
+    }
+
+    assertQuietIsShieldedAfter(0);
+  }
+
+  @Test
   void aFloodHasTheWholeClusterOnceItsNeighbourHasGone() {
     var flood = flood(2, Kind.SEND);
     model.runFor(10_000);
@@ -210,7 +247,7 @@ class AdmissionTest {
     model.measure(10);
 
     assertThat(large.refused).isZero();
-    assertThat(model.total(Stats::waitingForTurn)).isZero();
+    assertThat(model.millisInLine()).isZero();
   }
 
   /** The surviving nodes get half as many calls again, so the rate rises during the stall. */

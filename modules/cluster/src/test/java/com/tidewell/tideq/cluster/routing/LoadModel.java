@@ -100,6 +100,7 @@ final class LoadModel {
   private long pendingBytes;
   private double load;
   private double unreportedMillis;
+  private long millisInLine;
 
   LoadModel() {
     network.setWeather(new SimNetwork.Weather(50, 100, 0, 0, 0, 0));
@@ -154,6 +155,7 @@ final class LoadModel {
       host(LEADER).loop.execute(this::serve);
       simulation.runFor(1);
       reportLoad();
+      millisInLine += total(FlowControl.Stats::waitingForTurn);
     }
   }
 
@@ -162,9 +164,14 @@ final class LoadModel {
     return hosts.stream().map(host -> host.flow.stats()).mapToLong(figure).sum();
   }
 
-  /** The calls that have had to wait for credit. */
+  /** How long all calls together have waited for a turn. */
+  long millisInLine() {
+    return millisInLine;
+  }
+
+  /** Grows whenever a call waits, for credit or for a turn. */
   long waited() {
-    return total(FlowControl.Stats::waitedForCredit);
+    return total(FlowControl.Stats::waitedForCredit) + millisInLine;
   }
 
   private void serve() {
