@@ -158,7 +158,7 @@ class SlowNodeTest {
     assertThat(slowNodes()).isEmpty();
     traffic.setRate(250);
     cluster.simulation.runFor(3_000);
-    refusedInOverload = traffic.failed();
+    refusedInOverload = traffic.shed();
     assertThat(traffic.p90MillisOver(2_000)).isLessThan(2 * calmMillis);
     assertThat(terms()).isEqualTo(terms);
   }

@@ -2,9 +2,12 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
 import com.google.common.math.Quantiles;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,6 +25,7 @@ final class Traffic {
   private final List<String> received = new ArrayList<>();
   private int sent;
   private int failed;
+  private int shed;
   private boolean stopped;
   private long gapMicros = 20_000;
   private final List<Long> tookMicros = new ArrayList<>();
@@ -34,6 +38,11 @@ final class Traffic {
 
   int failed() {
     return failed;
+  }
+
+  /** Those of the failed sends that were refused for overload. */
+  int shed() {
+    return shed;
   }
 
   void setRate(int perSecond) {
@@ -68,10 +77,16 @@ final class Traffic {
                   .call(queue, queue.parts().getFirst(), cluster.sendOf(body))
                   .whenComplete((_, failure) -> {
                     if (failure == null) acknowledged.add(body);
-                    else failed++;
+                    else count(failure);
                     tookMicros.add(cluster.simulation.nowMicros() - startMicros);
                   });
         });
+  }
+
+  private void count(Throwable failure) {
+    failed++;
+    if (Throwables.getRootCause(failure) instanceof RefusedException refused
+        && refused.refusal() == Refusal.OVERLOADED) shed++;
   }
 
   void stopAndCheck() {
