@@ -41,7 +41,17 @@ One cluster met four cuts of 30 s in a row. The order counted for more than the 
 In the fourth, one follower accused a healthy leader, and the busiest node ran a marking cycle.
 
 A first return takes branches that were never taken. One node threw away 60 compiled methods in 6 s, among them those that read links and route calls, and the compiler then took 25 to 37% of a donor's only core for 3 s.
-The stall that follows makes clients dial, which later cuts are spared, since the pools have grown. A fresh cluster with every change had sends of 4.7 s on its first return, and 9.4 s at the cut itself.
+The stall that follows makes clients dial, which later cuts are spared, since the pools have grown.
+
+| Every change, at 16,800 a second | Slowest send in the cut, ms | On return, ms | Worst 5 s | Even after |
+|---|--:|--:|--:|--:|
+| A first cut, of 40 s | 9,372 | 4,653 | 65% | 12 s |
+| The same with stand-ins. A generator ran out of files, so nothing was checked. | At least 3,506 | At least 6,651 | | |
+| The same with trap limits of 0 too | 6,095 | 3,457 | 80% | 10 s |
+| A second cut of that cluster, of 15 s | 348 | 408 | 99% | 10 s |
+
+So the trap limits alone are no cure. In four of five first cuts the generator dialled 5,000 to 8,000 times in the first second, and filled its own cores. The one run before it had threads for dialling did not, so those may be part of the cause.
+A cut of five minutes was not run.
 
 ## Rebuilding a node
 | Three nodes | Held | Rate | Live p99, calm and during | Bound by |
