@@ -13,8 +13,9 @@ import com.tidewell.tideq.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -39,14 +40,16 @@ public final class TopicLedger {
   private final boolean fifo;
   private final String name;
   private final Part topic;
-  private final Set<Copy> owed = new LinkedHashSet<>();
+
+  /** With the time at which each publish began. */
+  private final Map<Copy, Long> owed = new LinkedHashMap<>();
+
   private final Set<Copy> deleted = new HashSet<>();
   private long lastKey;
 
-  /** The last message, and the time, before the survivor fell behind. */
+  /** The last message before the survivor fell behind. */
   private long lastSafeKey;
 
-  private long safeMillis;
   private boolean isTopicKept;
 
   public TopicLedger(World world, int lostShard) {
@@ -89,7 +92,6 @@ public final class TopicLedger {
     publishSome();
     deleted.addAll(take(dice.anyOf(QUEUES)));
     lastSafeKey = lastKey;
-    safeMillis = world.simulation.nowMillis();
   }
 
   /** Says whether the survivor's stream hears of these calls. */
@@ -104,9 +106,12 @@ public final class TopicLedger {
   }
 
   public void disksAreLost() {
-    if (!isTopicKept || world.simulation.nowMillis() - safeMillis > KEPT_MILLIS)
-      owed.removeIf(copy -> copy.key > lastSafeKey);
-    world.trace.count("copies owed through a loss", owed.size());
+    long keptFromMillis = isTopicKept ? world.simulation.nowMillis() - KEPT_MILLIS : Long.MAX_VALUE;
+    owed.entrySet()
+        .removeIf(each -> each.getKey().key > lastSafeKey && each.getValue() < keptFromMillis);
+    world.trace.count(
+        "copies owed through a loss",
+        owed.keySet().stream().filter(copy -> copy.key > lastSafeKey).count());
   }
 
   /** For a cluster that has recovered. */
@@ -134,6 +139,8 @@ public final class TopicLedger {
   private void publishSome() {
     for (int left = dice.between(5, 30); left > 0; left--) {
       var letter = Letter.write(++lastKey, Letter.newDedupKey(dice), fifo ? 1 : 0, 0, dice);
+      QUEUES.forEach(
+          queue -> owed.put(new Copy(queue, letter.key()), world.simulation.nowMillis()));
       world.demand(
           "a topic serves",
           Workload.PATIENCE_MILLIS,
@@ -146,7 +153,6 @@ public final class TopicLedger {
                           (via, route) -> TestTopic.publish(via, route, List.of(letter)),
                           done))
                   .ok());
-      QUEUES.forEach(queue -> owed.add(new Copy(queue, letter.key())));
     }
   }
 
