@@ -42,7 +42,7 @@ A move writes three records in its source for each message. At three copies a pu
 - **One cursor** would make a new leader send again all that is unsettled, which is most when a node is down. So there are two, sent and settled.
 - **Asking about every copy,** as moves do, needs those lists again. The cursor keeps one index of the queue's log, and is settled once every replica has that much.
 - **A row in the inbox for every copy,** as moves have, was built first, and [cost too much](topic-costs.md).
-- **Waiting for every replica without limit** would keep all that is published while one is away and any copy is unread: 20 MB/s at 5,000 publishes a second. After 150 to 300 s a majority is enough, as for a send.
+- **Waiting for every replica without limit** would keep all that is published while one is away: 20 MB/s at 5,000 publishes a second. After 150 to 300 s a majority is enough, as for a send.
 
 What a cursor gives up is each copy's place in its queue. If a loss takes a copy from the queue's stream while its state store knows of its lease or its deletion, a move is matched with that record, and a copy is not.
 It comes again, and the log and a counter say so.
@@ -52,5 +52,8 @@ It comes again, and the log and a counter say so.
 The history checker files each message that a queue may get as a send of unknown outcome, so its old rules find repeats and strays. One new rule finds a copy that is missing or out of order.
 The first 600 seeds with topics passed at once, which says little until the checks are seen to fail. Hence the planted bugs whose names begin with `topic-`.
 Seed 5,000,020 then failed: the cursors' key lay in a range that a newer step of recovery reads as notes of its own, and the node stopped.
+
+The planted bug `topic-ignores-a-loss` was caught by one seed in 100, and later by none. The simulator excused a lost copy once the episode was 150 s old, which it nearly always was.
+It now goes by each copy's own age, and 6 seeds in 100 catch the bug.
 
 The first run of `bin/faults topics` failed with no violation: its nodes had idle priority under a load of 105 on 32 cores, their loops stood still for up to 5.6 s, and one had not started after 90 s.
