@@ -32,6 +32,22 @@ The limit of 27 s had been chosen on four cores. It is now 80 s divided by the c
 
 Not built: a lower priority for the compiler. It would spare a warm node's loop, but keep a cold and saturated one slow for longer.
 
+## Nine nodes again
+
+These builds also had a bounded share for handshakes. Each figure is one run's slowest call through healthy nodes, in ms. Calm seconds had 40 to 524.
+
+| Case | Target | Before | After | Its return |
+|---|--:|--:|---|---|
+| Kill | 250 | 2,294 | **3,965, 2,146** | 10,420 (the kill's backlog), 118 |
+| Kill, with no idle polls | 250 | | **295, 606** | 7,078, 367 |
+| Pause | 600 | 264 | 279 | 432 |
+| Power cut | 600 | | 283 | 1,679 |
+| Restart: of two nodes before, and one after | 100 | 6,160, and 150 failed attempts | **354,** and none | |
+| A zone's cut, for 10 s | 1,000 | 1,679 | **6,128** | 4,145 |
+
+So what is left of a kill is mostly its clients' dialling. In the worst run, calls to all nodes fell to a tenth as the idle generators met their 3,300 failures, while the nodes' CPU use mostly fell. The main generator, on the same four cores, then dialled 11,000 times.
+We could not tell how much of that clients with machines of their own would see. The return of 7,078 ms was such a storm too, 26 s after the start, and we do not know what set it off. The zone's and the power cut's figures were not traced.
+
 ## The retry storm
 
 `bin/faults retry-storm` on 12 cores acknowledged its first resend after 4.8 s and its last after 11.8, against a target of 4. The stream had one election. `perf` showed where the cores went meanwhile:
