@@ -462,6 +462,15 @@ Nobody but their author has judged these changes yet.
 | `lateAttemptOfANamedReceiveWithNoIdClaimsNothing` | It was expected to fail, and demanded [the impossible](bug-named-receive-has-no-order.md). | Its successor demands the remedy. |
 | `RetriedReceivesTest` | It tested the merging of lists that are gone. | Deleted. |
 
+## Two tests that a fix outdated
+
+| Test | Why it failed | Now |
+|---|---|---|
+| `PeerTest` | It demanded a gap from a new process's late first frame, which [is now dropped](bug-late-first-frame-makes-a-gap.md). | It demands the drop, and a gap from a frame that is ahead. The known process's frames must cause neither. |
+| `SilentCatalogTest`, under a stale route | The node now borrows a route from the queue's leader, so no call waited. | Borrowing is cut off too. The assertions are unchanged. |
+
+Both were changed by someone other than the author of the fixes.
+
 ## The tests of pacing
 
 `PacingTest` became `AdmissionTest` when [pacing was removed](admission.md). Its limits on latency and refusals are unchanged, and a flood must now keep 95% of the model's capacity, where it had to keep 25%.

@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,8 @@ class SilentCatalogTest {
             .orElseThrow();
     cluster.simulation.runFor(5_000);
     for (int replica : catalog) cluster.network.cut(replica, via);
+    // Or the queue's leader would lend it the new route.
+    cluster.starvePort(via, Ports.CATALOG);
     cluster.on(
         catalog.getFirst(),
         node -> node.directory().update(ACCOUNT, stale.name(), _ -> TestCluster.settings(5)));

@@ -19,12 +19,17 @@ class PeerTest {
       var clock = two.group.clusterClock();
       long longAgo = one.group.clusterClock().nowMillis() - 600_000;
       var late = new ClusterClock.Reading(Long.MAX_VALUE, 0, 0, longAgo, longAgo, 0);
+      // No delay explains a time of day that is ahead, so such a frame is never dropped.
+      long soon = clock.reading().wallMillis() + 600_000;
+      var ahead = new ClusterClock.Reading(Long.MAX_VALUE, 0, 0, longAgo, soon, 0);
       long before = clock.disagreementMillis();
 
-      clock.hear(two.mesh.peer(1).clockOf(process), late);
+      assertThat(clock.hear(two.mesh.peer(1).clockOf(process), late)).isTrue();
+      assertThat(clock.hear(two.mesh.peer(1).clockOf(process), ahead)).isTrue();
       assertThat(clock.disagreementMillis()).isEqualTo(before);
 
-      clock.hear(two.mesh.peer(1).clockOf(process + 1), late);
+      assertThat(clock.hear(two.mesh.peer(1).clockOf(process + 1), late)).isFalse();
+      assertThat(clock.hear(two.mesh.peer(1).clockOf(process + 1), ahead)).isTrue();
       assertThat(clock.disagreementMillis()).isGreaterThan(before);
     }
   }
