@@ -36,8 +36,7 @@ final class Changes {
   PackedRows takeRoomier(PackedRows spare) {
     if (spare.capacityBytes() <= rows.capacityBytes()) return spare;
     var former = rows;
-    spare.clear();
-    spare.addAll(former, _ -> true);
+    spare.copyFrom(former);
     rows = spare;
     return former;
   }
@@ -46,7 +45,7 @@ final class Changes {
   Changes frozenCopy() {
     var copy = new Changes(group);
     copy.clearedTables.or(clearedTables);
-    copy.rows.addAll(rows, _ -> true);
+    copy.rows.copyFrom(rows);
     copy.rows.sort();
     return copy;
   }

@@ -33,11 +33,11 @@ final class PackedRows {
   /** Three numbers for each row: where it starts, its key's length, and its value's or DELETED. */
   private final IntArrayList places = new IntArrayList();
 
-  /** Open addressing, at most half full. It holds a row's number plus 1. */
-  private int[] slots = new int[16];
+  /** Open addressing, at most half full. A slot has the key's hash in its high half, so that neither a miss nor growing reads any key, and in its low half the row's number plus 1. */
+  private long[] slots = new long[16];
 
   /** Tenants choose some keys, and must not be able to make them collide. */
-  private final long seed = System.identityHashCode(this);
+  private long seed = System.identityHashCode(this);
 
   /** The first rows, by key. */
   private final IntArrayList order = new IntArrayList();
@@ -69,15 +69,16 @@ final class PackedRows {
     int start = bytes.size();
     int keyBytes = key.remaining();
     int valueBytes = value == null ? DELETED : value.remaining();
-    int slot = slotOf(key.array(), key.position(), keyBytes);
+    int hash = hash(key.array(), key.position(), keyBytes);
+    int slot = slotOf(hash, key.array(), key.position(), keyBytes);
     bytes.raw(key, keyBytes);
     if (value != null) bytes.raw(value, valueBytes);
-    int row = slots[slot] - 1;
+    int row = (int) slots[slot] - 1;
     if (row == NO_ROW) {
       places.add(start);
       places.add(keyBytes);
       places.add(valueBytes);
-      slots[slot] = count();
+      slots[slot] = (long) hash << Integer.SIZE | count();
       if (2 * count() > slots.length) growSlots();
     } else {
       replacedBytes += bytesOf(row);
@@ -85,6 +86,18 @@ final class PackedRows {
       places.set(3 * row + 2, valueBytes);
       if (replacedBytes > bytes.size() / 2 + SPARE_BYTES) compact();
     }
+  }
+
+  /** Replaces all rows with the other's, array by array. */
+  void copyFrom(PackedRows other) {
+    clear();
+    seed = other.seed;
+    bytes.raw(other.bytes.array(), 0, other.bytes.size());
+    places.addAll(other.places);
+    order.addAll(other.order);
+    replacedBytes = other.replacedBytes;
+    if (slots.length < other.slots.length) slots = other.slots.clone();
+    else addSlots(other.slots);
   }
 
   void addAll(PackedRows other, Predicate<Bytes> wantsKey) {
@@ -97,7 +110,8 @@ final class PackedRows {
   }
 
   int find(Bytes key) {
-    return slots[slotOf(key.array(), key.offset(), key.length())] - 1;
+    int hash = hash(key.array(), key.offset(), key.length());
+    return (int) slots[slotOf(hash, key.array(), key.offset(), key.length())] - 1;
   }
 
   /** In order, from {@code from} up to but not including {@code to}. Add no key meanwhile. */
@@ -178,20 +192,38 @@ final class PackedRows {
     return low;
   }
 
-  /** The key's slot, or the empty one that it would get. */
-  private int slotOf(byte[] key, int offset, int length) {
+  private int hash(byte[] key, int offset, int length) {
     long hash = seed;
     for (int i = offset; i < offset + length; i++) hash = HashCommon.mix(hash ^ (key[i] & 0xFF));
-    int slot = (int) hash & (slots.length - 1);
-    while (slots[slot] != 0 && compare(slots[slot] - 1, key, offset, length) != 0)
+    return (int) hash;
+  }
+
+  /** The key's slot, or the empty one that it would get. */
+  private int slotOf(int hash, byte[] key, int offset, int length) {
+    int slot = hash & (slots.length - 1);
+    while (slots[slot] != 0
+        && (hashIn(slots[slot]) != hash || compare((int) slots[slot] - 1, key, offset, length) != 0))
       slot = (slot + 1) & (slots.length - 1);
     return slot;
   }
 
+  private static int hashIn(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+
   private void growSlots() {
-    slots = new int[2 * slots.length];
-    for (int row = 0; row < count(); row++)
-      slots[slotOf(bytes.array(), startOf(row), keyBytes(row))] = row + 1;
+    long[] former = slots;
+    slots = new long[2 * slots.length];
+    addSlots(former);
+  }
+
+  private void addSlots(long[] others) {
+    for (long content : others) {
+      if (content == 0) continue;
+      int slot = hashIn(content) & (slots.length - 1);
+      while (slots[slot] != 0) slot = (slot + 1) & (slots.length - 1);
+      slots[slot] = content;
+    }
   }
 
   /** Checkpoints can be held up for long, while the same pages are written again and again. */

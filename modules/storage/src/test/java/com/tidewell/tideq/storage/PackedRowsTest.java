@@ -18,6 +18,7 @@ class PackedRowsTest {
   void behavesAsASortedMapAndKeepsNoPileOfOldValues(int putsPerScan) {
     var random = new SplittableRandom(putsPerScan);
     var rows = new PackedRows();
+    var spare = new PackedRows();
     var model = new TreeMap<Bytes, Bytes>();
     for (int step = 1; step <= 30_000; step++) {
       var key = anyKey(random);
@@ -25,6 +26,13 @@ class PackedRowsTest {
           random.nextInt(5) == 0 ? null : Bytes.utf8(("v" + step).repeat(random.nextInt(40)));
       rows.put(new Decoder(key), value == null ? null : new Decoder(value));
       model.put(key, value);
+
+      if (step % 777 == 0) {
+        var former = rows;
+        spare.copyFrom(former);
+        rows = spare;
+        spare = former;
+      }
 
       var probe = anyKey(random);
       int row = rows.find(probe);
