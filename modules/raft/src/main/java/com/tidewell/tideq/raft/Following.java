@@ -21,7 +21,7 @@ final class Following {
 
   private long leaderCommit;
 
-  /** Entries up to here are applied as soon as they are in this log. */
+  /** Entries up to here are applied as soon as they are committed and in this log. */
   private long dueIndex;
 
   private long round;
@@ -88,6 +88,8 @@ final class Following {
       if (holds(entry.index, entry.term)) {
         group.scratch.entryArrays.giveBack(entry.encoded());
       } else {
+        if (entry.kind == Entry.Kind.COMMAND && core.machine.isHeavy(entry.command()))
+          dueIndex = Math.max(dueIndex, entry.index);
         log.append(entry);
         wrote = true;
       }

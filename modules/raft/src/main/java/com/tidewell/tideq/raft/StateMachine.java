@@ -36,6 +36,11 @@ public interface StateMachine<W extends Waiter> {
     return 0;
   }
 
+  /** Whether it may take far longer to apply than its size tells, so that none should pile up. */
+  default boolean isHeavy(Decoder command) {
+    return false;
+  }
+
   /** Applies the start of an epoch, which comes before any command of its term. */
   default void begin(Epoch epoch) {}
 

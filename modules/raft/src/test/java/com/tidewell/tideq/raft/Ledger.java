@@ -24,6 +24,7 @@ final class Ledger implements StateMachine<Outcomes<Integer>> {
   final Replica<Outcomes<Integer>> replica;
   int snapshots;
   boolean runsLeases;
+  boolean commandsAreHeavy;
   long prepareMillis = 20;
 
   private final Observer observer;
@@ -67,6 +68,11 @@ final class Ledger implements StateMachine<Outcomes<Integer>> {
   /** Changes a page behind the log's back, as a bug in a machine would. */
   void tamper() {
     pages.put(key(0), command(-1, 0).toBytes());
+  }
+
+  @Override
+  public boolean isHeavy(Decoder command) {
+    return commandsAreHeavy;
   }
 
   @Override

@@ -78,6 +78,18 @@ class ScriptedPeersTest {
   }
 
   @Story
+  void followerLetsNoHeavyEntriesPileUp(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.ledger.commandsAreHeavy = true;
+    puppets.say(2, append(1, 0, 0, 0, 1));
+    assertThat(puppets.ledger.values).isEmpty();
+
+    puppets.say(2, append(1, 1, 1, 1, 2));
+
+    assertThat(puppets.ledger.values).hasSize(1);
+  }
+
+  @Story
   void newRoundIsAnsweredAtOnceAndRepeatsOnlyOnceATick(long seed) {
     var puppets = new Puppets(seed);
     puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE, List.of()));

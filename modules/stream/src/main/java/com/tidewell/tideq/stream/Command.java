@@ -263,6 +263,10 @@ sealed interface Command extends Encodable
     return true;
   }
 
+  static boolean isRelease(Decoder in) {
+    return in.remaining() > 0 && in.choice(Kind.ALL) == Kind.RELEASE;
+  }
+
   private static void encodeRange(Encoder out, Range range) {
     out.number(range.subject()).number(range.first()).number(range.last() - range.first());
   }

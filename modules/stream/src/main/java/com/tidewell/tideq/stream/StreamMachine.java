@@ -74,6 +74,11 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   }
 
   @Override
+  public boolean isHeavy(Decoder command) {
+    return Command.isRelease(command);
+  }
+
+  @Override
   public long prefetch(Upcoming commands) {
     return context.state().prefetcher().appends(commands, append, listeners);
   }
