@@ -105,6 +105,13 @@ final class DedupTable {
         scopedLow(Use.APPEND, append.subject, append.keyLow));
   }
 
+  /** The second place at which {@link #addIfSurelyNew} looks, unless the append has no tag. */
+  static long requestHashOf(Append append) {
+    return hash(
+        scopedHigh(append.subject, append.keyHigh),
+        lowOfRequest(scopedLow(Use.APPEND, append.subject, append.keyLow), append.attempt));
+  }
+
   /** See {@link Prefetcher}. */
   long prefetch(long[] hashes, int from, int count) {
     long sum = 0;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.raft.Upcoming;
 import java.util.List;
 
@@ -23,14 +24,17 @@ final class Prefetcher {
     long[] subjects = commands.work();
     int hashesFrom = Upcoming.MAX_COMMANDS;
     int count = 0;
+    int hashes = 0;
     for (int i = 0; i < commands.count(); i++) {
       if (!Command.decodeIfAppend(commands.command(i), append)) continue;
-      subjects[count] = append.subject;
-      subjects[hashesFrom + count++] = DedupTable.hashOf(append);
+      subjects[count++] = append.subject;
+      subjects[hashesFrom + hashes++] = DedupTable.hashOf(append);
+      if (append.attempt != AttemptTag.ANY)
+        subjects[hashesFrom + hashes++] = DedupTable.requestHashOf(append);
     }
     append.forgetBody();
     if (count == 0) return 0;
-    long sum = dedup.prefetch(subjects, hashesFrom, count);
+    long sum = dedup.prefetch(subjects, hashesFrom, hashes);
     for (int i = 0; i < count; i++) sum += row(subjects[i]);
     for (int i = 0; i < listeners.size(); i++) sum += listeners.get(i).prefetch(subjects, count);
     for (int i = 0; i < count; i++) sum += lastPages(subjects[i]);
