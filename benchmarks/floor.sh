@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The send latency that this machine's wake-ups and syncs allow at 10,000 messages a second, without Tideq.
-# usage: benchmarks/floor.sh [MB a second to read meanwhile]     a cold drain reads 430
+# usage: benchmarks/floor.sh [MB a second to read meanwhile]     draining 105,000 messages a second reads 430
 set -euo pipefail
 source "$(dirname "$0")/../bin/lib/common.sh"
 

@@ -60,6 +60,14 @@ public final class DataDirectory {
     return found;
   }
 
+  /** Safe while the node runs. Only these files leave the cache. */
+  public void dropFromPageCache() throws IOException {
+    for (Path file : filesIn(dir)) {
+      // It fails for a file that the node has freed meanwhile.
+      new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0").start().onExit().join();
+    }
+  }
+
   public void wipe() throws IOException {
     report.say("wipe %s", dir);
     MoreFiles.deleteDirectoryContents(dir, RecursiveDeleteOption.ALLOW_INSECURE);
