@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * of filling one, its allocation is cheap.
  */
 public final class ArrayPool {
-  /** A frame that is nearly full, and then takes a whole run of entries, still fits. */
-  public static final int MAX_POOLED_BYTES = 512 << 10;
+  public static final int MAX_POOLED_BYTES = 256 << 10;
 
   private static final int MIN_BYTES = 128;
   private static final int MIN_FINE_BYTES = 2 << 10;
