@@ -129,6 +129,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Staging the turn](staging-the-turn.md)
 - [Catch-up and cleanup as background work](background-work.md)
 - [The garbage collector](garbage-collector.md)
+- [What is left in the tail](what-is-left-in-the-tail.md)
+- [Room for a hot shard](room-for-a-hot-shard.md)
 - [Warming a returning node up](warming-up.md)
 - [Packets between nodes](packets-between-nodes.md), overtaken by [Threads that follow load](threads-that-follow-load.md)
 - [One busy queue](one-busy-queue.md), overtaken by [Threads that follow load](threads-that-follow-load.md)

@@ -62,3 +62,19 @@ A restart then replays up to 512 MiB, as it already did at the peak.
 
 At 8,000 messages a second on 8 cores, CPU a message was 467 µs against 473 and 479 on one machine, and 471 and 492 against 499 on a noisier one: about 2%.
 We also hoped for a shorter tail, since one long run had its slow seconds at checkpoints. These runs did not show that. A second's send p99 was 5 to 10 ms either way.
+
+## Spread out
+
+Each cut used to queue the next as a foreground task. A round is about 50 ms of loop work, a call waits for several turns, and so sends took 75 to 130 ms while it lasted.
+Replicas write the same bytes, so they did this together.
+
+Cuts now run in the background, up to 25 ms apart, and within half of the time that the last interval took. The gaps go as soon as anything waits: a caller, a short disk, or the next
+checkpoint. The log or time between checkpoints varies by a quarter at random. So a restart may replay a quarter more, and up to 25 ms of log for each group besides.
+
+| Trial | Together | Spread |
+|---|---|---|
+| A prototype with gaps of 15 ms; 26,000 a second on two threads a node. p99 of a checkpoint's worst tenth of a second, ms | 69, 55, 41, 24 | 32, 25, 18, 20 |
+| This code, switched every 15 s in one cluster; 17,000 a second on three threads a node, which were 65% busy. Send p99, ms | 12.3, 12.3 | 14.3, 13.8 |
+
+So it helps full threads, and **did nothing for threads with time to spare**. In the second trial the machine was shared, and the slowest moments had [other causes](what-is-left-in-the-tail.md).
+A cut took 0.9 ms at the median and 7 at most, so splitting one was not worth building.

@@ -101,3 +101,18 @@ At 8,000 a second Shenandoah's user time was 6% higher, in one pair on two machi
 So the goal of no pause over 2 ms is **missed by default**. It would cost CPU, which comes first, and a JDK without Shenandoah would refuse to start.
 
 Also tried, in two runs each, with no gain: huge pages for `malloc`, and no tiered compilation. Less inlining halved the compiler's time and left the speed alone.
+
+## Touching the heap first, again
+
+On a host that was slow to provide memory, `-XX:+AlwaysPreTouch` had cut a run's longest pause from 74 to 123 ms to 25 to 51. It would replace `HeapWarmer`, but make every idle
+node 2 GB large and every restart slower. So we gave the three nodes of one cluster different flags. They share its noise, and do the same work: 17,000 messages a second for 135 s.
+
+| Node | A pause every | Median, ms | Longest, ms |
+|---|--:|--:|--:|
+| As it is, with `HeapWarmer` | 14 s | 12 | 24 |
+| The heap touched first | 17 s | 12 | 24 |
+| A young generation of 48 MB, not 256 | 3 s | 8 | 22 |
+
+Neither was kept. This host's memory had long been in use, so the first result may still hold on a fresh one. The small young generation stops the node for three times as long in all.
+
+A tenth of the garbage was boxed arguments of `Invariant.check` and copies of `Member`, which are gone. A sixth is the slices that Netty's TLS makes for links.

@@ -46,6 +46,26 @@ for the same floor and do not keep beating each other's swaps.
 - A failed retirement was noted for later, but no visit was planned. Any visit that writes now plans
   another.
 
+## Why a purge slowed its neighbours
+
+A purge of 20 million messages nearly tripled the p99 of 2,000 other queues. We expected the pace to be too high. But a round of 4,096 takes a replica only 1.1 ms, half of it
+reading pages from RocksDB. Joining a profile to the turns that took over 5 ms showed two other causes.
+
+| Cause | Seen as | Cure |
+|---|---|---|
+| A follower gathers committed entries until it has a run of them, or a heartbeat comes. A release is a few bytes, so ten rounds were applied at once. | A turn of 11 to 13 ms on each follower, ten times a second | The machine calls a release *heavy*, and those are not gathered. |
+| A purge deletes some 200,000 pages between checkpoints. Their table hashed every key again when it grew, and when a cut copied it. | Single turns of 79 to 98 ms | Each slot keeps its hash, for 8 to 16 more bytes a row. |
+
+Three nodes on 10 cores of a shared machine, with data in memory and 4,000 messages a second beside the purge. One run each; the last two are of one purge.
+
+| | Send p99 before the purge, ms | During it: p99 | p99.9 |
+|---|--:|--:|--:|
+| As it was, 7 million | 14.3 | 25.6 | 98 |
+| Hashes kept, 9 million | 12.3 | 21.5 | 29 |
+| Releases not gathered, too | 12.3 | 15.4 | 20 |
+
+The median still rises, from 3.2 to 4.9 ms. A slower pace was not needed, and would keep a full disk full for longer.
+
 ## Not measured
 
 The pace (4,096 messages a round, 10 ms between rounds when behind) was chosen by arithmetic: it is

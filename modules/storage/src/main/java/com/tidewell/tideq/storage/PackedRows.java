@@ -33,7 +33,10 @@ final class PackedRows {
   /** Three numbers for each row: where it starts, its key's length, and its value's or DELETED. */
   private final IntArrayList places = new IntArrayList();
 
-  /** Open addressing, at most half full. A slot has the key's hash in its high half, so that neither a miss nor growing reads any key, and in its low half the row's number plus 1. */
+  /**
+   * Open addressing, at most half full. A slot has the key's hash in its high half, so that neither
+   * a miss nor growing reads any key, and in its low half the row's number plus 1.
+   */
   private long[] slots = new long[16];
 
   /** Tenants choose some keys, and must not be able to make them collide. */
@@ -202,7 +205,8 @@ final class PackedRows {
   private int slotOf(int hash, byte[] key, int offset, int length) {
     int slot = hash & (slots.length - 1);
     while (slots[slot] != 0
-        && (hashIn(slots[slot]) != hash || compare((int) slots[slot] - 1, key, offset, length) != 0))
+        && (hashIn(slots[slot]) != hash
+            || compare((int) slots[slot] - 1, key, offset, length) != 0))
       slot = (slot + 1) & (slots.length - 1);
     return slot;
   }

@@ -28,10 +28,14 @@ abstract class Backlog implements Case {
     Latencies calls = during.healthyCalls();
     findings.atMost("p99", calls.p99Millis(), mostTimes * before.p99Millis());
     findings.note(
-        "p50 from %.1f to %.1f, slowest %.0f", before.p50Millis(), calls.p50Millis(), calls.maxMillis());
+        "p50 from %.1f to %.1f, slowest %.0f",
+        before.p50Millis(), calls.p50Millis(), calls.maxMillis());
   }
 
-  @Command(name = "cold", showDefaultValues = true, description = "A backlog is drained from the disk.")
+  @Command(
+      name = "cold",
+      showDefaultValues = true,
+      description = "A backlog is drained from the disk.")
   static final class Cold extends Backlog {
     @Option(names = "--messages", description = "The backlog, of 4 KB each, on 1,000 queues.")
     int messages = 1_000_000;
@@ -49,7 +53,8 @@ abstract class Backlog implements Case {
       fill(stage);
       for (NodeProcess node : stage.cluster.nodes()) node.data().dropFromPageCache();
       var trial = Trial.start(stage, List.of(), "");
-      var drain = generate(stage, "--mode=drain --window=2048 --rate=%d %s".formatted(rate, contents()));
+      var drain =
+          generate(stage, "--mode=drain --window=2048 --rate=%d %s".formatted(rate, contents()));
       drain.awaitStart();
       long startMillis = System.currentTimeMillis();
       drain.await();
@@ -88,7 +93,10 @@ abstract class Backlog implements Case {
     }
   }
 
-  @Command(name = "sweep", showDefaultValues = true, description = "The records of deleted messages are retired.")
+  @Command(
+      name = "sweep",
+      showDefaultValues = true,
+      description = "The records of deleted messages are retired.")
   static final class Sweep extends Backlog {
     /** Records are retired this long after their deletes. */
     private static final int KEPT_MILLIS = 300_000;
