@@ -61,3 +61,8 @@ A scratch build then noted each slow sync, and where a loop was whenever a task 
 
 Not tried: reading index pages ahead on a worker, and freeing segments more slowly than the drain empties them. Another run on that host
 drained only 94,072 a second, and took the p99 from 6.4 to 39 ms.
+
+## At a moderate rate
+
+The script gave way to the case `cold` of `bin/stress`. In one run on three nodes of three cores, 2 ms apart, it drained 500,000 messages at 19,900 a second beside 4,000 live ones.
+Their p99 went from 17.4 to 18.4 ms. Nothing in the drain had changed: the rate is a fifth of the one above, and the calm p99 four times as long.

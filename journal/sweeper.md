@@ -66,6 +66,9 @@ Three nodes on 10 cores of a shared machine, with data in memory and 4,000 messa
 
 The median still rises, from 3.2 to 4.9 ms. A slower pace was not needed, and would keep a full disk full for longer.
 
+At full size and on the disk, one run of `bin/stress --nodes 3 --rate 4000 --queues 2000 --polls 0 --set memoryMb=4096 purge` took the p99 from 14.9 to 20.5 ms in the 35 s that it watched.
+Two of those seconds had a p99 of 61 and 70 ms, which was not traced.
+
 ## Not measured
 
 The pace (4,096 messages a round, 10 ms between rounds when behind) was chosen by arithmetic: it is

@@ -118,7 +118,7 @@ abstract class Backlog implements Case {
       generate(stage, "--mode=drain " + contents()).await();
       long lastDueMillis = System.currentTimeMillis() + KEPT_MILLIS;
       var trial = Trial.start(stage, List.of(), "");
-      Wait.millis((int) (lastDueMillis - System.currentTimeMillis()));
+      Wait.millis(lastDueMillis - System.currentTimeMillis());
 
       judge(findings, calm, trial.finish().troubled().from(firstDueMillis), 1.5);
     }
