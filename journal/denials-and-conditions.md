@@ -18,3 +18,8 @@ The policy that CDK's `enforceSSL` writes was refused, and so were those that Ma
 | The identity's ARN | A user for each key; the account's root | The root. Plans put that ARN into `Principal`, where a user would be refused. |
 
 0.2.0 reads no policy for an owner's call, so it would pass over a denial. Everything but a plain grant therefore waits for `upgrade finalize`.
+
+## An independent check
+
+In [the recorded fault runs](topics.md#an-independent-check), denials and grants were set and lifted all the while. None of 5,852 messages was taken against its policy, and none of 3,678 was refused against it.
+Twenty policies for another tenant's topic, written in the usual ways, each admitted or barred it rightly. The page's example refuses plain calls, and its owner can lift it. Its TLS half was not tried.

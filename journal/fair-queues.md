@@ -43,3 +43,8 @@ The disk was saturated by other work, so rates varied threefold, and only large 
 | Draining it | 88, 84 | 153, 147 |
 
 The drain was not profiled. It works at up to 130 places in the backlog at once, where a plain one works at one.
+
+## An independent check
+
+In [the recorded fault runs](topics.md#an-independent-check), a fair queue with some 400 groups lost and repeated none of 13,453 acknowledged messages. The page's example works as written.
+Behind three noisy groups of 2,000 each, a quiet message came in the 12th receive of one message, the next in the 2nd, and one more in the 2nd after all nodes were killed.

@@ -54,3 +54,11 @@ A million due at once that lie scattered among many others. Each page with one o
 A build with this and [fair queues](fair-queues.md) ran beside one with neither, both at once on a crowded machine, with plain messages of 512 bytes. In eight pairs its CPU for a message
 differed by +1, +2, +4, −19, +3, −3, +8 and +11%. Two alternating pairs at saturation gave +20% and 0%, while the older build's own runs differed by 50%.
 In a profile, the new code is on the stack in 10 of 1,783 samples of Java code, and part of that replaces older code. A quiet machine has yet to settle it.
+
+## An independent check
+
+A model that wrote none of this sent 900 messages with boto3 to three real nodes, with delays from 5 minutes to 14 days. The queues were plain, fair, wide, purged halfway, and of 90 s retention.
+Then came 30 faults: kills of one, two and all nodes, pauses, cuts, wipes, stalled disks and six jumps of a wall clock.
+
+All 515 with delays of 901 to 915 s came once, with their IDs. None was early, no purged one came, and 1,258 counts of delayed messages were within their bounds.
+They were 6.4 to 6.6 s late, on a crowded machine. The one outage of all nodes took 8 s from the kill to full health, so this run cannot show the second that is promised otherwise.

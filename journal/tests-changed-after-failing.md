@@ -450,11 +450,12 @@ A second reader, a model, found it as strict: the flood and every other assertio
 ## A recorded tag that fair queues changed
 
 `StoredFormsTest` failed on one line: a standard queue's message now has its group in its tag, [once the cluster is finalized](fair-queues.md).
-The recording is untouched. The test now runs twice: against all of it on a cluster that is not finalized, and with that one tag changed on a current one. Nobody but its author has judged the change yet.
+The recording is untouched. The test now runs twice: against all of it on a cluster that is not finalized, and with that one tag changed on a current one.
+A second reader, a model, found the tags as strict: one line differs, by a hash that the recording already has for the FIFO queue. But it had come to accept a payload whether or not it was encrypted. It now demands encryption exactly when finalized.
 
 ## Late receives
 
-Nobody but their author has judged these changes yet.
+A second reader, a model, found the first as strict, since each assertion is still an equality, and the third rightly gone: two tests of its purpose now pass, one with 100,000 retries. The second demands less than before, and so is a limit and not a fix.
 
 | Change | Why | Now |
 |---|---|---|
@@ -475,20 +476,23 @@ Both were changed by someone other than the author of the fixes.
 
 `PacingTest` became `AdmissionTest` when [pacing was removed](admission.md). Its limits on latency and refusals are unchanged, and a flood must now keep 95% of the model's capacity, where it had to keep 25%.
 Five tests of the pacer's own rules are gone: two of the usual rate, and one each of the flood ratio, the five minutes and the reprieve. So are the assertions that pacing had begun, and a burst that lasted until then now lasts 3 s.
-`LoadModel`'s engine was a queue beside the loop, and now costs the loop its time, as a real one does. Its count of calls that waited is now of credit alone. Nobody but its author has judged the change yet.
+`LoadModel`'s engine was a queue beside the loop, and now costs the loop its time, as a real one does. Its count of calls that waited is now of credit alone.
+A second reader, a model, found it weaker. Every "nothing waits" was blind to a wait for a turn, and one count over a run had become a gauge read at its end. Three of the five deleted tests demanded only that a quiet tenant be spared.
+The model now adds up the calls in line each millisecond, and those three tests are back. All pass.
 
 ## A seed that destroyed every copy
 
 Seed 3000050 failed with "every message is delivered" once the recall's new call had changed its timing. Between two losses it flipped bits in five bodies on nodes 3 and 4, and then wiped nodes 1 and 3.
 No good copy was left, so the test was wrong. It now has the nodes check and repair their bodies before each such loss, and demands three good copies. Applied only after those flips, that made the same history pass.
-Nobody but its author has judged the change yet.
+A second reader, a model, found it as strict: it removes no assertion, and adds one. Rot and two wipes together are outside the fault model. The price is that this phase no longer meets a survivor with hidden rot.
 
 ## An overload that allowed no refusal
 
 `SlowNodeTest.moreWorkThanTheNodesCanDoMovesNoLeadAndMarksNobody` demanded that no send fail, and arrived beside the rule that refuses a call after a second in line.
 It now allows refusals until 3 s after the overload, and none later. The class's other tests still allow none.
+A second reader, a model, found that it excused a failure of any kind. It now excuses only `OVERLOADED`, and passes. Their number has no bound.
 
 ## An overworked thread's clients
 
 `AcceptorTest.anOverworkedThreadGetsNoConnections` used two like threads, between which clients are no longer shifted. It now has a node's own two pools, and first waits until all clients are on the shards' thread. Its assertions and its time limit are unchanged.
-Nobody but its author has judged the change yet.
+A second reader, a model, found it as strict: the new wait shows that the thread would get the clients if it were not overworked.

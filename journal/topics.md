@@ -57,3 +57,32 @@ The planted bug `topic-ignores-a-loss` was caught by one seed in 100, and later 
 It now goes by each copy's own age, and 6 seeds in 100 catch the bug.
 
 The first run of `bin/faults topics` failed with no violation: its nodes had idle priority under a load of 105 on 32 cores, their loops stood still for up to 5.6 s, and one had not started after 90 s.
+
+## An independent check
+
+A model that wrote none of this drove real processes with boto3, and judged the record with a checker that shares no code with the project's. Each attempt went to a random node, and 8% of the first two attempts' good answers were dropped, so that the SDK retried.
+Meanwhile subscriptions, filters and policies changed, and queues and topics were deleted and made again. One subscriber stayed deleted, and another tenant's was over its quota.
+
+Three runs, on three and five nodes, had 37 faults: kills of one, two and all nodes, pauses, cuts, wipes, a rollback, a drain, a stalled disk and a jump of the clock. Their 91,924 attempts broke no rule.
+
+| Rule | Cases |
+|---|--:|
+| A matching subscriber gets an acknowledged publish | 74,783 |
+| No queue gets a message twice | 126,767 |
+| Nothing comes that is filtered out | 83,350 |
+| Nothing comes that was published while unsubscribed | 6,625 |
+| A retried publish or send has one ID | 4,832 |
+
+It also checked FIFO order, bodies, receipts, delays, redrive policies, and that a refusal did nothing. A doctored record failed by loss, repeat, order, body and filter.
+In a fourth run, two of five nodes were down with four of twelve subscribers. The other eight got all in order, and so did those four after an unsubscription, a topic's deletion and a restart of all nodes.
+
+Some 300 calls with input as people type it found what the faults had not:
+
+| Finding | Cause |
+|---|---|
+| A key with a prefix could subscribe to, change, tag and share its tenant's other topics | Only the path for another tenant's topic checked the prefix. The check belongs where a call names its topic. |
+| A filter for 9007199254740993 passed 9007199254740992 | Numbers were compared as doubles. |
+| A batch of 280,000 bytes is taken by a topic whose limit is 256 KiB | The limit is applied to each message. |
+| A queue gets one copy, though it is subscribed and two other subscriptions redrive to it | A publication names each queue once. |
+
+Accepted losses, power cuts, TLS and upgrades were not tried.
