@@ -470,7 +470,7 @@ A second reader, a model, found the first as strict, since each assertion is sti
 | `PeerTest` | It demanded a gap from a new process's late first frame, which [is now dropped](bug-late-first-frame-makes-a-gap.md). | It demands the drop, and a gap from a frame that is ahead. The known process's frames must cause neither. |
 | `SilentCatalogTest`, under a stale route | The node now borrows a route from the queue's leader, so no call waited. | Borrowing is cut off too. The assertions are unchanged. |
 
-Both were changed by someone other than the author of the fixes.
+Both were changed by someone other than the author of the fixes. A second reader, a model, found both as strict: the first keeps its two assertions and adds four, and the second only restores its premise.
 
 ## The tests of pacing
 
