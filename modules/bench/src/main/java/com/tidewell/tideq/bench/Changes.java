@@ -42,6 +42,8 @@ final class Changes {
       latest = CommandLine.populateCommand(new Options(), text.split("\\s+"));
       listener.accept(latest);
     } catch (IOException | CommandLine.ParameterException e) {
+      // A storm of dials can take every file for a moment.
+      if (e instanceof IOException && Files.isReadable(first.changesFile) && !text.isEmpty()) return;
       throw new BenchException("cannot follow --changes: " + e);
     }
   }
