@@ -43,7 +43,8 @@ final class Changes {
       listener.accept(latest);
     } catch (IOException | CommandLine.ParameterException e) {
       // A storm of dials can take every file for a moment.
-      if (e instanceof IOException && Files.isReadable(first.changesFile) && !text.isEmpty()) return;
+      if (e instanceof IOException && Files.isReadable(first.changesFile) && !text.isEmpty())
+        return;
       throw new BenchException("cannot follow --changes: " + e);
     }
   }

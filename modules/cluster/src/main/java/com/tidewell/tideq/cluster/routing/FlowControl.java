@@ -17,6 +17,9 @@ public final class FlowControl {
       long resent,
       long returned) {}
 
+  /** If fewer clients than this all dialled again, that would cost a node under 0.1 s. */
+  private static final int CROWD = 256;
+
   /** Only some calls wait that long, so the sign must outlast the gaps between them. */
   private static final long OVERLOADED_MILLIS = 1_000;
 
@@ -61,6 +64,10 @@ public final class FlowControl {
   /** Whether calls wait long for their turns, so that more could only wait too. */
   public boolean isOverloaded(long nowMillis) {
     return waitingForTurn.get() > 0 && nowMillis - longWaitMillis < OVERLOADED_MILLIS;
+  }
+
+  boolean isCrowded() {
+    return waitingForTurn.get() + waitingForCredit.get() >= CROWD;
   }
 
   void noteLongWait(long nowMillis) {

@@ -439,6 +439,7 @@ final class Route {
     return call.account != 0
         && call.attempts == 0
         && now - resumedMillis > CATCH_UP_MILLIS
+        && flow.isCrowded()
         && (admission.holds(call.place)
             || (lead.isUsable(now) && now - servedMillis < QUIET_MILLIS));
   }

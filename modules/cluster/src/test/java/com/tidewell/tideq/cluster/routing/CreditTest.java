@@ -58,6 +58,19 @@ class CreditTest {
   }
 
   @Test
+  void aShortLineAtASlowShardIsHeldAndNotRefused() {
+    model.floorMillis = 150;
+    var large = model.flow(1, Kind.SEND, 1_000);
+    large.bodyBytes = 512 << 10;
+    large.connections = 200;
+
+    model.measure(6);
+
+    assertThat(large.refused).isZero();
+    assertThat(large.p99Millis()).isGreaterThan(Route.MAX_QUEUED_MILLIS);
+  }
+
+  @Test
   void aFailoverGetsNothingRefused() {
     var busy = model.flow(1, Kind.SEND, CAPACITY / 2);
     model.runFor(2_000);
