@@ -28,7 +28,7 @@ With 12,000 connections a core, those took a third of the capacity. A connection
 The price is that a quiet tenant's new connection waits with the flood's, since its tenant is not known yet. Addresses therefore take turns. On one address its p99 was often 4 s.
 
 At first "calls wait" meant 250 ms. With 90 equal tenants at 70% of the ceiling no call waited that long, handshakes kept their fifth, and only 86% of the offer was served 10 to 30 s after a pause.
-With 20 ms it was 102%. A flood's own calls always wait longer than that, so beside a quiet tenant the 250 stayed.
+With 20 ms, seven runs gave 102, 91, 90, 109, 107, **80 and 83%**. The two under 85% were not traced. A flood's own calls always wait longer than that, so beside a quiet tenant the 250 stayed.
 
 ## Not done
 
