@@ -476,6 +476,7 @@ Both were changed by someone other than the author of the fixes. A second reader
 
 `PacingTest` became `AdmissionTest` when [pacing was removed](admission.md). Its limits on latency and refusals are unchanged, and a flood must now keep 95% of the model's capacity, where it had to keep 25%.
 Five tests of the pacer's own rules are gone: two of the usual rate, and one each of the flood ratio, the five minutes and the reprieve. So are the assertions that pacing had begun, and a burst that lasted until then now lasts 3 s.
+`SimulationTest` demanded a flood that ended paced, and now demands one that ended waiting for turns.
 `LoadModel`'s engine was a queue beside the loop, and now costs the loop its time, as a real one does. Its count of calls that waited is now of credit alone.
 A second reader, a model, found it weaker. Every "nothing waits" was blind to a wait for a turn, and one count over a run had become a gauge read at its end. Three of the five deleted tests demanded only that a quiet tenant be spared.
 The model now adds up the calls in line each millisecond, and those three tests are back. All pass.

@@ -69,7 +69,7 @@ class SimulationTest {
   void promisesHoldBesideATenantThatFloods() {
     assertThat(passing(Workload.FIRST_FLOODING_SEED, 50).tally())
         .containsKeys(
-            "floods that ended paced",
+            "floods that ended waiting for turns",
             "floods that ended short of credit",
             "sends of a flood refused");
   }
