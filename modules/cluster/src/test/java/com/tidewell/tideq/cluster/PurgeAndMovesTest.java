@@ -27,8 +27,9 @@ class PurgeAndMovesTest {
 
   private int via;
 
-  private void createQueues(long seed) {
+  private void createQueues(long seed, int... starvedPorts) {
     cluster = new TestCluster(seed, 5, 5);
+    for (int port : starvedPorts) cluster.running().forEach(id -> cluster.starvePort(id, port));
     var queues = cluster.queueOnEachShard(1);
     cluster.simulation.runFor(15_000);
     for (var from : queues) {
@@ -61,6 +62,16 @@ class PurgeAndMovesTest {
               via, source, new Call.Receive(1, 0, 0, body.length() + attempt * 100L, false)));
   }
 
+  private void holdBackTheSecondOfTwoMoves() {
+    beginAMove("in time");
+    // Any other node would pass the call on.
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.RELAY));
+    for (int host : cluster.hosts(shardOf(dead))) {
+      if (host != via) cluster.network.delay(via, host, 7_000);
+    }
+    beginAMove("held back");
+  }
+
   private void purge() {
     var key = cluster.sendOf("").messages().getFirst().key();
     cluster.finish(cluster.call(via, source, new Call.Purge(key)));
@@ -85,19 +96,29 @@ class PurgeAndMovesTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void moveThatTheNetworkHeldBackDoesNotArriveAfterThePurge(long seed) {
-    createQueues(seed);
+    // A leader that timed its links would find them slow, and hand over.
+    createQueues(seed, Ports.PULSE);
     int target = cluster.leader(shardOf(dead));
-    beginAMove("in time");
-    // Any other node would pass the call on.
-    cluster.running().forEach(id -> cluster.starvePort(id, Ports.RELAY));
-    for (int host : cluster.hosts(shardOf(dead))) {
-      if (host != via) cluster.network.delay(via, host, 7_000);
-    }
-    beginAMove("held back");
+    holdBackTheSecondOfTwoMoves();
 
     purge();
 
     assertThat(cluster.drain(target, dead)).containsExactly("in time");
+    cluster.simulation.runFor(20_000);
+    assertThat(cluster.drain(target, dead)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void heldBackMoveThatTheNextLeaderMakesIsThereWhenThePurgeIsAnswered(long seed) {
+    createQueues(seed);
+    int target = cluster.leader(shardOf(dead));
+    holdBackTheSecondOfTwoMoves();
+
+    purge();
+
+    assertThat(cluster.finish(cluster.call(target, dead, new Call.Count())).visible()).isEqualTo(2);
+    assertThat(cluster.drain(target, dead)).containsExactly("in time", "held back");
     cluster.simulation.runFor(20_000);
     assertThat(cluster.drain(target, dead)).isEmpty();
   }
