@@ -64,5 +64,6 @@ Nodes with several loops were not measured.
 |---|---|---|
 | In the model, a flood over 200 connections gave a quiet p99 of 25 ms for 3 | Its turns stayed under a first ration of 128 | Rationing begins at 32 calls a turn, but only if that lasts 250 ms, so that a collection's backlog is not all charged to the largest tenant |
 | That flood again, with batches all of one size | The first ration was the mean turn, so nothing ever waited | It begins at 32, and grows |
+| In the model, calls waited at half of the capacity | One burst after a lull counted as a whole interval of large turns | An interval begins with its first turn. The runs on real nodes came before this. |
 | 90 tenants at three times capacity kept 72% of it | Each waiting tenant added two calls to the ration, too few to get long turns | Short turns only if a few tenants' backlog is two thirds of the calls |
 | In the model, a quiet call waited behind 25 later ones | New lines were put at the front | They have a queue of their own, as in FQ-CoDel |

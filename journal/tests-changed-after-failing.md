@@ -470,6 +470,7 @@ A second reader, a model, found the first as strict, since each assertion is sti
 | `PeerTest` | It demanded a gap from a new process's late first frame, which [is now dropped](bug-late-first-frame-makes-a-gap.md). | It demands the drop, and a gap from a frame that is ahead. The known process's frames must cause neither. |
 | `SilentCatalogTest`, under a stale route | The node now borrows a route from the queue's leader, so no call waited. | Borrowing is cut off too. The assertions are unchanged. |
 | `PurgeAndMovesTest`, a move that is held back | The source's leader now [finds its links slow](slow-nodes.md) and hands over. Its heir made the move before the purge was answered, which is allowed. | Links are not timed in that test, whose assertions are unchanged. Each seed catches `purged-move-arrives-late`. A second test demands the heir's move in the first count after the purge. Stopping the probes only after the set-up did not do, since they then looked overdue. |
+| `CreditTest.belowSaturationNothingWaits` | Its start is saturated. With no ration at all, turns take 15 ms at first and stay large for 2.3 s. A [first ration of 32](admission.md) binds then, as it is meant to. | No call may wait for a turn in the 25 s after a start of 5 s. That excuses such waits at the start. Waits for credit and refusals count throughout. |
 
 Each was changed by someone other than the author of the fix, and nobody else has judged that yet. A second reader, a model, found both as strict: the first keeps its two assertions and adds four, and the second only restores its premise.
 

@@ -37,7 +37,9 @@ final class Ration {
   /** By how far the recent calls that speak for a flood outweigh the others. */
   private int floodLead;
 
-  private long intervalMillis = LeaderCache.NEVER;
+  /** An interval begins with its first turn, or one burst after a lull would fill it. */
+  private long intervalMillis;
+
   private long intervalWeight;
   private int intervalTurns;
 
@@ -48,13 +50,12 @@ final class Ration {
   /** Takes a turn that has started any calls. */
   void endTurn(int spent, long now) {
     intervalWeight += spent;
-    intervalTurns++;
+    if (intervalTurns++ == 0) intervalMillis = now;
     if (now - intervalMillis < INTERVAL_MILLIS) return;
     if (now - usedMillis > MEMORY_MILLIS) {
       long mean = intervalWeight / intervalTurns;
       weight = mean > LARGE_TURN ? LARGE_TURN : Double.POSITIVE_INFINITY;
     }
-    intervalMillis = now;
     intervalWeight = 0;
     intervalTurns = 0;
   }

@@ -23,10 +23,14 @@ class CreditTest {
   void belowSaturationNothingWaits() {
     var busy = model.flow(1, Kind.SEND, CAPACITY * 99 / 100);
     model.flow(2, Kind.PARKED, 900);
+    // With 1% to spare, the calls that had to find the leader saturate it for seconds.
+    model.measure(5);
+    assertThat(busy.refused).isZero();
+    long inLineAtFirst = model.millisInLine();
 
     model.measure(25);
 
-    assertThat(model.waited()).isZero();
+    assertThat(model.waited()).isEqualTo(inLineAtFirst);
     assertThat(busy.refused).isZero();
   }
 
