@@ -126,6 +126,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 ## Threads, links and the JVM
 
 - [Threads that follow load](threads-that-follow-load.md)
+- [Threads with one job, and turns from the latency that is left](threads-with-one-job.md)
 - [Staging the turn](staging-the-turn.md)
 - [Catch-up and cleanup as background work](background-work.md)
 - [The garbage collector](garbage-collector.md)

@@ -1,5 +1,7 @@
 # Threads that follow load
 
+**Today.** Clients and shards have [threads of their own](threads-with-one-job.md), and turns follow the latency.
+
 **Decision.** Loops own state, and threads own sockets. A node runs its loops on as few threads as its load needs, clients follow by a table of
 hash buckets, and one rule (`Linger`) decides how often a loaded thread takes a turn. [Threads and links](../docs/internals/threads.md) has the thresholds.
 This replaces `Pace`, `Timetable` and `Overwork`.
