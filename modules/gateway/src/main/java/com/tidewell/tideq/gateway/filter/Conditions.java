@@ -4,7 +4,7 @@ import com.google.common.net.InetAddresses;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.function.DoublePredicate;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the operators of filter policies. */
@@ -37,8 +37,7 @@ final class Conditions {
 
   private static Condition equalTo(JsonNode wanted) {
     if (!wanted.isNumber()) return (value, _) -> wanted.equals(value);
-    double number = numberIn(wanted);
-    return (value, _) -> value.isNumber() && numberIn(value) == number;
+    return (value, _) -> value.isNumber() && compare(value, wanted) == 0;
   }
 
   private static Condition onText(
@@ -94,18 +93,17 @@ final class Conditions {
       throw new FilterException("numeric takes one or two comparisons, each with its number.");
     var first = comparison(operand.path(0), operand.path(1));
     var all = operand.size() == 2 ? first : first.and(comparison(operand.path(2), operand.path(3)));
-    return (value, _) -> value.isNumber() && all.test(numberIn(value));
+    return (value, _) -> value.isNumber() && all.test(value);
   }
 
-  private static DoublePredicate comparison(JsonNode sign, JsonNode number) {
-    if (!number.isNumber()) throw new FilterException("A comparison needs a number.");
-    double bound = numberIn(number);
+  private static Predicate<JsonNode> comparison(JsonNode sign, JsonNode bound) {
+    if (!bound.isNumber()) throw new FilterException("A comparison needs a number.");
     return switch (text("numeric", sign)) {
-      case "=" -> value -> value == bound;
-      case "<" -> value -> value < bound;
-      case "<=" -> value -> value <= bound;
-      case ">" -> value -> value > bound;
-      case ">=" -> value -> value >= bound;
+      case "=" -> value -> compare(value, bound) == 0;
+      case "<" -> value -> compare(value, bound) < 0;
+      case "<=" -> value -> compare(value, bound) <= 0;
+      case ">" -> value -> compare(value, bound) > 0;
+      case ">=" -> value -> compare(value, bound) >= 0;
       default -> throw new FilterException("A comparison is one of =, <, <=, > and >=.");
     };
   }
@@ -142,6 +140,16 @@ final class Conditions {
 
   private static boolean isPresent(JsonNode value) {
     return !value.isMissingNode() && !value.isObject();
+  }
+
+  /** Whole numbers are compared exactly, since neighbouring IDs of 64 bits are the same double. */
+  private static int compare(JsonNode one, JsonNode other) {
+    double first = numberIn(one);
+    double second = numberIn(other);
+    if (first != second) return Double.compare(first, second);
+    return one.isIntegralNumber() && other.isIntegralNumber()
+        ? one.bigIntegerValue().compareTo(other.bigIntegerValue())
+        : 0;
   }
 
   /** One that is out of range is infinite, where the node's own conversion would throw. */

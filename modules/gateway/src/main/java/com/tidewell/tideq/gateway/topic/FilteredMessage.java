@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.BigIntegerNode;
+import tools.jackson.databind.node.DoubleNode;
 import tools.jackson.databind.node.MissingNode;
 
 /**
@@ -44,11 +46,17 @@ final class FilteredMessage {
       String name = each.name().toString();
       if (each.type().is("String.Array")) all.set(name, parse(each.value()));
       else if (each.type().hasAt(0, "String")) all.put(name, each.value().toString());
-      else if (each.type().hasAt(0, "Number"))
-        all.put(name, new BigDecimal(each.value().toString()).doubleValue());
+      else if (each.type().hasAt(0, "Number")) all.set(name, number(each.value()));
     }
     attributes = all;
     return all;
+  }
+
+  private static JsonNode number(Slice text) {
+    var number = new BigDecimal(text.toString());
+    return number.scale() == 0
+        ? BigIntegerNode.valueOf(number.toBigInteger())
+        : DoubleNode.valueOf(number.doubleValue());
   }
 
   private static JsonNode parse(Slice json) {
