@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway;
 
 import static com.tidewell.tideq.gateway.FakeCatalog.STRANGER;
 import static com.tidewell.tideq.gateway.FakeCatalog.TENANT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -94,6 +95,30 @@ class KeysAndQuotasTest {
           "{'QueueUrl':'@','QueueName':'@','SourceArn':'#@','DestinationArn':'#app-jobs','MessageBody':'x','Label':'l','Tags':{'a':'b'},'Attributes':{'DelaySeconds':'1'}}";
       assertThat(call(LIMITED, action, request.replace("@", name).replace("#", ARN)).code())
           .isEqualTo("AccessDenied");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Publish&TopicArn=@&Message=x",
+        "DeleteTopic&TopicArn=@",
+        "Subscribe&TopicArn=@&Protocol=sqs&Endpoint=" + ARN + "app-jobs",
+        "SetTopicAttributes&TopicArn=@&AttributeName=DisplayName",
+        "AddPermission&TopicArn=@&Label=l&AWSAccountId.member.1=444455556666&ActionName.member.1=Subscribe",
+        "TagResource&ResourceArn=@&Tags.member.1.Key=a",
+        "Unsubscribe&SubscriptionArn=@:1",
+        "GetSubscriptionAttributes&SubscriptionArn=@:1",
+        "SetSubscriptionAttributes&SubscriptionArn=@:1&AttributeName=FilterPolicy"
+      })
+  void aTopicOutsideThePrefixIsDeniedWhetherItExistsOrNot(String call) {
+    node.tenants.put(LIMITED, new Scope(Scope.ALL.rights(), "app-"));
+    node.service = "sns";
+    assertThat(node.query("Action=CreateTopic&Name=payroll").body()).contains("<TopicArn>");
+    for (String name : List.of("payroll", "absent")) {
+      String form = "Action=" + call.replace("@", ARN.replace("sqs", "sns") + name);
+      assertThat(node.exchange(node.sign(LIMITED, TestNode.head("/"), form.getBytes(UTF_8))).body())
+          .contains("AuthorizationError", "start with app-");
     }
   }
 

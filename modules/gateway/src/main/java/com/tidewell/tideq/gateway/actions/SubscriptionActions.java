@@ -121,7 +121,9 @@ final class SubscriptionActions {
   }
 
   private static SubscriptionArn arnIn(Exchange exchange) {
-    return SubscriptionArn.parse(exchange.params().text(ARN));
+    var arn = SubscriptionArn.parse(exchange.params().text(ARN));
+    exchange.checkPrefix(arn.topic().entry());
+    return arn;
   }
 
   /** Its answer must not tell a stranger whether the topic exists. */

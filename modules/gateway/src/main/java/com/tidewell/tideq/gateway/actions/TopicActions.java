@@ -199,7 +199,9 @@ final class TopicActions {
   }
 
   static TopicName named(Exchange exchange, String parameter) {
-    return TopicName.fromArn(parameter, exchange.params().text(parameter));
+    var topic = TopicName.fromArn(parameter, exchange.params().text(parameter));
+    exchange.checkPrefix(topic.entry());
+    return topic;
   }
 
   static Map<String, String> attributeIn(Params params) {

@@ -107,6 +107,7 @@ final class TopicListings {
   }
 
   private static Stream<Item> ofCaller(Exchange exchange, Queue topic, Place from) {
+    if (!exchange.caller().scope().covers(TopicName.of(topic).name())) return Stream.empty();
     String first = QueueName.of(topic).equals(from.topic) ? from.queue.name() : "";
     return Subscriptions.from(topic.settings(), new QueueName(exchange.account(), first))
         .takeWhile(each -> each.queue().account() == exchange.account())
