@@ -40,8 +40,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [With a visibility timeout of 0 and no added key, a payload that was altered on disk can become a dead letter](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/cluster.md#old-calls); not traced.
-- [A key with a prefix can subscribe to, change and share its tenant's other topics](topics.md#an-independent-check)
-- [A filter takes neighbouring whole numbers above 2^53 for equal](topics.md#an-independent-check)
 
 ## Limits
 

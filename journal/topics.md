@@ -80,8 +80,8 @@ Some 300 calls with input as people type it found what the faults had not:
 
 | Finding | Cause |
 |---|---|
-| A key with a prefix could subscribe to, change, tag and share its tenant's other topics | Only the path for another tenant's topic checked the prefix. The check belongs where a call names its topic. |
-| A filter for 9007199254740993 passed 9007199254740992 | Numbers were compared as doubles. |
+| A key with a prefix could subscribe to, change, tag and share its tenant's other topics | Only the path for another tenant's topic checked the prefix. It is now checked wherever a call names a topic. |
+| A filter for 9007199254740993 passed 9007199254740992 | Numbers were compared as doubles. Whole ones are now compared exactly. |
 | A batch of 280,000 bytes is taken by a topic whose limit is 256 KiB | The limit is applied to each message. |
 | A queue gets one copy, though it is subscribed and two other subscriptions redrive to it | A publication names each queue once. |
 
