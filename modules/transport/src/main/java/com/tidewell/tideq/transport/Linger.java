@@ -1,5 +1,7 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.Knobs;
+
 /**
  * The one rule for trading latency against CPU. A turn costs a wake-up, a packet for each peer and
  * a sync of the log, however little it carries. So a thread that has steady work begins a turn at
@@ -27,7 +29,7 @@ final class Linger {
 
   /** Takes the thread's recent share of a core. Safe for any thread. */
   void follow(double load) {
-    turnNanos = (long) (LONGEST_TURN_NANOS * Math.clamp((load - CALM) / (STEADY - CALM), 0, 1));
+    turnNanos = Knobs.turn >= 0 ? Knobs.turn * 1000L : (long) (LONGEST_TURN_NANOS * Math.clamp((load - CALM) / (STEADY - CALM), 0, 1));
   }
 
   int turnMicros() {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.Knobs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Invariant;
 import io.netty.channel.Channel;
@@ -51,7 +52,7 @@ final class LoopThread implements Executor {
   private final ClientWrites clientWrites = new ClientWrites();
   private @Nullable ClientCipher cipher;
   private @Nullable TimedIoHandler io;
-  private int backgroundTurn;
+  private int backgroundTurn; long servedNanos; boolean behind;
   private volatile long busyNanos;
   private volatile long backgroundNanos;
 
@@ -208,6 +209,7 @@ final class LoopThread implements Executor {
       busyNanos = busyNanos() + endNanos - startNanos;
       group.reviewIfDue(endNanos);
       long restNanos = finished ? linger.restNanos(endNanos - startNanos) : 0;
+      if (finished && Knobs.a > 0) { long t = Knobs.turn * 1000L; restNanos = startNanos / t != endNanos / t ? 0 : t - endNanos % t; }
       if (restNanos > 0) LockSupport.parkNanos(restNanos);
     }
   }
@@ -233,7 +235,7 @@ final class LoopThread implements Executor {
         runTasks(deadlineNanos);
       }
       drain(endOfTurn);
-      if (!hasWork()) return clientReads.isEmpty();
+      if (!hasWork()) return !behind;
       if (System.nanoTime() - deadlineNanos >= 0) break;
     }
     return false;
@@ -248,7 +250,11 @@ final class LoopThread implements Executor {
   private void serveClients(long turnStartNanos) {
     if (clientReads.isEmpty()) return;
     long nowNanos = System.nanoTime();
+    long beat = Knobs.beat * 1000L;
+    if (beat > 0 && !behind && nowNanos / beat == servedNanos / beat) return;
+    servedNanos = nowNanos;
     clientReads.serve(nowNanos + Math.max(CLIENT_RATION_NANOS, nowNanos - turnStartNanos), clock);
+    behind = !clientReads.isEmpty();
   }
 
   /** Returns whether it came to an end of them. The loops take turns. */
