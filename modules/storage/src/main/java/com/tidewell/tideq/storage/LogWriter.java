@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.Knobs;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
@@ -151,7 +152,7 @@ final class LogWriter {
     boolean overflowed = Invariant.present(batch, "the batch").overflowed;
     buffer.oldestIsSynced();
     for (var listener : listeners) listener.run();
-    int apartMicros = (int) (TURNS_PER_SYNC * turnMicros);
+    int apartMicros = Knobs.sync >= 0 ? Knobs.sync : (int) (TURNS_PER_SYNC * turnMicros);
     if (overflowed) begin();
     else if (apartMicros > 0) worker.executeApart(apartMicros, resume);
     else resume();

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.Knobs;
+
 /**
  * A node's one rule for trading latency against CPU. A turn costs a wake-up with cold caches, a
  * packet for each peer and a sync of the log, however little it carries. So threads begin turns at
@@ -64,7 +66,7 @@ final class Linger {
             (SPENT_MILLIS - latencyMillis) * TURN_PER_MILLI_LEFT,
             SHORT_TURN_MILLIS,
             LONGEST_TURN_MILLIS);
-    turnNanos = (long) (1e6 * Math.min(worthMillis, allowedMillis));
+    turnNanos = Knobs.turn >= 0 ? Knobs.turn * 1000L : (long) (1e6 * Math.min(worthMillis, allowedMillis));
   }
 
   /** The load above which threads should get help. */

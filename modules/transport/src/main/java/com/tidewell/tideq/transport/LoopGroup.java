@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.Knobs;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
@@ -38,7 +39,7 @@ public final class LoopGroup {
   private final ThreadScaler scaler;
   private final HotLoop hotLoop;
   private final long[] shardBytes;
-  private long countedCalls;
+  private long countedCalls; int split;
   private long countedCallMillis;
   private final long[] countedBusyNanos;
   private final double[] recentLoads;
@@ -138,8 +139,10 @@ public final class LoopGroup {
 
   /** Gathers the loops and the clients on the first so many threads. */
   void spreadOver(int count) {
-    for (int i = 0; i < size(); i++) loop(i).askToMove(thread(i % count));
+    split = Knobs.c;
+    for (int i = 0; i < size(); i++) loop(i).askToMove(thread(split == 1 ? (i == 1 ? 1 : 0) : count == 2 && i == 4 ? 1 : i % count));
     buckets.deal(count);
+    if (split == 1) for (int i = 0; i < 256; i++) buckets.shift(0, 1);
   }
 
   synchronized void loopHasMoved() {
@@ -168,8 +171,8 @@ public final class LoopGroup {
     reviewLinger(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
     int before = scaler.inUse();
     scaler.review(recentLoads, linger.fullLoad(), TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
-    if (scaler.inUse() == before) {
-      evenOutClients();
+    if (scaler.inUse() == before && split == Knobs.c) {
+      if (split == 0) evenOutClients();
     } else {
       LOG.debug("Threads in use: {}, after {}", scaler.inUse(), before);
       spreadOver(scaler.inUse());

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.Knobs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Invariant;
 import io.netty.channel.Channel;
@@ -51,7 +52,7 @@ final class LoopThread implements Executor {
   private final ClientWrites clientWrites = new ClientWrites();
   private @Nullable ClientCipher cipher;
   private @Nullable TimedIoHandler io;
-  private int backgroundTurn;
+  private int backgroundTurn; Runnable early; boolean behind;
   private volatile long busyNanos;
   private volatile long backgroundNanos;
 
@@ -230,11 +231,15 @@ final class LoopThread implements Executor {
       if (round == 0) {
         // After the messages from other threads, so that a long turn makes nobody look silent.
         runTimers();
+        boolean any = !clientReads.isEmpty();
+        if (any && (Knobs.b & 2) != 0 && early != null) early.run();
+        if (any && (Knobs.b & 4) != 0) clientWrites.flush();
         serveClients(startNanos);
+        if (any && (Knobs.b & 1) != 0) { clock.nextStep(); events.run(DO_NOT_WAIT, TASK_SLICE_NANOS); var _ = io().takeWaitedNanos(); }
         runTasks(deadlineNanos);
       }
       drain(endOfTurn);
-      if (!hasWork()) return clientReads.isEmpty();
+      if (!hasWork()) return !behind;
       if (System.nanoTime() - deadlineNanos >= 0) break;
     }
     return false;
@@ -250,6 +255,7 @@ final class LoopThread implements Executor {
     if (clientReads.isEmpty()) return;
     long nowNanos = System.nanoTime();
     clientReads.serve(nowNanos + Math.max(CLIENT_RATION_NANOS, nowNanos - turnStartNanos), clock);
+    behind = !clientReads.isEmpty();
   }
 
   /** Returns whether it came to an end of them. The loops take turns. */

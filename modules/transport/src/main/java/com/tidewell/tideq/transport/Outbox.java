@@ -53,7 +53,7 @@ final class Outbox {
 
   Outbox(Mesh mesh, LoopThread thread, int threads) {
     this.mesh = mesh;
-    this.thread = thread;
+    this.thread = thread; thread.early = this::handOver;
     handoffs = new Handoff[threads];
   }
 

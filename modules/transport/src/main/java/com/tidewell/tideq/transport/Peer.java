@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.Knobs;
 import com.tidewell.tideq.base.ClusterClock;
 import java.util.stream.IntStream;
 
@@ -91,7 +92,7 @@ final class Peer {
 
   private int carrier(LinkKind kind, int thread, boolean isCall) {
     int width = Math.min(activeThreads, mesh.group().activeThreads());
-    if (width == 1) return 0;
+    if (width == 1 || (Knobs.c == 1 && (Knobs.d == 0 || !isCall))) return 0;
     if (kind == LinkKind.URGENT) return thread % width;
     // A thread replicates to a few peers, but calls all. In a large cluster each of its own links
     // would carry one call a frame, so all threads use one, which both nodes pick alike.

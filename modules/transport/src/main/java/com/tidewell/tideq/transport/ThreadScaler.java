@@ -1,5 +1,7 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.Knobs;
+
 /**
  * Decides how many threads run a node's loops. Each turn has a fixed cost, so the same work is much
  * cheaper on few busy threads than on many that are half idle. It adds threads quickly, and takes
@@ -111,7 +113,7 @@ final class ThreadScaler {
     judgeOverwork(busiest, total);
 
     boolean sharedAndFull = loads[busiest] > SATURATED && busiest + inUse < loads.length;
-    if (saturatedMillis >= BURST_MILLIS) {
+    if (Knobs.threads > 0) use(Knobs.threads); else if (saturatedMillis >= BURST_MILLIS) {
       use(2 * inUse);
     } else if (total > inUse * fullLoad || sharedAndFull) {
       if (sinceChangeMillis >= SMOOTHING_MILLIS) use(inUse + 1);

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * 9 in a cluster of 27, and would often all meet on one loop.
  */
 public final class ShardLanes {
-  private final int[] lanes;
+  private final int[] lanes; static final boolean SPLIT = Boolean.getBoolean("split");
 
   /** Evens out first the leads and then the replicas that each node starts with. */
   public ShardLanes(List<Placement> first, int loops) {
@@ -39,7 +39,7 @@ public final class ShardLanes {
   }
 
   public int of(int shard) {
-    return shard == Groups.CATALOG_SHARD ? 0 : lanes[shard];
+    return shard == Groups.CATALOG_SHARD || (SPLIT && lanes[shard] == 1) ? 0 : lanes[shard];
   }
 
   private static int[] counts(Map<Integer, int[]> byNode, int node, int loops) {
