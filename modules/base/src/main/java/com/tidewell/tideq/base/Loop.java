@@ -92,6 +92,9 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** Takes the time of a client's call that had no reason to wait. Slow ones end the lingering. */
+  default void answered(long millis) {}
+
   /** While it lingers, the least time from the start of one turn to that of the next. Else 0. */
   default int lingerMicros() {
     return 0;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import com.tidewell.tideq.gateway.actions.Kind;
 import static com.tidewell.tideq.gateway.http.ResponseHead.latin1;
 
 import com.tidewell.tideq.api.Refusal;
@@ -91,6 +92,7 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
       return;
     }
     traffic.succeeded(kind, millis);
+    if (kind == Kind.SEND || kind == Kind.DELETE) loop.answered(millis);
   }
 
   @Override

@@ -1,18 +1,37 @@
 package com.tidewell.tideq.transport;
 
 /**
- * The one rule for trading latency against CPU. A turn costs a wake-up, a packet for each peer and
- * a sync of the log, however little it carries. So a thread that has steady work begins a turn at
- * most so often, and sleeps in between, where neither packets nor other threads wake it. A thread
- * with time to spare never lingers.
+ * A node's one rule for trading latency against CPU. A turn costs a wake-up with cold caches, a
+ * packet for each peer and a sync of the log, however little it carries. So threads begin turns at
+ * most so often, and sleep in between, where neither packets nor other threads wake them.
+ *
+ * <p>A turn is as long as the node's load makes worth while, and as its calls' latency allows. The
+ * longer it is, the fuller threads may be, so that fewer of them take turns.
  */
 final class Linger {
-  private static final long LONGEST_TURN_NANOS = 300_000;
+  private static final double LONGEST_TURN_MILLIS = 1.5;
 
-  /** The loads between which the shortest turn grows from nothing to the longest. */
-  private static final double CALM = 0.2;
+  /** Calls that are slow anyway would hardly gain by shorter turns. */
+  private static final double SHORT_TURN_MILLIS = 0.3;
 
-  private static final double STEADY = 0.4;
+  /** A node that uses less of a core answers at once. */
+  private static final double CALM_CORES = 0.2;
+
+  private static final double TURN_MILLIS_PER_CORE = 1.5;
+
+  /** The mean latency at which none is left to spend. The p99 is then past 20 ms. */
+  private static final int SPENT_MILLIS = 14;
+
+  /**
+   * A call waits for about seven turns, so they take most of what is left and never all. Nodes that
+   * each steered for a fixed latency would end with one lingering for all of them.
+   */
+  private static final double TURN_PER_MILLI_LEFT = 0.25;
+
+  /** How full threads may be with no lingering, and with turns of a millisecond or more. */
+  private static final double LEAST_FULL = 0.65;
+
+  private static final double FULLEST = 0.92;
 
   /** The kernel lets a sleep run over by this much. */
   private static final long TIMER_SLACK_NANOS = 50_000;
@@ -24,10 +43,33 @@ final class Linger {
   private static final long LONGEST_HOLD_NANOS = 4_000_000;
 
   private volatile long turnNanos;
+  private double latencyMillis;
 
-  /** Takes the thread's recent share of a core. Safe for any thread. */
-  void follow(double load) {
-    turnNanos = (long) (LONGEST_TURN_NANOS * Math.clamp((load - CALM) / (STEADY - CALM), 0, 1));
+  /** What a call counts for in the mean, which a few that wait for a dead shard must not decide. */
+  static long counted(long millis) {
+    return Math.min(millis, 2 * SPENT_MILLIS);
+  }
+
+  /**
+   * Only one thread at a time may call it.
+   *
+   * @param cores the load of all threads together
+   * @param recentMillis the mean latency since the last call
+   */
+  void follow(double cores, double recentMillis, long sinceMillis) {
+    latencyMillis += ThreadScaler.weight(sinceMillis) * (recentMillis - latencyMillis);
+    double worthMillis = Math.max(0, cores - CALM_CORES) * TURN_MILLIS_PER_CORE;
+    double allowedMillis =
+        Math.clamp(
+            (SPENT_MILLIS - latencyMillis) * TURN_PER_MILLI_LEFT,
+            SHORT_TURN_MILLIS,
+            LONGEST_TURN_MILLIS);
+    turnNanos = (long) (1e6 * Math.min(worthMillis, allowedMillis));
+  }
+
+  /** The load above which threads should get help. */
+  double fullLoad() {
+    return LEAST_FULL + (FULLEST - LEAST_FULL) * Math.sqrt(Math.min(1, turnNanos / 1e6));
   }
 
   int turnMicros() {

@@ -34,10 +34,12 @@ public final class LoopGroup {
   /** Any thread may review, so that none has to wake for it. This guards what a review uses. */
   private final ReentrantLock reviewing = new ReentrantLock();
 
+  private final Linger linger = new Linger();
   private final ThreadScaler scaler;
   private final HotLoop hotLoop;
   private final long[] shardBytes;
-  private boolean haste;
+  private long countedCalls;
+  private long countedCallMillis;
   private final long[] countedBusyNanos;
   private final double[] recentLoads;
   private final long[] countedBackgroundNanos;
@@ -90,6 +92,10 @@ public final class LoopGroup {
   /** Closes all connections, and ends the threads. */
   public void close() {
     threads.forEach(LoopThread::close);
+  }
+
+  Linger linger() {
+    return linger;
   }
 
   ClusterClock clusterClock() {
@@ -159,26 +165,35 @@ public final class LoopGroup {
       countedBusyNanos[i] += busyNanos;
       recentLoads[i] = (double) busyNanos / elapsedNanos;
     }
-    reviewHaste(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
+    reviewLinger(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
     int before = scaler.inUse();
-    scaler.review(recentLoads, TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
+    scaler.review(recentLoads, linger.fullLoad(), TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
     if (scaler.inUse() == before) {
       evenOutClients();
     } else {
       LOG.debug("Threads in use: {}, after {}", scaler.inUse(), before);
       spreadOver(scaler.inUse());
     }
-    for (int i = 0; i < size(); i++) thread(i).linger().follow(haste ? 0 : scaler.load(i));
     overworked = scaler.overworked();
     reviewForeground(elapsedNanos);
   }
 
-  /** With one hot loop and threads to spare, the node spends CPU to shorten its waits. */
-  private void reviewHaste(long elapsedMillis) {
+  private void reviewLinger(long elapsedMillis) {
     Arrays.setAll(shardBytes, i -> loop(i).shardBytes());
     hotLoop.review(shardBytes, elapsedMillis);
-    haste = size() >= FEWEST_LOOPS_FOR_HASTE && hotLoop.exists();
-    scaler.setHaste(haste);
+    double cores = 0;
+    long calls = -countedCalls;
+    long callMillis = -countedCallMillis;
+    for (int i = 0; i < size(); i++) {
+      cores += scaler.load(i);
+      calls += loop(i).answeredCalls();
+      callMillis += loop(i).answeredMillis();
+    }
+    countedCalls += calls;
+    countedCallMillis += callMillis;
+    // With one hot loop and threads to spare, the node spends CPU to shorten its waits.
+    boolean haste = size() >= FEWEST_LOOPS_FOR_HASTE && hotLoop.exists();
+    linger.follow(haste ? 0 : cores, (double) callMillis / Math.max(1, calls), elapsedMillis);
   }
 
   private void reviewForeground(long elapsedNanos) {

@@ -40,7 +40,7 @@ final class LoopThread implements Executor {
   private final Consumer<Throwable> onFailure;
   private final Thread thread;
   private final ManualIoEventLoop events;
-  private final Linger linger = new Linger();
+  private final Linger linger;
   private final StepClock clock = new StepClock();
   private final Background background = new Background();
   private final List<MovableLoop> loops = new ArrayList<>();
@@ -58,6 +58,7 @@ final class LoopThread implements Executor {
   LoopThread(LoopGroup group, int index, Consumer<Throwable> onFailure) {
     this.group = group;
     this.index = index;
+    linger = group.linger();
     this.onFailure = onFailure;
     thread = new FastThreadLocalThread(() -> guard(this::takeTurns), "loop-" + index);
     thread.setDaemon(true);

@@ -40,6 +40,8 @@ final class MovableLoop implements Loop {
 
   private volatile LoopThread wantedHost;
   private final AtomicLong shardBytes = new AtomicLong();
+  private final AtomicLong answeredCalls = new AtomicLong();
+  private final AtomicLong answeredMillis = new AtomicLong();
   private int clients;
   private final ChannelFutureListener uncountClient = _ -> clients--;
 
@@ -134,6 +136,22 @@ final class MovableLoop implements Loop {
   @Override
   public int lingerMicros() {
     return host.linger().turnMicros();
+  }
+
+  @Override
+  public void answered(long millis) {
+    answeredCalls.setOpaque(answeredCalls.getPlain() + 1);
+    answeredMillis.setOpaque(answeredMillis.getPlain() + Linger.counted(millis));
+  }
+
+  /** Safe for any thread. */
+  long answeredCalls() {
+    return answeredCalls.getOpaque();
+  }
+
+  /** The time that those took. Safe for any thread. */
+  long answeredMillis() {
+    return answeredMillis.getOpaque();
   }
 
   /** Counts a message that it is given. The answers to its clients' calls are no shard's work. */

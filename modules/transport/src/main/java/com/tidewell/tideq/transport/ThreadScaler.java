@@ -9,16 +9,13 @@ package com.tidewell.tideq.transport;
  * loop {@code i} runs on thread {@code i % n}.
  */
 final class ThreadScaler {
-  private static final double GROW_ABOVE = 0.8;
+  private static final double OVERWORKED_ABOVE = 0.8;
 
-  /** The same, while short waits count for more than CPU. */
-  private static final double GROW_IN_HASTE_ABOVE = 0.65;
-
-  /** How far under that the remaining threads must stay, for one to be given up. */
-  private static final double SHRINK_MARGIN = 0.1;
+  /** How far under a full load the remaining threads must stay, for one to be given up. */
+  private static final double SHRINK_MARGIN = 0.08;
 
   /** The least that a thread's own turns cost, which goes with it. */
-  private static final double SAVED_WITH_A_THREAD = 0.15;
+  private static final double SAVED_WITH_A_THREAD = 0.2;
 
   /** A thread this busy has work waiting, and its load no longer tells how much. */
   private static final double SATURATED = 0.93;
@@ -44,7 +41,6 @@ final class ThreadScaler {
 
   private final int minThreads;
   private final double[] loads;
-  private double growAbove = GROW_ABOVE;
   private int inUse;
   private int overworked = NONE;
   private long saturatedMillis;
@@ -95,12 +91,8 @@ final class ThreadScaler {
     return found;
   }
 
-  void setHaste(boolean haste) {
-    growAbove = haste ? GROW_IN_HASTE_ABOVE : GROW_ABOVE;
-  }
-
-  /** Takes each thread's load over the time since the last call. */
-  void review(double[] recent, long sinceMillis) {
+  /** Takes each thread's load over the time since the last call, and the most that it may be. */
+  void review(double[] recent, double fullLoad, long sinceMillis) {
     long elapsedMillis = Math.min(sinceMillis, LONGEST_STEP_MILLIS);
     double weight = weight(sinceMillis);
     double total = 0;
@@ -111,7 +103,7 @@ final class ThreadScaler {
       recentTotal += recent[i];
     }
     int busiest = busiest();
-    boolean calm = threadsFor(total) < inUse && loads[busiest] < GROW_ABOVE;
+    boolean calm = threadsFor(total, fullLoad) < inUse && loads[busiest] < fullLoad;
     calmPeak = calmMillis == 0 ? total : Math.max(calmPeak, total);
     calmMillis = calm ? calmMillis + elapsedMillis : 0;
     saturatedMillis = recentTotal > inUse * SATURATED ? saturatedMillis + elapsedMillis : 0;
@@ -121,17 +113,17 @@ final class ThreadScaler {
     boolean sharedAndFull = loads[busiest] > SATURATED && busiest + inUse < loads.length;
     if (saturatedMillis >= BURST_MILLIS) {
       use(2 * inUse);
-    } else if (total > inUse * growAbove || sharedAndFull) {
+    } else if (total > inUse * fullLoad || sharedAndFull) {
       if (sinceChangeMillis >= SMOOTHING_MILLIS) use(inUse + 1);
     } else if (calmMillis >= neededCalmMillis) {
-      use(threadsFor(calmPeak));
+      use(threadsFor(calmPeak, fullLoad));
     }
   }
 
   /** How few could carry a load that more carry now. */
-  private int threadsFor(double total) {
+  private int threadsFor(double total, double fullLoad) {
     return Math.max(
-        1, (int) Math.ceil((total - SAVED_WITH_A_THREAD) / (growAbove - SHRINK_MARGIN)));
+        1, (int) Math.ceil((total - SAVED_WITH_A_THREAD) / (fullLoad - SHRINK_MARGIN)));
   }
 
   private void judgeOverwork(int busiest, double total) {
@@ -140,7 +132,7 @@ final class ThreadScaler {
     double others = inUse == 1 ? 1 : (total - load) / (inUse - 1);
     boolean is =
         overworked == NONE
-            ? load > GROW_ABOVE && load > 2 * others
+            ? load > OVERWORKED_ABOVE && load > 2 * others
             : load > RELIEVED_BELOW && load > others;
     overworked = is ? judged : NONE;
   }

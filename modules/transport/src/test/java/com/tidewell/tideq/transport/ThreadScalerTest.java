@@ -15,6 +15,7 @@ class ThreadScalerTest {
 
   private final ThreadScaler scaler = new ThreadScaler(1, THREADS);
   private final RandomGenerator random = new SplittableRandom(1);
+  private double fullLoad = 0.8;
   private int changes;
 
   @Test
@@ -57,7 +58,7 @@ class ThreadScalerTest {
     run(2, 30_000);
     int before = scaler.inUse();
 
-    scaler.review(new double[THREADS], 20_000);
+    scaler.review(new double[THREADS], fullLoad, 20_000);
 
     assertThat(scaler.inUse()).isEqualTo(before);
   }
@@ -89,7 +90,7 @@ class ThreadScalerTest {
     for (int step = 0; step < 200; step++) {
       double[] loads = new double[THREADS];
       loads[5 % scaler.inUse()] = 1;
-      scaler.review(loads, STEP_MILLIS);
+      scaler.review(loads, fullLoad, STEP_MILLIS);
     }
 
     assertThat(
@@ -103,11 +104,11 @@ class ThreadScalerTest {
     run(1.75, 60_000);
     assertThat(scaler.inUse()).isEqualTo(3);
 
-    scaler.setHaste(true);
+    fullLoad = 0.65;
     run(1.75, 60_000);
     assertThat(scaler.inUse()).isEqualTo(4);
 
-    scaler.setHaste(false);
+    fullLoad = 0.8;
     run(1.7, 60_000);
     assertThat(scaler.inUse()).isEqualTo(3);
   }
@@ -119,7 +120,7 @@ class ThreadScalerTest {
       for (int i = 0; i < before; i++) {
         loads[i] = Math.min(1, (cores / before + COST_OF_A_THREAD) * random.nextDouble(0.92, 1.08));
       }
-      scaler.review(loads, STEP_MILLIS);
+      scaler.review(loads, fullLoad, STEP_MILLIS);
       if (scaler.inUse() != before) changes++;
     }
   }
