@@ -71,6 +71,11 @@ public interface Loop extends Executor {
     execute(task);
   }
 
+  /** A node's first loops do, and the rest have only clients. Safe for any thread. */
+  default boolean takesShards() {
+    return true;
+  }
+
   /**
    * Whether the client connection with that {@code hashCode} belongs here. If not, it should move
    * as soon as it is idle: that is how clients follow the threads that are in use.

@@ -64,7 +64,7 @@ public record NodeConfig(
   /** A node's report on all its replicas must fit in one message. */
   private static final int MAX_SHARDS = 32_768;
 
-  private static final double LOOPS_PER_CORE = 0.7;
+  private static final double LOOPS_PER_CORE = 0.8;
 
   /** bin/tideq sizes a small node's heap from the same two figures. */
   private static final long MIN_BYTES_PER_LOOP = 128 << 20;

@@ -24,7 +24,7 @@ final class LogWriter {
   private static final int SMALL_BATCH_BLOCKS = 8;
 
   /** A call waits for six or seven turns but for one sync, so syncs can be that much rarer. */
-  private static final double TURNS_PER_SYNC = 2.5;
+  private static final double TURNS_PER_SYNC = 1.5;
 
   private final Loop worker;
   private final LogBuffer buffer;

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.transport;
 
+import java.util.Arrays;
+
 /**
  * Which thread each client connection belongs on. Connections are hashed into buckets, and buckets
  * are dealt to the threads in use. A shard cannot be split, so it is clients that even out the
@@ -9,13 +11,17 @@ final class ClientBuckets {
   private static final int BUCKETS = 256;
 
   private final int loops;
+  private final int shardLoops;
 
   /** Replaced whole, so that any thread may read it. */
   private volatile int[] threads = new int[BUCKETS];
 
-  ClientBuckets(int loops) {
+  private int clientThreads;
+
+  ClientBuckets(int loops, int shardLoops) {
     this.loops = loops;
-    deal(loops);
+    this.shardLoops = shardLoops;
+    deal(shardLoops, loops - shardLoops);
   }
 
   /** Safe for any thread. */
@@ -24,15 +30,24 @@ final class ClientBuckets {
   }
 
   /**
-   * Deals them to the first so many threads, and moves as few as it can. Clients are about half of
-   * the work and loops the rest, so a thread that hosts more loops gets fewer.
+   * Deals them evenly to the clients' threads, or to the shards' if there are none, and moves as few
+   * as it can. Those that have spilled over stay, unless their own pool has changed.
    */
-  void deal(int inUse) {
+  void deal(int forShards, int forClients) {
+    if (forClients == 0) deal(0, forShards, 0);
+    else deal(shardLoops, forClients, forClients == clientThreads ? forShards : 0);
+    clientThreads = forClients;
+  }
+
+  private void deal(int first, int count, int keptBelow) {
     int[] room = new int[loops];
-    for (int thread = 0; thread < inUse; thread++) {
-      double loopsShare = (double) Math.ceilDiv(loops - thread, inUse) / loops;
-      room[thread] = (int) Math.ceil(BUCKETS * (2.0 / inUse - loopsShare));
+    int left = BUCKETS;
+    for (int thread : threads) {
+      if (thread >= keptBelow) continue;
+      room[thread]++;
+      left--;
     }
+    Arrays.fill(room, first, first + count, Math.ceilDiv(left, count));
     int[] dealt = threads.clone();
     boolean[] stays = new boolean[BUCKETS];
     for (int bucket = 0; bucket < BUCKETS; bucket++) stays[bucket] = room[dealt[bucket]]-- > 0;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import org.jspecify.annotations.Nullable;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
@@ -17,16 +18,12 @@ public final class LoopGroup {
   private static final Logger LOG = LoggerFactory.getLogger(LoopGroup.class);
   private static final long REVIEW_NANOS = 50_000_000;
 
-  /** Most calls pass several threads, so the busiest one sets the latency of them all. */
-  private static final double UNEVEN_ABOVE = 0.55;
-
-  private static final double UNEVEN_BY = 0.1;
-
   /** With fewer, the hot loop's clients fill all that is left. */
   private static final int FEWEST_LOOPS_FOR_HASTE = 3;
 
   private final List<LoopThread> threads;
   private final List<MovableLoop> loops;
+  private final int shardLoops;
   private final ClientBuckets buckets;
   private final ClusterClock clusterClock =
       new ClusterClock(MovableLoop::uptimeMillis, System::currentTimeMillis);
@@ -35,9 +32,10 @@ public final class LoopGroup {
   private final ReentrantLock reviewing = new ReentrantLock();
 
   private final Linger linger = new Linger();
-  private final ThreadScaler scaler;
+  private final @Nullable ThreadPools pools;
   private final HotLoop hotLoop;
   private final long[] shardBytes;
+  private double cores;
   private long countedCalls;
   private long countedCallMillis;
   private final long[] countedBusyNanos;
@@ -47,7 +45,8 @@ public final class LoopGroup {
 
   private volatile long reviewedNanos = System.nanoTime();
   private volatile double load;
-  private volatile int activeThreads;
+  private volatile List<LoopThread> threadsInUse;
+  private volatile int linkThreads;
   private volatile int overworked = ThreadScaler.NONE;
 
   /**
@@ -56,22 +55,25 @@ public final class LoopGroup {
    * @param onFailure takes whatever a task throws, and should stop the process
    */
   public LoopGroup(int size, Consumer<Throwable> onFailure) {
-    this(size, 1, onFailure);
+    this(size, Math.ceilDiv(size, 2), onFailure);
   }
 
-  LoopGroup(int size, int minThreads, Consumer<Throwable> onFailure) {
-    scaler = new ThreadScaler(minThreads, size);
+  /** If all are for shards, each keeps its thread and has clients too. */
+  LoopGroup(int size, int shardLoops, Consumer<Throwable> onFailure) {
+    this.shardLoops = shardLoops;
     hotLoop = new HotLoop(size);
     shardBytes = new long[size];
-    buckets = new ClientBuckets(size);
+    buckets = new ClientBuckets(size, shardLoops);
+    pools = shardLoops < size ? new ThreadPools(shardLoops, size - shardLoops, buckets) : null;
     countedBusyNanos = new long[size];
     recentLoads = new double[size];
     countedBackgroundNanos = new long[size];
     foregroundLoads = new double[size];
-    activeThreads = size;
+    linkThreads = shardLoops;
     threads = IntStream.range(0, size).mapToObj(i -> new LoopThread(this, i, onFailure)).toList();
     loops = threads.stream().map(home -> new MovableLoop(this, home)).toList();
     loops.forEach(loop -> loop.host().takeOn(loop));
+    threadsInUse = threads;
     threads.forEach(LoopThread::start);
   }
 
@@ -79,9 +81,9 @@ public final class LoopGroup {
     return List.copyOf(loops);
   }
 
-  /** How many threads run loops now. They are always the first so many. */
+  /** How many threads run loops now. */
   public int activeThreads() {
-    return activeThreads;
+    return threadsInUse.size();
   }
 
   /** Takes a client's connection off the loop that calls, and sets it up where it belongs. */
@@ -120,7 +122,16 @@ public final class LoopGroup {
   }
 
   List<LoopThread> threadsInUse() {
-    return threads.subList(0, activeThreads);
+    return threadsInUse;
+  }
+
+  /** How many threads run shards now. They are always the first so many. */
+  int linkThreads() {
+    return linkThreads;
+  }
+
+  boolean isForShards(int loop) {
+    return loop < shardLoops;
   }
 
   /** Whether that thread alone limits the node, so that others should do its sending. */
@@ -136,14 +147,18 @@ public final class LoopGroup {
     loop(loopOfClient(channel.hashCode())).addClient(channel, server);
   }
 
-  /** Gathers the loops and the clients on the first so many threads. */
-  void spreadOver(int count) {
-    for (int i = 0; i < size(); i++) loop(i).askToMove(thread(i % count));
-    buckets.deal(count);
+  /** Gathers the loops and the clients on the first so many threads of each pool. */
+  void spreadOver(int shardThreads, int clientThreads) {
+    for (int i = 0; i < size(); i++) {
+      int host = isForShards(i) ? i % shardThreads : i < shardLoops + clientThreads ? i : 0;
+      loop(i).askToMove(thread(host));
+    }
+    buckets.deal(shardThreads, clientThreads);
   }
 
   synchronized void loopHasMoved() {
-    activeThreads = 1 + loops.stream().mapToInt(loop -> loop.host().index()).max().orElse(0);
+    threadsInUse = loops.stream().map(MovableLoop::host).distinct().toList();
+    linkThreads = 1 + IntStream.range(0, shardLoops).map(i -> loop(i).host().index()).max().orElse(0);
   }
 
   void reviewIfDue(long nowNanos) {
@@ -166,29 +181,32 @@ public final class LoopGroup {
       recentLoads[i] = (double) busyNanos / elapsedNanos;
     }
     reviewLinger(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
-    int before = scaler.inUse();
-    scaler.review(recentLoads, linger.fullLoad(), TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
-    if (scaler.inUse() == before) {
-      evenOutClients();
-    } else {
-      LOG.debug("Threads in use: {}, after {}", scaler.inUse(), before);
-      spreadOver(scaler.inUse());
-    }
-    overworked = scaler.overworked();
+    if (pools != null) reviewPools(pools, TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
     reviewForeground(elapsedNanos);
+  }
+
+  private void reviewPools(ThreadPools both, long elapsedMillis) {
+    int forShards = both.shardThreads();
+    int forClients = both.clientThreads();
+    both.review(recentLoads, linger.fullLoad(), elapsedMillis);
+    overworked = both.overworked();
+    if (both.shardThreads() == forShards && both.clientThreads() == forClients) return;
+    LOG.debug("Threads for shards: {}, for clients: {}", both.shardThreads(), both.clientThreads());
+    spreadOver(both.shardThreads(), both.clientThreads());
   }
 
   private void reviewLinger(long elapsedMillis) {
     Arrays.setAll(shardBytes, i -> loop(i).shardBytes());
     hotLoop.review(shardBytes, elapsedMillis);
-    double cores = 0;
+    double recentCores = 0;
     long calls = -countedCalls;
     long callMillis = -countedCallMillis;
     for (int i = 0; i < size(); i++) {
-      cores += scaler.load(i);
+      recentCores += recentLoads[i];
       calls += loop(i).answeredCalls();
       callMillis += loop(i).answeredMillis();
     }
+    cores += ThreadScaler.weight(elapsedMillis) * (recentCores - cores);
     countedCalls += calls;
     countedCallMillis += callMillis;
     // With one hot loop and threads to spare, the node spends CPU to shorten its waits.
@@ -199,22 +217,16 @@ public final class LoopGroup {
   private void reviewForeground(long elapsedNanos) {
     double weight = ThreadScaler.weight(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
     double total = 0;
+    double ofShards = 0;
     for (int i = 0; i < size(); i++) {
       long nanos = Math.min(thread(i).backgroundNanos() - countedBackgroundNanos[i], elapsedNanos);
       countedBackgroundNanos[i] += nanos;
       double recent = Math.max(0, recentLoads[i] - (double) nanos / elapsedNanos);
       foregroundLoads[i] += weight * (recent - foregroundLoads[i]);
       total += foregroundLoads[i];
+      if (isForShards(i)) ofShards = total;
     }
-    int hot = scaler.overworked();
-    load = Math.max(total / size(), hot == ThreadScaler.NONE ? 0 : foregroundLoads[hot]);
-  }
-
-  private void evenOutClients() {
-    int busiest = scaler.busiest();
-    int idlest = scaler.idlest();
-    double most = scaler.load(busiest);
-    if (most > UNEVEN_ABOVE && most > scaler.load(idlest) + UNEVEN_BY)
-      buckets.shift(busiest, idlest);
+    int hot = overworked;
+    load = Math.max(total / size(), hot == ThreadScaler.NONE ? ofShards / shardLoops : foregroundLoads[hot]);
   }
 }

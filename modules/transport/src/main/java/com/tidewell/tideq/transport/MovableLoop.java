@@ -119,6 +119,11 @@ final class MovableLoop implements Loop {
   }
 
   @Override
+  public boolean takesShards() {
+    return group.isForShards(home.index());
+  }
+
+  @Override
   public boolean keepsClient(int hash) {
     return group.loopOfClient(hash) == home.index();
   }

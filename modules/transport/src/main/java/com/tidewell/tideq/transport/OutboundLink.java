@@ -157,7 +157,7 @@ final class OutboundLink {
       return;
     }
     usedLately = true;
-    Batch.finish(batch, stamp, mesh.group().activeThreads(), mesh.group().clusterClock().reading());
+    Batch.finish(batch, stamp, mesh.group().linkThreads(), mesh.group().clusterClock().reading());
     link.handler().write(link.channel(), batch);
     usualBytes = Math.min(batch.size(), Batch.FULL_BYTES);
     batch.release();

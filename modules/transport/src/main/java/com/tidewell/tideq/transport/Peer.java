@@ -90,7 +90,7 @@ final class Peer {
   }
 
   private int carrier(LinkKind kind, int thread, boolean isCall) {
-    int width = Math.min(activeThreads, mesh.group().activeThreads());
+    int width = Math.min(activeThreads, mesh.group().linkThreads());
     if (width == 1) return 0;
     if (kind == LinkKind.URGENT) return thread % width;
     // A thread replicates to a few peers, but calls all. In a large cluster each of its own links

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.transport;
 
 /**
- * Decides how many threads run a node's loops. Each turn has a fixed cost, so the same work is much
+ * Decides how many threads run a pool's loops. Each turn has a fixed cost, so the same work is much
  * cheaper on few busy threads than on many that are half idle. It adds threads quickly, and takes
  * them away only after a calm.
  *
@@ -39,7 +39,6 @@ final class ThreadScaler {
 
   static final int NONE = -1;
 
-  private final int minThreads;
   private final double[] loads;
   private int inUse;
   private int overworked = NONE;
@@ -54,8 +53,7 @@ final class ThreadScaler {
   private boolean shrankLast;
 
   /** It begins with all, since a node that starts has its shards to recover. */
-  ThreadScaler(int minThreads, int maxThreads) {
-    this.minThreads = minThreads;
+  ThreadScaler(int maxThreads) {
     loads = new double[maxThreads];
     inUse = maxThreads;
   }
@@ -138,7 +136,7 @@ final class ThreadScaler {
   }
 
   private void use(int wanted) {
-    int count = Math.clamp(wanted, minThreads, loads.length);
+    int count = Math.clamp(wanted, 1, loads.length);
     if (count == inUse) return;
     if (count > inUse && shrankLast) {
       neededCalmMillis =

@@ -112,7 +112,7 @@ class LoopGroupTest {
         if (next.loop == 1) clients.add(next.channel);
       }
 
-      group.spreadOver(1);
+      group.spreadOver(1, 0);
       var moved = clients.getFirst();
       assertThat(group.loop(1).keepsClient(moved.hashCode())).isFalse();
       group.loop(1).execute(() -> group.moveClient(moved, 1, server));

@@ -254,7 +254,7 @@ class MeshTest {
         var message = Bytes.utf8(round + "/" + i);
         sent.add(message);
         nodes.getFirst().sendFromLane(i % 4, to, message);
-        if (i % 10 == 0) nodes.get(random.nextInt(2)).group.spreadOver(random.nextInt(1, 5));
+        if (i % 10 == 0) nodes.get(random.nextInt(2)).group.spreadOver(random.nextInt(1, 5), 0);
       }
       // It tells the sender how many threads the other uses.
       nodes.getLast().send(1, Bytes.EMPTY);

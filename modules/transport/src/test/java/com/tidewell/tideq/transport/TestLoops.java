@@ -22,7 +22,7 @@ public final class TestLoops {
   }
 
   static void spreadOver(LoopGroup group, int threads) {
-    group.spreadOver(threads);
+    group.spreadOver(threads, 0);
     await(() -> group.activeThreads() == threads);
   }
 

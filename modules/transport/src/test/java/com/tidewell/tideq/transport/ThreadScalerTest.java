@@ -13,7 +13,7 @@ class ThreadScalerTest {
   private static final long STEP_MILLIS = 50;
   private static final double COST_OF_A_THREAD = 0.1;
 
-  private final ThreadScaler scaler = new ThreadScaler(1, THREADS);
+  private final ThreadScaler scaler = new ThreadScaler(THREADS);
   private final RandomGenerator random = new SplittableRandom(1);
   private double fullLoad = 0.8;
   private int changes;

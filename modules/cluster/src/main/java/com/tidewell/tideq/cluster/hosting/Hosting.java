@@ -67,7 +67,7 @@ public final class Hosting {
     this.catalog = catalog;
     this.topology = catalog.topology();
     this.lanes = lanes;
-    shardLanes = topology.lanes(lanes.size());
+    shardLanes = topology.lanes((int) lanes.stream().filter(lane -> lane.loop().takesShards()).count());
   }
 
   /** Sets what runs its task once a shard that has moved needs no body from here, or is back. */
