@@ -28,3 +28,11 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - After the last fix for small uploads, a neighbour's large send was refused once, on a very busy machine.
 - Once in eight runs, on a busy machine, a cluster of four was not ready 120 s after two of its nodes woke from a pause of 40 s, with a deletion under way between them. Its logs were not kept.
   In 19 more runs it came three times, all in one moment, and there the paused nodes had exited with SIGHUP. Linux sends that to the stopped members of an orphaned process group, as a background job's can be. So it is most likely a fault of the script's shell.
+
+## Overload and topics
+
+- One `rolling-upgrade --small` on a machine at a load of 130 broke `NOTHING_LOST` seven times. The five messages that it showed were still stored under a worker's lease of an hour, with no delete in the history.
+  We infer that early 503s used up the SDK's attempts. Those are now given only when 256 calls wait. The other two were not looked at.
+- HAProxy's health checks share its address with its other dials, so they may starve in a storm of handshakes.
+- `BackPressureTest` no longer catches `credit-dies-with-leader.patch`. No seeds were run against it.
+- A publish batch may exceed the topic's 256 KiB in total. A queue that several subscriptions redrive to gets one copy in all.

@@ -499,3 +499,9 @@ A second reader, a model, found that it excused a failure of any kind. It now ex
 
 `AcceptorTest.anOverworkedThreadGetsNoConnections` used two like threads, between which clients are no longer shifted. It now has a node's own two pools, and first waits until all clients are on the shards' thread. Its assertions and its time limit are unchanged.
 A second reader, a model, found it as strict: the new wait shows that the thread would get the clients if it were not overworked.
+
+## Tests of handshakes, widening and an exhausted replica
+
+`NewcomersTest` was rewritten, and one case of `ClientTlsTest` removed, when handshakes moved onto the loops. `AutoWideningTest` now reports a load, since only a saturated leader widens. Nobody but their author has judged these yet.
+
+`StreamWritesTest.anExhaustedReplicaSpendsNothingOnMoreThanItCanHold` only gained seeds. Three of twelve had shown an old bug: a new leader spent an exhausted follower's reserve.

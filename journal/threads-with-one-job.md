@@ -25,10 +25,10 @@ Switches changed every 3 to 4 s in a warm cluster on 32 cores, at 17,000 a secon
 | 2 | 0.6 | 1.5 | 8 | 318, 303, 258 | 28, 23, 18 |
 | 1, which fell behind | 0.3 | 0.75 | Turn | 215, 231, 216 | Over 290 |
 
-**Beats lost** (`5c135cf1`). A send waits for seven turns, so we expected more from spending all its latency in one place: every node reads its clients on a common beat, and the wave passes through at full speed.
+**Beats lost** (`474d5296`). A send waits for seven turns, so we expected more from spending all its latency in one place: every node reads its clients on a common beat, and the wave passes through at full speed.
 But a wave breaks into as many small turns as before, and takes as long as its own CPU. At equal latency it gained nothing.
 
-In a second series (`427b2645`), on two threads with turns of 1.3 ms:
+In a second series (`e5a3a2e0`), on two threads with turns of 1.3 ms:
 
 | Change | CPU, µs: without | With | Send p50 | Kept |
 |---|---|---|---|---|
@@ -56,7 +56,15 @@ The first form (`29f81ceb`) lengthened turns with the node's load, and had 14 ms
 - **Threads stayed too full** once latency was spent. How full they may be now follows the latency too.
 - **One busy queue** paid two more changes of thread. In haste every thread now carries links.
 
-Those three changes were not timed one by one. [Performance](../docs/performance.md) has the result.
+Those three changes were not timed one by one. [Performance](../docs/performance.md) has the result, and only the first did what we hoped:
+
+| CPU over the generator's | 0.2.0 | First form | Second form |
+|---|---|---|---|
+| 17,000 a second | 2.03, 2.03, 2.08 | 1.66, 1.34, 1.34 | 1.46, 1.45, 1.43 |
+| Saturated | 1.79, 1.71, 1.78 | 1.85, 1.68, 1.67 | **2.07, 1.94, 2.07** |
+
+The closed loop of 64 has its rate back. One queue gained nothing from links on every thread, so that can probably go again. Saturation became dearer.
+The second form's build also has [fair admission](admission.md), long delays and [no bets by the compiler](kills-and-returns.md), so the rule may not be the cause.
 
 A test also found that a pool could keep its threads for ever: a calm remembered its highest load, which a lower limit no longer allowed. It now remembers a number of threads.
 
