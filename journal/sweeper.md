@@ -57,6 +57,7 @@ reading pages from RocksDB. Joining a profile to the turns that took over 5 ms s
 | A purge deletes some 200,000 pages between checkpoints. Their table hashed every key again when it grew, and when a cut copied it. | Single turns of 79 to 98 ms | Each slot keeps its hash, for 8 to 16 more bytes a row. |
 
 Three nodes on 10 cores of a shared machine, with data in memory and 4,000 messages a second beside the purge. One run each; the last two are of one purge.
+That run later failed its message checks, since its script gave two generators the same queues and a drain the wrong seed. The full-size run below passed them.
 
 | | Send p99 before the purge, ms | During it: p99 | p99.9 |
 |---|--:|--:|--:|

@@ -65,6 +65,8 @@ Those three changes were not timed one by one. [Performance](../docs/performance
 
 The closed loop of 64 has its rate back. One queue gained nothing from links on every thread, so that can probably go again. Saturation became dearer.
 The second form's build also has [fair admission](admission.md), long delays and [no bets by the compiler](kills-and-returns.md), so the rule may not be the cause.
+Three alternated pairs of 6 s put the compiler's part at about 5%: with trap limits of 1 a saturated message took 236, 237 and 219 µs, or 1.85, 1.92 and 1.85 of the generator's, and with 0 it took 310, 242 and 243, or 2.09, 1.99 and 1.95.
+We kept 0, which halved a kill's stall in one run. The other tenth is unexplained; the first suspect is that all six threads now run at saturation.
 
 A test also found that a pool could keep its threads for ever: a calm remembered its highest load, which a lower limit no longer allowed. It now remembers a number of threads.
 

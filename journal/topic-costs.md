@@ -31,3 +31,5 @@ The design with rows is commit 0a0e28e1. Each figure is one run, on 100 topics. 
 | Send to receive, p50 and p99 | 5.1 and 18 ms | 8.2 and 21 ms |
 
 The goal for latency is met. The goal for CPU is not: a copy and a send are level within the noise. By the floor above, the fourth append and the calls between shards cost about what the two saved calls did.
+
+One run with 1,000 filtered subscriptions, on a crowded machine, had a publish-to-receive p99 of 22.9 ms, and took 696 µs for a publish with its receive. Subscribing took 34 s.
