@@ -1,6 +1,6 @@
 # An accepted loss took messages that had moved before the upgrade was finalized
 
-**Fixed,** but for [two cases](#open). [The guarantees](../docs/guarantees.md#where-the-promises-end) state the rest.
+**Fixed.** [The guarantees](../docs/guarantees.md#where-the-promises-end) state the rest.
 
 **How it showed.** A survivor's stream lags, 600 messages are redriven on version 6, two disks are lost, and the operator finalizes and accepts the loss. All 600 were in neither queue, though the survivor had every body.
 
@@ -23,14 +23,27 @@ The recovery of such a source waits for its target's shard, and logs that. To se
 |---|---|---|
 | Messages 1 and 2 are redriven unseen by the survivor's stream, and their records are retired. | 1 is deleted or purged, and only 2 is redriven. The floor, the note and both bodies are the same. | Keep both, as 0.2.0 does. A loss is worse. |
 | Message 1 is redriven unseen by the survivor's state store, and deleted in its target. | That happens to message 2. The target has one number, a revision that the survivor never saw. | Keep both in the source. |
+| A leader of 0.2.0 moves message 2 and purges 1, seconds after the survivor's stream fell behind. | The state store was leaderless for six minutes, so its clock is that far behind the stream's. Then the stream falls behind, and 1 is moved. Six minutes later its record is retired, 2 is moved, and the queue is purged. Both log times end as in the first history. The wall clocks have stepped back, and the survivor has restarted. | Keep both. |
 
 A source whose stream was current has freed the body within seconds, and then no disk has it.
 
-## Open
+## A recent purge returned
 
-A second reader found no proof for these, and each now has a test that is marked as a known bug.
+A finished record stays for five minutes, even below the floor. So while every lost move is younger than that, a message with no record was not among them. The repair did not know their age, and brought back purged messages too.
 
-- **A recent purge returns.** A finished record stays for five minutes even below the floor. So if the survivor lagged for less, a message with no record cannot have moved unseen. The repair does not work out the lag's age.
-- **A FIFO group has two workers once.** Messages return ahead of a later one that a worker holds, though the survivor has that lease and could wait for it.
+| Option | Verdict |
+|---|---|
+| Compare the two stores' log times, or wall clocks | The third row above defeats both, and a wrong guess loses messages. |
+| Look for a young record with a revision below the target's number | It is sound, and would date some of 0.2.0's moves. But it finds one only by luck: a move to that target must have arrived in the same five minutes. Not built. |
+| List the moved messages in the note | Dead letters are scattered, so the list has no bound, and the old protocol cannot say when to trim it. |
+| **Date the moves in the note** (`HandoverTimes`) | Chosen. One checkpoint every 15 s, and 20 at most, so a move can look up to 15 s older than it is. 0.2.0 ignores them, and drops them if it writes the note, which is the safe direction. |
+
+There were two traps. A recovery can wait for its target's for hours, so the age is taken as of the recovery's first start, which is stored.
+And the repair itself retires the records of lost moves: if it was then cut short, it would take those messages for purged ones. So it releases first, then drops the dates, and only then retires.
+
+## A FIFO group had two workers
+
+Messages returned ahead of a later one that a worker held, and a group was closed only by its head. To close it while any message is in flight would also hold back a head that its worker has released, which 0.2.0 delivers.
+So the rule is that no message is delivered *for the first time* while one of its group is in flight. That always held without a loss. The first version missed the shortcut for queues with one visible message, which a test showed.
 
 **Test.** `UndoneFormerMovesTest`. Without the fix 11 of its 12 cases failed, and the other is the control.

@@ -495,6 +495,11 @@ A second reader, a model, found it as strict: it removes no assertion, and adds 
 It now allows refusals until 3 s after the overload, and none later. The class's other tests still allow none.
 A second reader, a model, found that it excused a failure of any kind. It now excuses only `OVERLOADED`, and passes. Their number has no bound.
 
+## A FIFO group after a lost move
+
+`UndoneFormerMovesTest.fifoGroupGetsThemBackInOrderAndALaterLeaseIsKept` demanded that ten returned messages be delivered while a worker held the eleventh. That was [the bug](bug-former-moves-were-lost.md#a-fifo-group-had-two-workers).
+`fifoGroupGetsThemBackInOrderOnceALaterLeaseHasEnded` has the same history and both assertions, with the delete first, and demands an empty receive before it. Nobody but its author has judged this yet.
+
 ## An overworked thread's clients
 
 `AcceptorTest.anOverworkedThreadGetsNoConnections` used two like threads, between which clients are no longer shifted. It now has a node's own two pools, and first waits until all clients are on the shards' thread. Its assertions and its time limit are unchanged.

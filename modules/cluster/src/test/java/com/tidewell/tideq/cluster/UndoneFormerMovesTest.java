@@ -8,7 +8,6 @@ import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -95,22 +94,57 @@ class UndoneFormerMovesTest extends LostShardScenario {
     assertThat(drain(source)).isEqualTo(jobs);
   }
 
+  /** The source's recovery may wait for its target's for longer than records are kept. */
+  @ParameterizedTest
+  @CsvSource({"0,30000", "1,30000", "1,480000"})
+  void earlierMessagesThatWereJustPurgedStayPurged(int to, int millisBetweenShards) {
+    var source = create(0, "source", TestCluster.SETTINGS);
+    var jobs = moveUnseenAndPurge(source, create(to, "target", TestCluster.SETTINGS), 10);
+
+    loseTheOthers();
+    acceptLosses(millisBetweenShards, Groups.CATALOG_SHARD, 0, 1);
+    cluster.simulation.runFor(30_000);
+
+    assertThat(serials(source)).hasSize(10);
+    assertThat(drain(source)).isEqualTo(jobs);
+  }
+
   @Test
-  @KnownBug("A recent purge can return after a loss undoes a move from before the upgrade")
-  void earlierMessagesThatWereJustPurgedStayPurged() {
+  void repairThatIsCutShortDoesNotTakeTheRecordsThatItRetiredForAPurge() {
+    var source = create(0, "source", TestCluster.SETTINGS);
+    var jobs = moveUnseenAndPurge(source, create(0, "target", TestCluster.SETTINGS), 600);
+    long space = 2 * queue(source).parts().getFirst().subject();
+    loseTheOthers();
+    acceptLosses(30_000, Groups.CATALOG_SHARD, 1, 0);
+
+    cluster.simulation.runUntil(
+        () -> cluster.node(1).shards().getFirst().state().keyAfter(space, 0) > 100);
+    assertThat(cluster.node(1).shards().getFirst().state().floor(space).key()).isEqualTo(610);
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.simulation.runFor(30_000);
+
+    assertThat(serials(source)).hasSize(600);
+    assertThat(drain(source)).isEqualTo(jobs);
+  }
+
+  @Test
+  void recentMovesDoNotHideOlderOnesWhoseRecordsAreRetired() {
     var source = create(0, "source", TestCluster.SETTINGS);
     var target = create(0, "target", TestCluster.SETTINGS);
-    send(source, 10, 900, " is cancelled");
     send(source, 10);
+    send(source, 10, 400, " is later");
+    var serials = serials(source);
     link(source, target);
     starveStreams();
     failAll(source);
-    awaitVisible(target, 10);
-    purge(source);
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+    failAll(source);
+    awaitVisible(target, 20);
 
     loseTheOthersAndFinalize();
 
-    assertThat(serials(source)).hasSize(10);
+    assertThat(serials(source)).hasSize(20).isEqualTo(serials);
   }
 
   @Test
@@ -131,7 +165,7 @@ class UndoneFormerMovesTest extends LostShardScenario {
   }
 
   @Test
-  void fifoGroupGetsThemBackInOrderAndALaterLeaseIsKept() {
+  void fifoGroupGetsThemBackInOrderOnceALaterLeaseHasEnded() {
     var fifo = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);
     var source = create(0, "source", fifo);
     var target = create(0, "target", fifo);
@@ -145,19 +179,19 @@ class UndoneFormerMovesTest extends LostShardScenario {
 
     loseTheOthersAndFinalize();
 
+    assertThat(receive(source, 10, 30)).isEmpty();
+    assertThat(delete(source, held.getFirst())).isEqualTo(Reply.Verdict.OK);
     assertThat(receive(source, 10, 30))
         .map(message -> message.payload().asUtf8())
         .isEqualTo(jobs.subList(0, 10));
-    assertThat(delete(source, held.getFirst())).isEqualTo(Reply.Verdict.OK);
   }
 
   @Test
-  @KnownBug("A FIFO group can have two workers after a loss undoes a move from before the upgrade")
   void fifoGroupThatAWorkerHoldsGetsNoSecondOne() {
     var fifo = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);
     var source = create(0, "source", fifo);
     var target = create(0, "target", fifo);
-    send(source, 2);
+    var jobs = send(source, 2);
     link(source, target);
     starveStreams();
     receive(source, 1, 0);
@@ -168,6 +202,10 @@ class UndoneFormerMovesTest extends LostShardScenario {
     loseTheOthersAndFinalize();
 
     assertThat(receive(source, 10, 30)).isEmpty();
+    cluster.simulation.runFor(3_600_000);
+    assertThat(receive(source, 10, 30))
+        .map(message -> message.payload().asUtf8())
+        .containsExactly(jobs.getFirst());
   }
 
   @Test
@@ -204,7 +242,26 @@ class UndoneFormerMovesTest extends LostShardScenario {
     awaitVisible(target, countAfter);
   }
 
+  /** Returns the jobs that moved. Ten earlier ones are purged. */
+  private List<String> moveUnseenAndPurge(String source, String target, int count) {
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+    send(source, 10, 900, " is cancelled");
+    var jobs = send(source, count);
+    link(source, target);
+    starveStreams();
+    failAll(source);
+    awaitVisible(target, count);
+    purge(source);
+    return jobs;
+  }
+
   private void loseTheOthersAndFinalize() {
+    loseTheOthers();
+    acceptLosses(30_000, Groups.CATALOG_SHARD, 0, 1);
+    cluster.simulation.runFor(30_000);
+  }
+
+  private void loseTheOthers() {
     cluster.simulation.runFor(1_000);
     cluster.wipe(2);
     cluster.wipe(3);
@@ -212,11 +269,13 @@ class UndoneFormerMovesTest extends LostShardScenario {
     cluster.start(2, 3);
     cluster.simulation.runFor(15_000);
     cluster.finalizeUpgrade();
-    for (int shard : List.of(Groups.CATALOG_SHARD, 0, 1)) {
-      cluster.simulation.runFor(30_000);
+  }
+
+  private void acceptLosses(int pauseMillis, int... shards) {
+    for (int shard : shards) {
+      cluster.simulation.runFor(pauseMillis);
       cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
     }
-    cluster.simulation.runFor(30_000);
   }
 
   private List<Long> serials(String name) {

@@ -136,7 +136,7 @@ public final class FormerCopy {
   }
 
   private FormerHandovers newHandovers() {
-    return new FormerHandovers(stores, shard.courier());
+    return new FormerHandovers(stores, shard.courier(), Chores.NEVER);
   }
 
   private Consumer<Boolean> ifSure(Runnable next, Consumer<Outcome> done) {

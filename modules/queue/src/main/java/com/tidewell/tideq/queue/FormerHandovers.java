@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Finds the moves from before version 7 that a loss has undone: finished in their source's state
@@ -26,9 +27,19 @@ final class FormerHandovers {
    * @param lastSequence the highest of such a move's message
    * @param revision the note's own, which no record of those moves is above
    */
-  private record Note(long source, Part target, long number, long lastSequence, long revision) {
-    Note withNumber(long newNumber) {
-      return new Note(source, target, newNumber, lastSequence, revision);
+  private record Note(
+      long source,
+      Part target,
+      long number,
+      long lastSequence,
+      HandoverTimes times,
+      long revision) {
+    Way way() {
+      return new Way(source, target);
+    }
+
+    Note undated(long newNumber) {
+      return new Note(source, target, newNumber, lastSequence, HandoverTimes.NONE, revision);
     }
 
     void write(Stores stores, Consumer<Boolean> done) {
@@ -36,20 +47,25 @@ final class FormerHandovers {
           source,
           Spaces.handoverKey(target.subject()),
           revision,
-          out -> out.value(target).number(number).number(lastSequence),
+          out -> out.value(target).number(number).number(lastSequence).value(times),
           WriteListener.of(outcome -> done.accept(outcome instanceof WriteOutcome.Written)));
     }
   }
 
+  private record Way(long source, Part target) {}
+
   private final Stores stores;
   private final Engine.Courier courier;
+  private final long lossMillis;
   private final MessageRecord record = new MessageRecord();
-  private final Set<Note> unasked = new LinkedHashSet<>();
+  private final Set<Way> unasked = new LinkedHashSet<>();
 
   /** The highest number that each note's target has said it has. */
-  private final Map<Note, Long> answers = new LinkedHashMap<>();
+  private final Map<Way, Long> answers = new LinkedHashMap<>();
 
-  FormerHandovers(Stores stores, Engine.Courier courier) {
+  /** The loss came no later than that time of the state store's. */
+  FormerHandovers(Stores stores, Engine.Courier courier, long lossMillis) {
+    this.lossMillis = lossMillis;
     this.stores = stores;
     this.courier = courier;
   }
@@ -59,7 +75,8 @@ final class FormerHandovers {
     var old = read(stores, source, Spaces.handoverKey(target.subject()));
     long number = Math.max(old.number, arrived.getLast().record().revision());
     long last = arrived.stream().mapToLong(Move::sequence).reduce(old.lastSequence, Math::max);
-    new Note(source, target, number, last, old.revision).write(stores, _ -> {});
+    var times = old.times.withMovesAfter(old.number, arrived.getFirst().record().finishedMillis());
+    new Note(source, target, number, last, times, old.revision).write(stores, _ -> {});
   }
 
   /** No later message has left by such a move. */
@@ -67,20 +84,31 @@ final class FormerHandovers {
     return notesOf(source).stream().mapToLong(Note::lastSequence).max().orElse(0);
   }
 
+  /** It must come before the record of an undone move is retired. */
+  void forgetTimes(long source, Consumer<Boolean> done) {
+    rewrite(source, note -> note.undated(note.number), done);
+  }
+
   /** Once their messages are back, undone moves must not bring them back after another loss. */
-  void forgetUndone(Consumer<Boolean> done) {
+  void forgetUndone(long source, Consumer<Boolean> done) {
+    rewrite(
+        source,
+        note -> note.undated(Math.min(note.number, answers.getOrDefault(note.way(), note.number))),
+        done);
+  }
+
+  private void rewrite(long source, UnaryOperator<Note> change, Consumer<Boolean> done) {
+    var notes = notesOf(source);
     Gather.<Note, Boolean>all(
-        answers.entrySet().stream()
-            .filter(each -> each.getValue() < each.getKey().number)
-            .map(each -> each.getKey().withNumber(each.getValue()))
-            .toList(),
+        notes.stream().map(change).filter(note -> !notes.contains(note)).toList(),
         (note, written) -> note.write(stores, written),
         all -> done.accept(!all.contains(false)));
   }
 
   /**
-   * For a message that the state store has as gone. With no record, nothing says how it went, and
-   * it is kept. The answer counts only if it leaves no {@link #hasQuestions questions}.
+   * For a message that the state store has as gone. With no record it is kept, unless every lost
+   * move was too young to lose its own. The answer counts only if it leaves no {@link #hasQuestions
+   * questions}.
    */
   boolean mayBeUndone(long source, long sequence) {
     boolean hasRecord = stores.read(source, sequence, record);
@@ -89,9 +117,13 @@ final class FormerHandovers {
     for (var note : notesOf(source)) {
       if (sequence > note.lastSequence || (hasRecord && record.revision() > note.revision))
         continue;
-      var taken = answers.get(note);
-      if (taken == null) unasked.add(note);
-      else mayBe |= taken < note.number && (!hasRecord || taken < record.revision());
+      var taken = answers.get(note.way());
+      if (taken == null) unasked.add(note.way());
+      else if (taken < note.number)
+        mayBe |=
+            hasRecord
+                ? taken < record.revision()
+                : !note.times.areRecordsKeptAfter(taken, lossMillis);
     }
     return mayBe;
   }
@@ -102,16 +134,16 @@ final class FormerHandovers {
 
   /** Gives whether every target has answered. */
   void ask(Consumer<Boolean> done) {
-    var notes = List.copyOf(unasked);
+    var ways = List.copyOf(unasked);
     unasked.clear();
-    Gather.<Note, Boolean>all(
-        notes,
-        (note, answered) ->
+    Gather.<Way, Boolean>all(
+        ways,
+        (way, answered) ->
             courier.call(
-                note.target,
-                new Call.FindArrivals(note.source),
+                way.target,
+                new Call.FindArrivals(way.source),
                 reply -> {
-                  if (reply instanceof Reply.Arrivals taken) answers.put(note, taken.lastNumber());
+                  if (reply instanceof Reply.Arrivals taken) answers.put(way, taken.lastNumber());
                   answered.accept(reply instanceof Reply.Arrivals);
                 }),
         all -> done.accept(!all.contains(false)));
@@ -132,7 +164,8 @@ final class FormerHandovers {
     var in = new Decoder();
     long revision = stores.state().read(Spaces.profile(source), key, in);
     return revision == 0
-        ? new Note(source, Part.NOWHERE, 0, 0, 0)
-        : new Note(source, Part.decode(in), in.number(), in.number(), revision);
+        ? new Note(source, Part.NOWHERE, 0, 0, HandoverTimes.NONE, 0)
+        : new Note(
+            source, Part.decode(in), in.number(), in.number(), HandoverTimes.decode(in), revision);
   }
 }

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * <p>If {@link FormerHandovers} finds any, the stream takes over the knowledge of what has ended:
  *
  * <ol>
- *   <li>Their records are retired, and all other messages that have ended are released.
+ *   <li>All other messages that have ended are released.
+ *   <li>The {@link HandoverTimes} are dropped, and then the undone moves' records are retired.
  *   <li>The space is reopened, so every body with no record is a waiting message again.
  * </ol>
  *
@@ -45,7 +46,7 @@ final class FormerMoveRepair implements Stream.Visitor {
     this.subject = subject;
     this.done = done;
     stores = shard.stores();
-    handovers = new FormerHandovers(stores, shard.courier());
+    handovers = new FormerHandovers(stores, shard.courier(), LossNotes.recoveryMillis(stores));
   }
 
   void start() {
@@ -64,28 +65,32 @@ final class FormerMoveRepair implements Stream.Visitor {
         after,
         () -> {
           if (undone.isEmpty()) searchAfter(lastVisited);
-          else sortAfter(0);
+          else releaseAfter(0);
         });
   }
 
-  private void sortAfter(long after) {
+  private void releaseAfter(long after) {
     readPage(
         after,
         () -> {
-          if (visited == 0) {
-            reopen();
-            return;
-          }
-          var both = both(pass.then(() -> sortAfter(lastVisited), done));
-          var released = both.slot(0);
-          var retired = both.slot(1);
-          if (ended.isEmpty()) released.accept(true);
+          var goOn = pass.then(() -> releaseAfter(lastVisited), done);
+          if (visited == 0) handovers.forgetTimes(subject, pass.then(() -> retireAfter(0), done));
+          else if (ended.isEmpty()) goOn.accept(true);
           else
             stores.release(
-                List.copyOf(ended),
-                outcome -> released.accept(outcome instanceof StreamOutcome.Done));
-          Gather.<Long, Boolean>all(
-              List.copyOf(undone), this::retire, all -> retired.accept(!all.contains(false)));
+                List.copyOf(ended), outcome -> goOn.accept(outcome instanceof StreamOutcome.Done));
+        });
+  }
+
+  private void retireAfter(long after) {
+    readPage(
+        after,
+        () -> {
+          var goOn = pass.then(() -> retireAfter(lastVisited), done);
+          if (visited == 0) reopen();
+          else
+            Gather.<Long, Boolean>all(
+                List.copyOf(undone), this::retire, all -> goOn.accept(!all.contains(false)));
         });
   }
 
@@ -138,14 +143,10 @@ final class FormerMoveRepair implements Stream.Visitor {
     LOG.atInfo()
         .addKeyValue("source", subject)
         .log("Messages go back to their source, since their moves before the upgrade were lost");
-    var both = both(done);
+    var both = new Gather<Boolean>(2, all -> done.accept(!all.contains(false)));
     long released = Stores.position(stores.stream().replica());
     stores.state().reopen(Spaces.messages(subject), released, ifWritten(both.slot(0)));
-    handovers.forgetUndone(both.slot(1));
-  }
-
-  private static Gather<Boolean> both(Consumer<Boolean> sure) {
-    return new Gather<>(2, all -> sure.accept(!all.contains(false)));
+    handovers.forgetUndone(subject, both.slot(1));
   }
 
   private static WriteListener ifWritten(Consumer<Boolean> sure) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The order of a FIFO queue: a group's messages are delivered from its oldest on, up to the first
  * that is in flight. A receive is filled from one group before it takes the next, since each group
- * that it touches is closed to other workers.
+ * that it touches is closed to other workers. No message is delivered for the first time while one
+ * of its group is in flight.
  *
  * <p>The stream's tags are searched only as far as receives have needed, so a group is known here
  * only while it has a record or the search has passed one of its messages. A group remembers a few
@@ -83,7 +84,7 @@ final class GroupOrder {
   private final Stream stream;
   private final Long2ObjectMap<Group> groups = new Long2ObjectOpenHashMap<>(2);
 
-  /** The groups whose oldest message is not in flight, the oldest first. */
+  /** The groups whose oldest message may be delivered, the oldest first. */
   private final TreeSet<Group> unblocked =
       new TreeSet<>(
           (a, b) -> a.rank != b.rank ? Long.compare(a.rank, b.rank) : Long.compare(a.id, b.id));
@@ -131,7 +132,7 @@ final class GroupOrder {
     return moreToSearch;
   }
 
-  /** Whether some group's oldest message is not in flight. */
+  /** Whether some group's oldest message may be delivered. */
   boolean hasUnblocked() {
     return !unblocked.isEmpty();
   }
@@ -272,7 +273,9 @@ final class GroupOrder {
     }
     group.add(sequence);
     rank(group);
-    if (filling == null ? view.isFree(group.members.getLong(0)) : group.id == filling.id) wanted--;
+    if (filling == null
+        ? group.rank != 0 && view.isFree(group.members.getLong(0))
+        : group.id == filling.id) wanted--;
   }
 
   /** Finds the group's next messages, and those of every other group that it can on the way. */
@@ -303,14 +306,23 @@ final class GroupOrder {
     rank(group);
   }
 
+  /** A head with no record stands before a message in flight only if a loss has put it back. */
+  private boolean isBlocked(Group group, long head) {
+    if (view.isInFlight(head) || view.isMovePutOff(head)) return true;
+    for (int i = 1; i < group.members.size(); i++) {
+      if (view.isInFlight(group.members.getLong(i)))
+        return !view.context.stores.read(view.subject(), head, new MessageRecord());
+    }
+    return false;
+  }
+
   /** Puts the group where it now belongs, which is nowhere if it has no message left. */
   private void rank(Group group) {
     long head = group.members.isEmpty() ? SequenceSet.NONE : group.members.getLong(0);
     long rank = head > group.knownThrough ? group.knownThrough + 1 : head;
     if (rank == SequenceSet.NONE && groups.remove(group.id, group))
       memberBytes -= group.memberBytes();
-    if (rank == SequenceSet.NONE
-        || (rank == head && (view.isInFlight(head) || view.isMovePutOff(head)))) rank = 0;
+    if (rank == SequenceSet.NONE || (rank == head && isBlocked(group, head))) rank = 0;
     if (rank == group.rank) return;
     if (group.rank != 0) unblocked.remove(group);
     group.rank = rank;

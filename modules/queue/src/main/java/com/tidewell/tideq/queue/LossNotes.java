@@ -9,16 +9,38 @@ import java.util.function.Consumer;
 /**
  * Tells a message that a loss took from the stream from one that had been deleted or purged. The
  * recovery finishes both alike, and only the first may be moved here again. So a queue that takes
- * moves first notes its floor and the time.
+ * moves first notes its floor and the time. So does the shard as a whole, as the subject 0.
  */
 final class LossNotes {
   private LossNotes() {}
 
-  /** An earlier note of that loss stays. False means "not known". */
+  /** False means "not known". */
   static void write(Stores stores, long subject, Consumer<Boolean> done) {
     var profile = stores.profile(subject);
+    if (profile.arrivalsFrom() == 0 || profile.dropped()) done.accept(true);
+    else create(stores, subject, done);
+  }
+
+  static void beginRecovery(Stores stores, Consumer<Boolean> done) {
+    create(stores, 0, done);
+  }
+
+  /**
+   * When the recovery from the stream's last loss first began. A record is retired only after its
+   * body's release, so one whose body is still here went before then.
+   */
+  static long recoveryMillis(Stores stores) {
+    var note = new Decoder();
+    long key = Spaces.lossNoteKey(stores.stream().losses());
+    if (stores.state().read(Spaces.SHARD, key, note) == 0) return stores.stateMillis();
+    var _ = note.number();
+    return note.number();
+  }
+
+  /** An earlier note of that loss stays. */
+  private static void create(Stores stores, long subject, Consumer<Boolean> done) {
     long losses = stores.stream().losses();
-    if (losses == 0 || profile.arrivalsFrom() == 0 || profile.dropped()) {
+    if (losses == 0) {
       done.accept(true);
       return;
     }

@@ -324,9 +324,9 @@ final class QueueView extends CommittedView implements Prefetchable, FairOrder.B
     return from;
   }
 
-  /** The oldest live message is the first of its group, whichever that is. */
+  /** With none in flight, the oldest live message may be delivered, whatever its group. */
   private void pickInGroups(int max, long last, LongList picked) {
-    if (groups == null) {
+    if (groups == null && nextInFlightInWindow(0) == NONE) {
       long first = nextVisible(1);
       if (first > last) return;
       if (first == oldest() && !isReserved(first) && (max == 1 || nextVisible(first + 1) > last)) {

@@ -58,9 +58,10 @@ public final class Reconciler {
   public void run(Settings settings, Consumer<Boolean> done) {
     var visitAll = then(() -> visitAfter(0, settings, done), done);
     var copy = new FormerCopy(shard, this::isDue);
+    var copyAll = then(() -> copy.repeat(settings.formerCopies().iterator(), visitAll), done);
     Runnable begin =
         () -> {
-          if (stores.areConsistent()) copy.repeat(settings.formerCopies().iterator(), visitAll);
+          if (stores.areConsistent()) LossNotes.beginRecovery(stores, copyAll);
           else done.accept(false);
         };
     Runnable confirm = () -> stores.barriers(then(begin, done));
