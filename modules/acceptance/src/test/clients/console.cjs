@@ -125,7 +125,7 @@ const stories = {
 
   async signOutWhileHung(page) {
     await signIn(page, SECRET_KEY);
-    await page.getByLabel("Name starts with").fill("jo");
+    await page.getByLabel("Name contains").fill("jo");
     await page.getByRole("link", { name: "jobs" }).click();
     await sees(page, "load 7");
     const mend = await intercept(page, /./, () => {});
@@ -137,7 +137,7 @@ const stories = {
     assert.doesNotMatch((await page.locator("body").innerText()) + page.url(), new RegExp(`load 7|jobs|Purge|${ACCESS_KEY}`));
     await mend();
     await signIn(page, SECRET_KEY);
-    assert.equal(await page.getByLabel("Name starts with").inputValue(), "");
+    assert.equal(await page.getByLabel("Name contains").inputValue(), "");
   },
 
   async login(page) {
@@ -158,10 +158,12 @@ const stories = {
     await signIn(page, SECRET_KEY);
     await sees(page, "depot-10");
     await button(page, "Next").click();
-    await sees(page, "depot-39");
+    await page.getByRole("link", { name: "depot-39" }).click();
+    await page.getByRole("link", { name: "← Queues" }).click();
+    await page.getByRole("link", { name: "depot-39" }).waitFor();
     await button(page, "Previous").click();
     await sees(page, "depot-10");
-    await page.getByLabel("Name starts with").fill("depot-3");
+    await page.getByLabel("Name contains").fill("POT-3");
     await page.getByRole("row", { name: /depot-37 1 0 0 \d+/ }).waitFor();
     assert.equal(await page.locator("tbody tr").count(), 10);
     await picture(page, "queues");
@@ -187,6 +189,38 @@ const stories = {
     await sees(page, "Nothing was changed");
     await confirm(page, "Purge", "jobs.fifo");
     await sees(page, "No messages.");
+  },
+
+  async sendTwice(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "jobs.fifo" }).click();
+    for (let i = 0; i < 2; i++) {
+      await button(page, "Send…").click();
+      await page.getByLabel("Body", { exact: true }).fill("load 7");
+      await page.getByLabel("Group").fill("truck");
+      await button(page, "Send").click();
+      await page.locator("dialog").waitFor({ state: "detached" });
+    }
+  },
+
+  async longAttribute(page) {
+    await signIn(page, SECRET_KEY);
+    const MessageAttributes = { trace: { DataType: "String", StringValue: "x".repeat(600) } };
+    await call(page, "SendMessage", { QueueUrl: "jobs", MessageBody: "load 7", MessageAttributes });
+    await page.getByRole("link", { name: "jobs" }).click();
+    const listed = await page.getByRole("cell", { name: /^\d{4}-\d\d-\d\d / }).textContent();
+    await page.locator("tbody button").click();
+    await page.getByRole("row", { name: `SentTimestamp ${listed}` }).waitFor();
+    await picture(page, "long-attribute");
+    assert(await page.locator("dialog").evaluate((dialog) => dialog.scrollWidth <= dialog.clientWidth));
+  },
+
+  async cancelRedrive(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "failed" }).click();
+    await button(page, "Cancel redrive").click();
+    await sees(page, "Last redrive: cancelled");
+    assert.equal(await button(page, "Cancel redrive").count(), 0);
   },
 
   async purgeAgain(page) {
@@ -253,7 +287,8 @@ const stories = {
     await button(page, "Redrive…").click();
     await sees(page, "gets a new ID");
     await confirm(page, "Redrive", "failed");
-    await sees(page, "Some messages came from no other queue");
+    await page.getByRole("alert").getByText("Some messages came from no other queue").waitFor();
+    await page.locator("#notices .good").waitFor({ state: "detached" });
     await button(page, "Redrive…").click();
     await page.getByLabel("Destination queue").fill("jobs-10");
     await picture(page, "redrive");

@@ -1,4 +1,5 @@
 import { announce, field, form, h, row, showDialog, table } from "./dom.js";
+import { moment } from "./format.js";
 
 /**
  * Typing the queue's name shows that it is the one meant. `run` gets the dialog's unsettled calls, so that
@@ -29,17 +30,24 @@ export function sendDialog(queue, sent) {
   const delay = h("input", { type: "number", min: 0, max: 14 * 24 * 3600, oninput });
   const isFifo = queue.name.endsWith(".fifo");
   group.required = isFifo;
-  async function submit() {
+  let isByContent = isFifo ? undefined : false;
+  async function send() {
+    // Asked once, so that a retry is the same request.
+    isByContent ??=
+      (await queue.call("GetQueueAttributes", { AttributeNames: ["ContentBasedDeduplication"] })).Attributes
+        .ContentBasedDeduplication === "true";
     const message = {
       MessageBody: body.value,
-      MessageDeduplicationId: dedupId,
+      MessageDeduplicationId: isByContent ? undefined : dedupId,
       MessageGroupId: group.value || undefined,
       DelaySeconds: delay.value ? Number(delay.value) : undefined,
     };
-    await announce(`Sending to “${queue.name}”`, async () => {
-      const { MessageId } = await queue.call("SendMessage", message, unsettled);
-      return `Sent ${MessageId} to “${queue.name}”.`;
-    });
+    const { MessageId } = await queue.call("SendMessage", message, unsettled);
+    const caveat = isByContent ? " Equal bodies within 5 minutes are one message there." : "";
+    return `Sent ${MessageId} to “${queue.name}”.${caveat}`;
+  }
+  async function submit() {
+    await announce(`Sending to “${queue.name}”`, send);
     sent();
     dialog.close();
   }
@@ -51,14 +59,15 @@ export function sendDialog(queue, sent) {
 
 export function messageDialog(message) {
   if (!message) throw new Error("That message is not in this queue. A dead letter keeps its ID.");
+  const fact = (...texts) => row(...texts.map((text) => h("td", { class: "wraps" }, text)));
   const facts = Object.entries(message.Attributes).map(([name, value]) => {
     // An ARN's region is the caller's own, and the console has none.
-    if (name === "DeadLetterQueueSourceArn") return row("Source queue", value.split(":").at(-1));
-    return row(name, name.endsWith("Timestamp") ? new Date(Number(value)).toISOString() : value);
+    if (name === "DeadLetterQueueSourceArn") return fact("Source queue", value.split(":").at(-1));
+    return fact(name, name.endsWith("Timestamp") ? moment(Number(value)) : value);
   });
   const state = row(`State at ${new Date().toLocaleTimeString("sv")}`, message.State);
   const own = Object.entries(message.MessageAttributes ?? {}).map(([name, value]) =>
-    row(`@${name}`, value.StringValue ?? value.BinaryValue),
+    fact(`@${name}`, value.StringValue ?? value.BinaryValue),
   );
   showDialog(
     message.MessageId,

@@ -127,18 +127,26 @@ export async function announce(doing, work) {
   }
 }
 
-/** Previous and Next buttons over a listing. `load` takes a page's token, and `moved` is told to call `fetch`. */
-export function pager(load, moved) {
+/** Takes back good news that events have overtaken. */
+export function retract(text) {
+  for (const notice of document.querySelectorAll("#notices .good")) if (notice.textContent === text) notice.remove();
+}
+
+/**
+ * Previous and Next buttons over a listing. `load` takes a page's token, and `moved` is told to call `fetch`.
+ * It gets the tokens that lead to the page, with which another pager can begin there.
+ */
+export function pager(load, moved, tokens = []) {
   const previous = h("button", { disabled: "", onclick: () => go(tokens.slice(0, -1)) }, "Previous");
   const next = h("button", { disabled: "", onclick: () => go([...tokens, nextToken]) }, "Next");
-  let tokens = [];
+  previous.disabled = tokens.length === 0;
   let nextToken;
 
   function go(wanted) {
     tokens = wanted;
     previous.disabled = tokens.length === 0;
     next.disabled = true;
-    moved();
+    moved(tokens);
   }
 
   /** Gives the page in view, or nothing if another has been asked for meanwhile. */

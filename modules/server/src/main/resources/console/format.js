@@ -14,6 +14,9 @@ export function age(seconds) {
   return seconds >= 60 ? pair(`${whole(60)}m`, `${whole(1, 60)}s`) : `${whole(1)}s`;
 }
 
+/** In the browser's zone, which it names. */
+export const moment = (millis) => new Date(millis).toLocaleString("sv", { timeZoneName: "short" });
+
 export const DEPTH_LABELS = ["Visible", "In flight", "Delayed", "Oldest"];
 
 /** The values for DEPTH_LABELS, from a queue's attributes. */

@@ -2,7 +2,7 @@
 
 import { messageDialog } from "./dialogs.js";
 import { alertBox, h, pager, row, table, update } from "./dom.js";
-import { age, bytes, count } from "./format.js";
+import { age, bytes, count, moment } from "./format.js";
 import { live } from "./live.js";
 
 const PAGE_SIZE = 20;
@@ -40,7 +40,7 @@ export function messageList(queue, signal) {
       .then((message) => {
         if (!message) return { body: "(gone)" };
         const { SentTimestamp, MessageGroupId } = message.Attributes;
-        const sent = new Date(Number(SentTimestamp)).toLocaleString("sv");
+        const sent = moment(Number(SentTimestamp));
         // A slice alone would keep the whole body alive.
         return { body: structuredClone(message.Body.slice(0, PREVIEW_CHARACTERS)), sent, group: MessageGroupId };
       })

@@ -2,7 +2,7 @@
 
 import { Repeated } from "./api.js";
 import { confirmDialog, sendDialog } from "./dialogs.js";
-import { announce, field, h, queueLink, tile, update } from "./dom.js";
+import { announce, field, h, queueLink, retract, tile, update } from "./dom.js";
 import { DEPTH_LABELS, age, count, depth } from "./format.js";
 import { live } from "./live.js";
 import { messageList } from "./messages.js";
@@ -31,6 +31,7 @@ export function queueView(session, signal, name) {
 
 function sections(queue, signal) {
   const quoted = `“${queue.name}”`;
+  const began = `Began to redrive ${quoted}.`;
   const figures = h("div", { class: "stack" });
   const sources = h("p", { class: "quiet", hidden: "" });
   const messages = messageList(queue, signal);
@@ -48,10 +49,26 @@ function sections(queue, signal) {
     update(
       figures,
       h("p", { class: "quiet" }, describe(all)),
-      h("p", { role: "status" }, Results.map((task) => describeRedrive(task, all))),
+      h("div", { role: "status" }, Results.map((task) => redriveLine(task, all))),
       h("div", { class: "tiles" }, tiles),
     );
   }
+
+  function redriveLine(task, all) {
+    const hasFailed = task.Status === "FAILED";
+    if (hasFailed) retract(began);
+    const stop = Boolean(task.TaskHandle) && h("button", { onclick: () => cancel(task) }, "Cancel redrive");
+    return h("p", { class: "row", role: hasFailed && "alert" }, describeRedrive(task, all), stop);
+  }
+
+  function cancel({ TaskHandle }) {
+    async function run() {
+      await queue.call("CancelMessageMoveTask", { TaskHandle });
+      return `Cancelled the redrive of ${quoted}. What it has moved stays moved.`;
+    }
+    announce(`Cancelling the redrive of ${quoted}`, run).then(changed, changed);
+  }
+
   const reading = live(signal, POLL_MILLIS, figures, measure);
   function changed() {
     reading.refresh();
@@ -79,7 +96,7 @@ function sections(queue, signal) {
       const to = destination.value.trim();
       const DestinationArn = to ? QueueArn.slice(0, -queue.name.length) + to : undefined;
       await queue.call("StartMessageMoveTask", { SourceArn: QueueArn, DestinationArn }, unsettled);
-      return `Began to redrive ${quoted}.`;
+      return began;
     }
     const run = (unsettled) => announce(`Redriving ${quoted}`, () => start(unsettled)).then(changed);
     confirmDialog("Redrive", queue.name, REDRIVE, run, field("Destination queue (optional)", destination));

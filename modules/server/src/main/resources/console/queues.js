@@ -1,4 +1,4 @@
-// A tenant's queues. Only the page in view is listed and counted, so their number does not matter.
+// A tenant's queues. Only the page in view is counted, and only a search lists them all.
 
 import { h, pager, queueLink, row, table, update } from "./dom.js";
 import { DEPTH_LABELS, depth } from "./format.js";
@@ -6,6 +6,37 @@ import { live } from "./live.js";
 
 const PAGE_SIZE = 25;
 const POLL_MILLIS = 5_000;
+/** How long a search uses the names that it has, for each call that listing them took. */
+const NAMES_MILLIS_PER_CALL = 1_000;
+
+const nameIn = (url) => url.split("/").at(-1);
+
+/** ListQueues finds only a prefix in the same case, so names are searched here. */
+function nameSearch(session, signal) {
+  let listing;
+  let staleMillis = 0;
+
+  async function listAll() {
+    staleMillis = Infinity;
+    const pages = [];
+    try {
+      do pages.push(await session.call("ListQueues", { MaxResults: 1000, NextToken: pages.at(-1)?.NextToken }));
+      while (pages.at(-1).NextToken && !signal.aborted);
+    } catch (error) {
+      staleMillis = 0;
+      throw error;
+    }
+    staleMillis = performance.now() + pages.length * NAMES_MILLIS_PER_CALL;
+    return pages.flatMap((page) => page.QueueUrls ?? []);
+  }
+
+  return async (text, from = 0) => {
+    if (performance.now() >= staleMillis) listing = listAll();
+    const found = (await listing).filter((url) => nameIn(url).toLowerCase().includes(text.toLowerCase()));
+    const to = from + PAGE_SIZE;
+    return { QueueUrls: found.slice(from, to), NextToken: to < found.length ? to : undefined };
+  };
+}
 
 export function queuesView(session, signal) {
   const listing = h("section", { class: "card" });
@@ -25,12 +56,12 @@ export function queuesView(session, signal) {
 
   function queueRow([url, { figures = DEPTH_LABELS.map(() => "…"), failure }]) {
     const cells = failure ? [h("td", { class: "bad", colspan: DEPTH_LABELS.length }, failure)] : figures;
-    return row(queueLink(url.split("/").at(-1)), ...cells);
+    return row(queueLink(nameIn(url)), ...cells);
   }
 
   function draw() {
     const none = session.search
-      ? "No queue's name starts with that."
+      ? "No queue's name contains that."
       : "No queues yet. Make one with: tideq queue create NAME";
     const rows = [...shown].map(queueRow);
     update(listing, rows.length ? table(["Name", ...DEPTH_LABELS], rows) : h("p", { class: "quiet" }, none));
@@ -44,21 +75,28 @@ export function queuesView(session, signal) {
     await Promise.all([...shown.keys()].map(measure));
   }
 
+  const find = nameSearch(session, signal);
   const load = (NextToken) =>
-    session.call("ListQueues", { QueueNamePrefix: session.search, MaxResults: PAGE_SIZE, NextToken });
+    session.search
+      ? find(session.search, NextToken)
+      : session.call("ListQueues", { MaxResults: PAGE_SIZE, NextToken });
   const reading = live(signal, POLL_MILLIS, listing, refresh);
-  const pages = pager(load, reading.refresh);
+  // The session keeps the search and the page while a queue is open, so that going back finds them.
+  function moved(tokens) {
+    session.queuePages = tokens;
+    reading.refresh();
+  }
+  const pages = pager(load, moved, session.queuePages);
   let typing;
   function oninput() {
     clearTimeout(typing);
     typing = setTimeout(() => {
-      // Kept while a queue is open, so that going back finds the same search.
       session.search = search.value.trim();
       pages.restart();
     }, 150);
   }
   const toTopics = h("a", { href: "#/topics" }, "Topics");
-  const hint = "Name starts with";
+  const hint = "Name contains";
   const search = h("input", {
     type: "search",
     placeholder: hint,

@@ -62,6 +62,31 @@ class ConsoleTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneBodySentTwiceIsOneMessageOnlyIfTheQueueDeduplicatesByContent(boolean byContent, Tenant tenant)
+      throws Exception {
+    String url =
+        tenant.createQueue("jobs.fifo", "FifoQueue", "true", "ContentBasedDeduplication", "" + byContent);
+    play("sendTwice", tenant);
+    assertThat(tenant.counts(url)).containsExactly(byContent ? 1 : 2, 0, 0);
+  }
+
+  @Test
+  void aMessageFitsItsDialogAndHasTheTimeThatItsListShows(Tenant tenant) throws Exception {
+    tenant.createQueue("jobs");
+    play("longAttribute", tenant);
+  }
+
+  @Test
+  void aRunningRedriveIsCancelled(Tenant tenant) throws Exception {
+    String failed = tenant.createQueue("failed");
+    tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("failed", 1));
+    for (int i = 0; i < 200; i++) tenant.send(failed, "load " + i);
+    tenant.sqs().startMessageMoveTask(r -> r.sourceArn(tenant.arn("failed")).destinationArn(tenant.arn("jobs")).maxNumberOfMessagesPerSecond(1));
+    play("cancelRedrive", tenant);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"purgeAgain", "purgeResent"})
   void pressingPurgeAgainAfterALostAnswerSparesNewerMessages(String story, Tenant tenant)
       throws Exception {
