@@ -63,10 +63,11 @@ class ConsoleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void oneBodySentTwiceIsOneMessageOnlyIfTheQueueDeduplicatesByContent(boolean byContent, Tenant tenant)
-      throws Exception {
+  void oneBodySentTwiceIsOneMessageOnlyIfTheQueueDeduplicatesByContent(
+      boolean byContent, Tenant tenant) throws Exception {
     String url =
-        tenant.createQueue("jobs.fifo", "FifoQueue", "true", "ContentBasedDeduplication", "" + byContent);
+        tenant.createQueue(
+            "jobs.fifo", "FifoQueue", "true", "ContentBasedDeduplication", "" + byContent);
     play("sendTwice", tenant);
     assertThat(tenant.counts(url)).containsExactly(byContent ? 1 : 2, 0, 0);
   }
@@ -82,7 +83,12 @@ class ConsoleTest {
     String failed = tenant.createQueue("failed");
     tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("failed", 1));
     for (int i = 0; i < 200; i++) tenant.send(failed, "load " + i);
-    tenant.sqs().startMessageMoveTask(r -> r.sourceArn(tenant.arn("failed")).destinationArn(tenant.arn("jobs")).maxNumberOfMessagesPerSecond(1));
+    tenant
+        .sqs()
+        .startMessageMoveTask(r ->
+            r.sourceArn(tenant.arn("failed"))
+                .destinationArn(tenant.arn("jobs"))
+                .maxNumberOfMessagesPerSecond(1));
     play("cancelRedrive", tenant);
   }
 

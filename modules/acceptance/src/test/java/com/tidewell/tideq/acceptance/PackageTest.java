@@ -8,6 +8,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,8 +62,23 @@ class PackageTest {
         .content()
         .contains("/opt/tideq/bin/tideq node");
     assertThat(home.resolve("docs/deployment.md")).exists();
+    assertThat(linkedFiles(home)).isNotEmpty().allSatisfy(file -> assertThat(file).exists());
     // An earlier release that is unpacked over this one loads every jar there.
     assertThat(home.resolve("lib")).isDirectoryNotContaining("glob:**.jar");
+  }
+
+  private static List<Path> linkedFiles(Path home) throws IOException {
+    var link = Pattern.compile("]\\(([\\w./@-]+)[#)]");
+    var linked = new ArrayList<Path>();
+    try (var docs = Files.walk(home.resolve("docs"))) {
+      var pages = docs.filter(file -> file.toString().endsWith(".md"));
+      for (var page : Stream.concat(pages, Stream.of(home.resolve("README.md"))).toList()) {
+        link.matcher(Files.readString(page))
+            .results()
+            .forEach(found -> linked.add(page.resolveSibling(found.group(1))));
+      }
+    }
+    return linked;
   }
 
   private void gitOnWorkingTree(String... arguments) throws IOException, InterruptedException {
