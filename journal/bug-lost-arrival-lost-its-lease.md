@@ -41,12 +41,35 @@ The fear for credit is met by refusing the outer call after a second, which free
 If the source lost the move too, only the target's stranded records knew of it. The recall now lists those after the inbox's rows, and the source marks them as moved. The existing repair does the rest.
 They have their own cursor, since merging them into the inbox's order would read them all for each page. Without these two fixes, all nine new cases failed.
 
+## A message that had moved twice
+
+A message that moved from A to B to C was doubled in two ways. Neither was a limit, since C's inbox had the row.
+
+- B's survivor missed both moves in both stores, and a replica of C was behind. The recall remembered only settled moves, so A sent it to B again.
+- A never heard of the arrival, or lost the move. B then moved it under a new number or a guessed one, and C took it twice.
+
+Both had one cause: only A's record joined the two moves, by the message's serial number in B.
+
+| Option | Verdict |
+|---|---|
+| Count unsettled moves too | A would free the last body but C's, and it mends only the first way. |
+| Have C refuse a trail that it has seen | It needs a second index, and B still shows the message if it missed the move. |
+| **C's row names the move before, and B's record keeps its number** | Chosen, and the only one built. |
+
+So the recall writes the stranded lease that B's state store missed, and the existing repair does the rest. The set of settled moves in memory, and the serial numbers in answers and questions, are gone.
+Four orderings had to hold:
+
+- B takes no move until it has tried to list its own, and makes none to a shard that has yet to list.
+- B's list of lost arrivals is incomplete until it has heard every inbox. So a source that lost the first move too keeps asking.
+- A does not say that it has repeated its moves while a batch is unanswered. Otherwise B's note could expire while B is full.
+- B gives no floor while it has such notes, since a floor would swallow an old number.
+
+That costs about 25 bytes in the row of each move but a message's first, and a note for each such move that a survivor missed. A body that has moved on now passes through B once more. Of 17 test cases, 11 failed before.
+
 ## Open
 
-A message that moved from A to B to C can be doubled in two ways. Neither is a limit, since C's inbox has the row.
-
-- B's survivor missed both moves in both stores, and a replica of C is behind. The recall remembers only settled moves, so A sends it to B again. This has a test. The fix needs a stored record in B that leads to C.
-- From reading: A never heard of the arrival, or lost the move, so nobody has the message's serial number in B. B guesses it from its last epoch, or moves it under a new one, and C can take it twice.
+From reading, and with no test: a row names one earlier move, and that gives the trail of one more. So a message is still doubled if survivors missed its whole stay in three queues in a row,
+or in two while its first source lost the move. The guarantees' row on "no record of its next move" describes this. But the last row's trail is a function of the first move, so a search could tell, and that row's proof does not reach this far.
 
 ## Cost
 

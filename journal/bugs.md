@@ -34,7 +34,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
 - [A cluster that grows from one node acknowledges on one disk until the second has caught up](one-voter.md#a-cluster-that-grows-from-one-node)
-- [After `accept-loss`, a message that had moved twice can be in two queues](bug-lost-arrival-lost-its-lease.md#open)
+- [From reading: a message can be doubled if survivors missed its whole stay in several queues in a row](bug-lost-arrival-lost-its-lease.md#open)
 - [A suspended tenant's repeated receive can miss its claim after five minutes, or past its share of memory](bug-suspended-tenants-repeat.md)
 - [With a visibility timeout of 0 and no added key, a payload that was altered on disk can become a dead letter](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
@@ -56,6 +56,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 ## Fixed
 
 - [A lost move from before the upgrade brought back a recent purge, or gave a FIFO group two workers](bug-former-moves-were-lost.md#a-recent-purge-returned)
+- [After `accept-loss`, a message that had moved twice was in two queues](bug-lost-arrival-lost-its-lease.md#a-message-that-had-moved-twice)
 - [Two lost moves through a deleted queue, or a loss on both sides of a move, cost a lease or the message](bug-lost-arrival-lost-its-lease.md#a-deleted-queue-and-a-loss-on-both-sides)
 - [A source with a new leader refused counts for moves that it had never sent](bug-deleted-letter-shown-by-source.md)
 - [With a visibility timeout of 0, a node that lacked a key made dead letters](encryption-at-rest.md#a-receive-that-cannot-decrypt)

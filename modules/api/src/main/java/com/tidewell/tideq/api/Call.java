@@ -329,8 +329,10 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** Asks what has become of those moves, and stores nothing. */
   record FindMoves(Part source, long losses, List<Sought> moves) implements Call<Reply.Moves> {}
 
-  /** One move, with the numbers that the target said it gave the message. 0 is "not known". */
-  record Sought(long number, long sequence, long serial) {}
+  /**
+   * One move, with the sequence number that the target said it gave the message. 0 is "not known".
+   */
+  record Sought(long number, long sequence) {}
 
   /**
    * Asks a shard, under any subject, for the next moves that it has taken from another.
@@ -356,8 +358,16 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** Asks a topic what waits for each of its queues. */
   record ListBacklogs() implements Call<Reply.Backlogs> {}
 
-  /** A message in the engine's own format. */
-  record Moved(long number, long tag, Bytes body) {}
+  /**
+   * A message in the engine's own format.
+   *
+   * @param memo comes back when the move is listed. An {@link Admit} has none.
+   */
+  record Moved(long number, long tag, Bytes body, Bytes memo) {
+    public Moved(long number, long tag, Bytes body) {
+      this(number, tag, body, Bytes.EMPTY);
+    }
+  }
 
   @Override
   default void encode(Encoder out) {

@@ -100,15 +100,12 @@ final class CallCodec {
               .number(move.losses())
               .number(move.lossesAllowed())
               .bool(move.inOrder())
-              .list(move.messages(), CallCodec::moved);
+              .list(move.messages(), CallCodec::movedWithMemo);
       case Call.FindMoves find ->
           CallHead.write(out, CallKind.FIND_MOVES)
               .value(find.source())
               .number(find.losses())
-              .list(
-                  find.moves(),
-                  (to, move) ->
-                      to.number(move.number()).number(move.sequence()).number(move.serial()));
+              .list(find.moves(), (to, move) -> to.number(move.number()).number(move.sequence()));
       case Call.ListMoves list ->
           CallHead.write(out, CallKind.LIST_MOVES)
               .number(list.sourceShard())
@@ -198,12 +195,12 @@ final class CallCodec {
               in.number(),
               in.number(),
               in.bool(),
-              in.list(CallCodec::moved));
+              in.list(CallCodec::movedWithMemo));
       case FIND_MOVES ->
           new Call.FindMoves(
               Part.decode(in),
               in.number(),
-              in.list(from -> new Call.Sought(from.number(), from.number(), from.number())));
+              in.list(from -> new Call.Sought(from.number(), from.number())));
       case LIST_MOVES ->
           new Call.ListMoves(in.smallNumber(), in.bool(), in.number(), in.number(), in.number());
       case REPEAT_MOVES -> new Call.RepeatMoves(in.smallNumber(), in.number());
@@ -275,5 +272,14 @@ final class CallCodec {
 
   private static Call.Moved moved(Decoder in) {
     return new Call.Moved(in.number(), in.number(), in.bytes());
+  }
+
+  private static void movedWithMemo(Encoder out, Call.Moved message) {
+    moved(out, message);
+    out.bytes(message.memo());
+  }
+
+  private static Call.Moved movedWithMemo(Decoder in) {
+    return new Call.Moved(in.number(), in.number(), in.bytes(), in.bytes());
   }
 }

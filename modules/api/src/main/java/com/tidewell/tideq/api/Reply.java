@@ -1,6 +1,7 @@
 package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.api.topic.Backlog;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -244,12 +245,11 @@ public sealed interface Reply extends Encodable {
   /**
    * How one move stands.
    *
-   * @param sequence with the serial number, the message's in the target. They are 0 unless it is
-   *     {@code TAKEN}.
+   * @param sequence the message's in the target. It is 0 unless it is {@code TAKEN}.
    */
-  record Arrival(Stage stage, long sequence, long serial) {
-    public static final Arrival ABSENT = new Arrival(Stage.ABSENT, 0, 0);
-    public static final Arrival SETTLED = new Arrival(Stage.SETTLED, 0, 0);
+  record Arrival(Stage stage, long sequence) {
+    public static final Arrival ABSENT = new Arrival(Stage.ABSENT, 0);
+    public static final Arrival SETTLED = new Arrival(Stage.SETTLED, 0);
 
     public enum Stage {
       /** The target has never taken it, or has lost it. */
@@ -260,8 +260,8 @@ public sealed interface Reply extends Encodable {
       SETTLED
     }
 
-    public static Arrival taken(long sequence, long serial) {
-      return new Arrival(Stage.TAKEN, sequence, serial);
+    public static Arrival taken(long sequence) {
+      return new Arrival(Stage.TAKEN, sequence);
     }
 
     public boolean isSettled() {
@@ -276,8 +276,8 @@ public sealed interface Reply extends Encodable {
   /** Empty after the last. */
   record TakenMoves(List<TakenMove> moves, long losses) implements Reply {}
 
-  /** The source and the target are subjects. */
-  record TakenMove(long source, long target, long number, Arrival arrival, boolean isRedrive) {}
+  /** The source and the target are subjects. The tag and the memo are as in {@link Call.Moved}. */
+  record TakenMove(long source, long target, long number, Arrival arrival, long tag, Bytes memo) {}
 
   /** With the number of losses that the source's shard has accepted. */
   record MoveFloor(long number, long losses) implements Reply {}

@@ -120,21 +120,22 @@ final class ReplyCodec {
   }
 
   private static void arrival(Encoder out, Reply.Arrival arrival) {
-    out.choice(arrival.stage()).number(arrival.sequence()).number(arrival.serial());
+    out.choice(arrival.stage()).number(arrival.sequence());
   }
 
   private static Reply.Arrival arrival(Decoder in) {
-    return new Reply.Arrival(in.choice(Reply.Arrival.Stage.values()), in.number(), in.number());
+    return new Reply.Arrival(in.choice(Reply.Arrival.Stage.values()), in.number());
   }
 
   private static void takenMove(Encoder out, Reply.TakenMove move) {
     out.number(move.source()).number(move.target()).number(move.number());
     arrival(out, move.arrival());
-    out.bool(move.isRedrive());
+    out.number(move.tag()).bytes(move.memo());
   }
 
   private static Reply.TakenMove takenMove(Decoder in) {
-    return new Reply.TakenMove(in.number(), in.number(), in.number(), arrival(in), in.bool());
+    return new Reply.TakenMove(
+        in.number(), in.number(), in.number(), arrival(in), in.number(), in.bytes());
   }
 
   private static <T> List<T> repeat(int count, Supplier<T> next) {

@@ -11,7 +11,6 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.state.StateStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -590,10 +589,10 @@ class UndoneMovesTest extends LostShardScenario {
     assertThat(drain(healthy)).isEqualTo(jobs);
   }
 
-  @Test
-  @KnownBug("After accept-loss, a message that had moved twice can be delivered from two queues")
-  void unsettledNextMoveCountsThoughBothStoresMissedIt() {
-    send(healthy, 10);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unsettledNextMoveCountsThoughBothStoresMissedIt(boolean isMiddleDeleted) {
+    var jobs = send(healthy, 10);
     fallBehind(Behind.BOTH);
     move(healthy, lost, /* isRedrive= */ false, 10);
     cluster.network.isolate(3);
@@ -602,15 +601,97 @@ class UndoneMovesTest extends LostShardScenario {
     cluster.network.heal();
     cluster.simulation.runFor(3_000);
     move(lost, healthy, /* isRedrive= */ true, 10);
+    if (isMiddleDeleted) deleteQueue(lost);
+
     cluster.kill(4, 5);
     cluster.feedAll();
     cluster.starve(3, Groups.stream(0));
-
     acceptLoss();
-    awaitRecovery();
     cluster.simulation.runFor(60_000);
 
-    assertThat(drain(lost)).isEmpty();
+    if (!isMiddleDeleted) assertThat(drain(lost)).isEmpty();
+    assertThat(drain(healthy)).isEqualTo(jobs);
+  }
+
+  /** Serial numbers skip under a new leader, so the survivor cannot work them out. */
+  @ParameterizedTest
+  @CsvSource({
+    "STREAM,kept",
+    "STREAM,purged",
+    "STREAM,deleted",
+    "BOTH,kept",
+    "BOTH,purged",
+    "BOTH,deleted"
+  })
+  void nextMoveIsMadeOnceThoughTheSourceNeverHeardOfTheFirst(Behind behind, String middleIs) {
+    cluster = new TestCluster(71, 5, 3);
+    healthy = queueOn(0, "source", TestCluster.SETTINGS);
+    lost = neighbour();
+    var last = queueOn(2, "last", TestCluster.SETTINGS);
+    var jobs = send(healthy, 10);
+    fallBehind(behind);
+    int leader = cluster.leader(SHARD);
+    cluster.kill(leader);
+    cluster.start(leader);
+    cluster.simulation.runFor(20_000);
+    moveUnheard();
+    move(lost, last, /* isRedrive= */ true, 10);
+    if (middleIs.equals("deleted")) deleteQueue(lost);
+
+    cluster.kill(4, 5);
+    cluster.feedAll();
+    starveTheHealthyShard();
+    acceptLoss();
+    cluster.simulation.runFor(60_000);
+    if (middleIs.equals("purged")) {
+      send(lost, 1);
+      purge(lost);
+    }
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+    cluster.feedAll();
+    cluster.simulation.runFor(60_000);
+
+    assertThat(drain(healthy)).isEmpty();
+    if (!middleIs.equals("deleted")) assertThat(drain(lost)).isEmpty();
+    assertThat(drain(last)).isEqualTo(jobs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "STATE,STREAM,STATE,012",
+    "STATE,STREAM,STATE,210",
+    "STATE,STREAM,STREAM,012",
+    "STATE,BOTH,STATE,012",
+    "STATE,BOTH,STATE,102",
+    "STATE,BOTH,STATE,210",
+    "STATE,BOTH,STREAM,012",
+    "STREAM,BOTH,STATE,012",
+    "STREAM,BOTH,STREAM,210"
+  })
+  void lossOfThreeShardsLeavesAMessageThatMovedTwiceOnce(
+      Behind atSource, Behind atMiddle, Behind atLast, String order) {
+    cluster = new TestCluster(71, 3, 3);
+    var names = cluster.queueOnEachShard(1).stream().map(each -> each.name()).toList();
+    var jobs = send(names.get(0), 20);
+    starveNodeOne(Ints.concat(atSource.groups(0), atMiddle.groups(1), atLast.groups(2)));
+    move(names.get(0), names.get(1), /* isRedrive= */ false, 20);
+    move(names.get(1), names.get(2), /* isRedrive= */ true, 20);
+
+    cluster.wipe(2);
+    cluster.wipe(3);
+    cluster.feedAll();
+    cluster.start(2, 3);
+    cluster.simulation.runFor(15_000);
+    cluster.on(1, node -> node.admin().acceptLoss(Groups.CATALOG_SHARD, Set.of()));
+    for (int i = 0; i < order.length(); i++) {
+      cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+      int shard = order.charAt(i) - '0';
+      cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
+    }
+    cluster.simulation.runFor(60_000);
+
+    assertThat(names.stream().flatMap(name -> drain(name).stream()))
+        .containsExactlyInAnyOrderElementsOf(jobs);
   }
 
   @ParameterizedTest
@@ -792,10 +873,11 @@ class UndoneMovesTest extends LostShardScenario {
   /** The source stops between the arrival of its first batch and its note of that. */
   private void moveUnheard() {
     long subject = queue(lost).parts().getFirst().subject();
-    var stream = cluster.node(cluster.leader(SHARD)).shards().getLast().stream();
+    var shards = cluster.node(cluster.leader(SHARD)).shards();
     var task = new Call.StartTask(1, queue(lost).parts().getFirst(), 0);
     var _ = cluster.call(2, queue(healthy), task);
-    cluster.simulation.runUntil(() -> stream.last(subject) > 0);
+    cluster.simulation.runUntil(
+        () -> shards.stream().anyMatch(each -> each.stream().last(subject) > 0));
     stopTheHealthyShard();
     cluster.simulation.runFor(5_000);
   }

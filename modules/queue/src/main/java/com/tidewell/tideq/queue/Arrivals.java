@@ -34,6 +34,10 @@ final class Arrivals {
       exchange.refuse(Refusal.STALE_ROUTE);
       return;
     }
+    if (shard.recall().isListing()) {
+      exchange.retry();
+      return;
+    }
     Runnable append = () -> append(exchange, call);
     var none = Collections.nCopies(call.messages().size(), Arrival.ABSENT);
     Runnable expect =
@@ -62,7 +66,7 @@ final class Arrivals {
   }
 
   private void appended(Exchange exchange, Call.Move call, List<StreamOutcome> outcomes) {
-    var arrivals = outcomes.stream().map(each -> arrival(exchange, each)).toList();
+    var arrivals = outcomes.stream().map(Arrivals::arrival).toList();
     shard
         .strandedLeases()
         .arrived(exchange.subject(), call.messages(), () -> answer(exchange, call, arrivals));
@@ -164,11 +168,9 @@ final class Arrivals {
         replica.heldByAll());
   }
 
-  private Arrival arrival(Exchange exchange, StreamOutcome outcome) {
+  private static Arrival arrival(StreamOutcome outcome) {
     if (!(outcome instanceof StreamOutcome.Done taken)) return Arrival.ABSENT;
-    return taken.sequence() == 0
-        ? Arrival.SETTLED
-        : Arrival.taken(taken.sequence(), stream.serial(exchange.subject(), taken.sequence()));
+    return taken.sequence() == 0 ? Arrival.SETTLED : Arrival.taken(taken.sequence());
   }
 
   /** Goes on if each message was taken, or never will be. */
@@ -188,7 +190,9 @@ final class Arrivals {
 
   private static List<Stream.Numbered> numbered(List<Call.Moved> messages) {
     return messages.stream()
-        .map(each -> new Stream.Numbered(each.number(), new Stream.Draft(each.tag(), each.body())))
+        .map(each ->
+            new Stream.Numbered(
+                each.number(), new Stream.Draft(each.tag(), each.body()), each.memo()))
         .toList();
   }
 }

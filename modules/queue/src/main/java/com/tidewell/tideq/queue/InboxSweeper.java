@@ -45,12 +45,15 @@ final class InboxSweeper {
 
   /**
    * The source's side. Under its floor only pinned records can change, so once every replica has
-   * that floor, no loss can bring back a message before the first of those.
+   * that floor, no loss can bring back a message before the first of those. But {@link
+   * StrandedLeases} resume moves under old numbers, so there is no floor while there may be any.
    */
   void findFloor(Exchange exchange) {
     if (!exchange.isLoaded()) return;
     var view = shard.views().get(exchange.subject());
-    long last = view == null ? 0 : Math.min(view.floor(), view.nextKeptBody(1) - 1);
+    boolean mayResume =
+        !shard.recall().hasHeardAll() || StrandedLease.isAnyIn(stores, exchange.subject());
+    long last = view == null || mayResume ? 0 : Math.min(view.floor(), view.nextKeptBody(1) - 1);
     long number = last == 0 ? 0 : stores.stream().serial(exchange.subject(), last);
     var floor = new Reply.MoveFloor(number, stores.stream().replica().lossesAccepted());
     answerOnceHeld(exchange, floor, stores.state().replica().appliedIndex(), HELD_POLLS);

@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * history:  | tag | receives | first receive's wall time | refused by |
  * leased:   | 0 | history | claim, or 0 for this revision | claimed | until | attempt, 8 bytes |
- * moving:   | 3, or 1 before version 7 | history | target | redrive |
- * moved:    | 4 | history | target | redrive | there: sequence number, serial number, losses |
+ * moving:   | 3 | history | target | redrive | number |, or before version 7: 1, and no number
+ * moved:    | 4 | history | target | redrive | number | there: sequence number, losses |
  * finished: | 2 | winning claim | finished |
  * the same, once a loss has taken the body of one that was moving or moved:
- *           | 5 | 0 | finished | target | there, or 0: sequence number, serial number |
+ *           | 5 | 0 | finished | target | number | sequence number there, or 0 |
  * </pre>
  *
  * <p>If the first byte has gained 64, the {@link MoveId} that brought the message follows it. Each
@@ -57,8 +57,8 @@ final class MessageRecord implements Encodable {
   private long attempt;
   private @Nullable Part target;
   private boolean redrive;
+  private long number;
   private long targetSequence;
-  private long targetSerial;
   private long targetLosses;
 
   /** Returns whether there is a record. If not, this is as after {@code clear(0)}. */
@@ -81,8 +81,8 @@ final class MessageRecord implements Encodable {
       sinceMillis = in.number();
       if (kind == FORWARDED) {
         target = Part.decode(in);
+        number = in.number();
         targetSequence = in.number();
-        targetSerial = in.number();
       }
     } else {
       decodeLive(storedRevision, in);
@@ -107,9 +107,9 @@ final class MessageRecord implements Encodable {
       Invariant.check(isPinned(), "a message's record is of no known kind");
       target = Part.decode(in);
       redrive = in.bool();
+      number = kind == FORMER_MOVING ? storedRevision : in.number();
       if (kind == MOVED) {
         targetSequence = in.number();
-        targetSerial = in.number();
         targetLosses = in.number();
       }
     }
@@ -122,7 +122,7 @@ final class MessageRecord implements Encodable {
     else out.u8(kind | NAMES_A_MOVE).value(broughtBy);
     if (isFinished()) out.number(claim).number(sinceMillis);
     else encodeLive(out);
-    if (kind == FORWARDED) out.value(target()).number(targetSequence).number(targetSerial);
+    if (kind == FORWARDED) out.value(target()).number(number).number(targetSequence);
     if (!changes.isEmpty()) out.value(changes);
   }
 
@@ -130,7 +130,8 @@ final class MessageRecord implements Encodable {
     out.number(tag).number(receives).number(firstReceiveWallMillis).number(refusedBy);
     if (kind == LEASED) out.number(claim).number(sinceMillis).number(untilMillis).fixed64(attempt);
     else out.value(target()).bool(redrive);
-    if (kind == MOVED) out.number(targetSequence).number(targetSerial).number(targetLosses);
+    if (kind == MOVING || kind == MOVED) out.number(number);
+    if (kind == MOVED) out.number(targetSequence).number(targetLosses);
   }
 
   /** Stands for a message with that tag which was never received. */
@@ -196,10 +197,7 @@ final class MessageRecord implements Encodable {
   @CanIgnoreReturnValue
   MessageRecord finishBodiless(long nowMillis) {
     boolean mayHaveMoved = kind == MOVING || kind == MOVED;
-    if (kind == MOVING) {
-      targetSequence = 0;
-      targetSerial = 0;
-    }
+    if (kind == MOVING) targetSequence = 0;
     finish(nowMillis);
     if (mayHaveMoved) kind = FORWARDED;
     if (Tag.isMoved(tag)) claim = 0;
@@ -212,6 +210,12 @@ final class MessageRecord implements Encodable {
     kind = MOVING;
     target = newTarget;
     redrive = isRedrive;
+    return numbered(0);
+  }
+
+  @CanIgnoreReturnValue
+  MessageRecord numbered(long moveNumber) {
+    number = moveNumber;
     return this;
   }
 
@@ -228,7 +232,6 @@ final class MessageRecord implements Encodable {
     kind = MOVED;
     changes.endLease();
     targetSequence = arrival.sequence();
-    targetSerial = arrival.serial();
     targetLosses = losses;
     return this;
   }
@@ -362,15 +365,18 @@ final class MessageRecord implements Encodable {
     return Invariant.present(target, "a move's target");
   }
 
+  /** Its move's, which no loss changes. It is 0 until the move is first written. */
+  long number() {
+    return number;
+  }
+
   boolean isRedrive() {
     return redrive;
   }
 
   /** What its target last said. */
   Arrival arrival() {
-    return kind == MOVED || kind == FORWARDED
-        ? Arrival.taken(targetSequence, targetSerial)
-        : Arrival.ABSENT;
+    return kind == MOVED || kind == FORWARDED ? Arrival.taken(targetSequence) : Arrival.ABSENT;
   }
 
   /** How many losses the target's shard had accepted when it last said that it had the message. */

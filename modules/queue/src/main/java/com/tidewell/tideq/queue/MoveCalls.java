@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * A source's calls to the target of its moves. Each takes moves that have one target and one form,
  * and gives {@link Reply.Moves} if it succeeds.
  *
- * <p>A move's number is its message's serial number, which no loss changes. One that began before
+ * <p>A move's number is the serial number that its message had as it began. One that began before
  * version 7 is numbered by its record's revision instead, and is settled as soon as it is taken.
  */
 final class MoveCalls {
@@ -73,7 +73,7 @@ final class MoveCalls {
 
   void find(long subject, List<Move> moves, Consumer<Reply> done) {
     var first = moves.getFirst().record();
-    var sought = moves.stream().map(move -> sought(subject, move)).toList();
+    var sought = moves.stream().map(move -> sought(move.record())).toList();
     call(
         first.target(),
         first.isFormerMove()
@@ -103,10 +103,8 @@ final class MoveCalls {
         });
   }
 
-  private Call.Sought sought(long subject, Move move) {
-    var arrival = move.record().arrival();
-    return new Call.Sought(
-        number(subject, move.sequence(), move.record()), arrival.sequence(), arrival.serial());
+  static Call.Sought sought(MessageRecord move) {
+    return new Call.Sought(move.number(), move.arrival().sequence());
   }
 
   /** The profile outlives the queue's deletion. It has no owner until the upgrade is finalized. */
@@ -117,10 +115,6 @@ final class MoveCalls {
 
   private long losses() {
     return stores.stream().replica().lossesAccepted();
-  }
-
-  private long number(long subject, long sequence, MessageRecord record) {
-    return record.isFormerMove() ? record.revision() : stores.stream().serial(subject, sequence);
   }
 
   private Call.Moved pack(long subject, Move move, Bytes body) {
@@ -142,9 +136,9 @@ final class MoveCalls {
         origin == null
             ? Tag.ofRedriven(oldTag)
             : Tag.ofDeadLetter(oldTag, origin, record.allReceives());
-    long number = number(subject, sequence, record);
+    long number = record.number();
     if (!record.isFormerMove())
       next = next.movedBy(MoveId.after(envelope.move(), new Part(shard, subject), number));
-    return new Call.Moved(number, tag, next.toBody());
+    return new Call.Moved(number, tag, next.toBody(), MoveMemo.encode(oldTag, envelope.move()));
   }
 }

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,10 @@ final class Mover {
 
     long term;
     boolean failing;
+
+    /** An earlier leader may have sent a batch, and this one has had no answer to any. */
+    boolean isInherited;
+
     long purgedThrough;
 
     /** No move whose record has a higher revision has been sent, by any leader. */
@@ -88,9 +93,14 @@ final class Mover {
   private final MoveMemory memory;
   private final MovePauses pauses;
   private final Map<Way, Lane> lanes = new HashMap<>();
+
+  /** Whether a shard has yet to tell the {@link Recall} which of these messages it has taken. */
+  private final IntPredicate isUnlisted;
+
   private long inheritedTerm;
 
-  Mover(Stores stores, Views views, MoveCalls calls, MoveMemory memory) {
+  Mover(Stores stores, Views views, MoveCalls calls, MoveMemory memory, IntPredicate isUnlisted) {
+    this.isUnlisted = isUnlisted;
     this.stores = stores;
     this.views = views;
     this.calls = calls;
@@ -112,10 +122,13 @@ final class Mover {
     inheritedTerm = term();
     var departures = view.departures();
     if (departures == null) return;
-    for (var target : departures.targets())
-      laneTo(view, target).sentThrough =
+    for (var target : departures.targets()) {
+      var lane = laneTo(view, target);
+      lane.isInherited = true;
+      lane.sentThrough =
           Math.min(
               departures.revisionAt(target, BatchLimit.MOST), pauses.sentThrough(target.shard()));
+    }
   }
 
   /** Those moves are still made if their target answers, and else are given up. */
@@ -135,6 +148,13 @@ final class Mover {
     return departures.targets().stream()
         .flatMap(target -> departures.through(target, laneTo(view, target).sentThrough).stream())
         .toList();
+  }
+
+  /** Whether that shard may have taken a batch whose answer was lost. */
+  boolean isInDoubtAbout(int shard) {
+    return lanes.values().stream()
+        .filter(lane -> lane.target.shard() == shard && lane.sentThrough > 0)
+        .anyMatch(lane -> lane.failing || lane.isInherited);
   }
 
   @CanIgnoreReturnValue
@@ -207,7 +227,7 @@ final class Mover {
   private void seekMemory(Lane lane, List<Move> moves) {
     int shard = lane.target.shard();
     boolean doubtful = lane.failing || memory.isSilent(shard) || !pauses.isOpen(shard);
-    if (moves.isEmpty()) {
+    if (moves.isEmpty() || isUnlisted.test(shard)) {
       retryLater(lane);
     } else if (!doubtful && lane.memory.takeSpare(Move.bodyBytes(moves))) {
       read(lane, moves);
@@ -356,6 +376,7 @@ final class Mover {
   /** Notes the messages that the target has taken, and sends back those that it never will. */
   private void end(Lane lane, List<Move> moves, Reply.Moves answer) {
     lane.failing = false;
+    lane.isInherited = false;
     var returned = new ArrayList<Move>();
     var handedOver = new ArrayList<Move>();
     for (int i = 0; i < moves.size(); i++) {

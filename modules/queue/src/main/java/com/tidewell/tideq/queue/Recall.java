@@ -10,9 +10,7 @@ import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -28,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Every shard lists the moves that it has taken from this one, and then those of which it has
  *       only {@link StrandedLeases}. Those whose messages the survivor has as live are marked as
- *       moved again.
- *   <li>Every shard repeats its moves to this one, but for the messages that had moved on.
+ *       moved again. Those whose messages had come by a lost move get a stranded lease.
+ *   <li>Every shard repeats its moves to this one.
  * </ol>
  *
  * <p>Clients wait until each shard has been asked once, and for a while longer if one has moves to
@@ -54,9 +52,6 @@ final class Recall {
   /** Null unless this replica has a recall to make, or has just made one. */
   private @Nullable Run running;
 
-  /** Serial numbers, by subject. They are kept for as long as a finished record would be. */
-  private final Map<Long, SequenceSet> movedOn = new HashMap<>();
-
   /** In the state store's time, or 0 until this leader first needs it. */
   private long followedMillis;
 
@@ -80,7 +75,7 @@ final class Recall {
         || kind == CallKind.REPEAT_MOVES;
   }
 
-  /** Until the first step has been tried, it is too early to say that a move is lost. */
+  /** Until the first step has been tried, it is too early to take a move or to call it lost. */
   boolean isListing() {
     return running != null && running.isListing;
   }
@@ -90,10 +85,17 @@ final class Recall {
     return hasReached(HEARD_ALL);
   }
 
-  /** Whether a message that the stream lacks is safe in another queue. */
-  boolean hasMovedOn(long subject, long serial) {
-    var serials = movedOn.get(subject);
-    return serials != null && serials.contains(serial);
+  /** Whether the first try at the other shards' inboxes is still under way. */
+  boolean isListingHeld() {
+    return running != null && running.isListingHeld;
+  }
+
+  boolean awaitsListOf(int other) {
+    return running != null && running.unlisted.contains(other);
+  }
+
+  boolean awaitsAnyList() {
+    return running != null && !running.unlisted.isEmpty();
   }
 
   /** A source still waits for a move that only a forwarded record leads to. */
@@ -113,7 +115,6 @@ final class Recall {
   /** The lead has changed, or the views have been thrown away. */
   void restart() {
     running = null;
-    movedOn.clear();
     followedMillis = 0;
     if (!shard.leads() || shard.views().areSuspended() || hasReached(HEARD_ALL)) return;
     running = new Run(!hasReached(ASKED_ALL));
@@ -136,8 +137,12 @@ final class Recall {
   }
 
   private final class Run {
+    // The shards that have yet to list the moves that they hold, to list those that they have
+    // lost, and to repeat their own.
     private final Set<Integer> unlisted = new TreeSet<>();
+    private final Set<Integer> lostUnlisted = new TreeSet<>();
     private final Set<Integer> owing = new TreeSet<>();
+    private boolean isListingHeld = true;
     private boolean isListing = true;
     private boolean holdsClients;
     private final long beganMillis = stores.loop().nowMillis();
@@ -148,6 +153,7 @@ final class Recall {
     Run(boolean holdsClients) {
       this.holdsClients = holdsClients;
       IntStream.range(0, shard.names().shards()).forEach(unlisted::add);
+      lostUnlisted.addAll(unlisted);
       owing.addAll(unlisted);
     }
 
@@ -166,6 +172,19 @@ final class Recall {
       askEach(
           unlisted,
           (other, heard) -> list(other, firstPage(/* areLost= */ false), heard),
+          () -> {
+            isListingHeld = false;
+            askForLost();
+          });
+    }
+
+    private void askForLost() {
+      askEach(
+          lostUnlisted,
+          (other, heard) -> {
+            if (unlisted.contains(other)) heard.accept(false);
+            else list(other, firstPage(/* areLost= */ true), heard);
+          },
           () -> {
             isListing = false;
             askEach(owing, this::askToRepeat, this::endRound);
@@ -201,7 +220,7 @@ final class Recall {
                 call,
                 reply -> {
                   areMovesComing |= reply.equals(new Reply.Refused(Refusal.OVERLOADED));
-                  heard.accept(reply instanceof Reply.Done);
+                  heard.accept(reply instanceof Reply.Done && !lostUnlisted.contains(other));
                 });
     }
 
@@ -219,7 +238,7 @@ final class Recall {
       if (holdsClients && !owing.isEmpty())
         LOG.atWarn()
             .addKeyValue("shard", ownShard())
-            .addKeyValue("awaited", owing)
+            .addKeyValue("awaited", unlisted.isEmpty() ? owing : unlisted)
             .log("Messages that moved to or from those shards may be doubled or missing for now");
       holdsClients = false;
       int stage = owing.isEmpty() ? HEARD_ALL : ASKED_ALL;
@@ -229,17 +248,7 @@ final class Recall {
         stores.putNote(
             0, Spaces.RECALLED_KEY, revision, out -> out.number(mark), WriteListener.of(_ -> {}));
       }
-      if (!owing.isEmpty()) {
-        stores.loop().schedule(RETRY_MILLIS, this::ask);
-        return;
-      }
-      stores
-          .loop()
-          .schedule(
-              Chores.KEEP_FINISHED_MILLIS,
-              () -> {
-                if (equals(running)) restart();
-              });
+      if (!hasHeardAll()) stores.loop().schedule(RETRY_MILLIS, this::ask);
     }
 
     private Call.ListMoves firstPage(boolean areLost) {
@@ -260,8 +269,7 @@ final class Recall {
               reply -> {
                 if (isOver() || !(reply instanceof Reply.TakenMoves page)) heard.accept(false);
                 else if (!page.moves().isEmpty()) take(other, call.areLost(), page, heard);
-                else if (call.areLost()) heard.accept(true);
-                else list(other, firstPage(/* areLost= */ true), heard);
+                else heard.accept(true);
               });
     }
 
@@ -288,22 +296,47 @@ final class Recall {
 
     private void markMoved(int other, Reply.TakenMove move, long losses, Consumer<Boolean> marked) {
       long subject = move.source();
+      var stream = stores.stream();
+      var memo = MoveMemo.decode(move.memo());
+      Consumer<MessageRecord> change =
+          record -> {
+            if (memo != null && record.broughtBy() == null) record.setBroughtBy(memo.broughtBy());
+            // Never as settled: a view learns of a finished message only from the record before.
+            record
+                .move(new Part(other, move.target()), !Tag.isDeadLetter(move.tag()))
+                .numbered(move.number())
+                .arrive(
+                    Reply.Arrival.taken(move.arrival().sequence()), losses, stores.stateMillis());
+          };
+      long sequence = stream.sequenceOf(subject, move.number());
+      if (memo == null
+          || stores.entry(subject, sequence) != null
+          || memo.broughtBy().arrivedAs(stream, subject, move.number())) {
+        changeIfLive(subject, sequence, change, marked);
+        return;
+      }
+      var moved = new MessageRecord().clear(memo.tag());
+      change.accept(moved);
+      // It may have come again while that shard was silent.
+      Consumer<Boolean> noted =
+          sure -> {
+            if (!sure || isOver()) marked.accept(false);
+            else changeIfLive(subject, memo.broughtBy().arrivalIn(stream, subject), change, marked);
+          };
+      shard.strandedLeases().movedOn(subject, memo.broughtBy(), moved, noted);
+    }
+
+    private void changeIfLive(
+        long subject, long sequence, Consumer<MessageRecord> change, Consumer<Boolean> marked) {
       var view = shard.views().get(subject);
-      long sequence = stores.stream().sequenceOf(subject, move.number());
       var entry = stores.entry(subject, sequence);
-      if (entry == null && move.arrival().isSettled())
-        movedOn.computeIfAbsent(subject, _ -> new SequenceSet()).add(move.number());
       if (view == null || entry == null || view.stateOf(sequence) == null) {
         marked.accept(!shard.views().isLoading(subject));
         return;
       }
       var record = new MessageRecord();
       if (!stores.read(subject, sequence, record)) record.clear(entry.tag());
-      // A view learns of a finished message only from the record before, and this may have none.
-      var arrival = Reply.Arrival.taken(move.arrival().sequence(), move.arrival().serial());
-      record
-          .move(new Part(other, move.target()), move.isRedrive())
-          .arrive(arrival, losses, stores.stateMillis());
+      change.accept(record);
       stores.put(
           subject,
           sequence,

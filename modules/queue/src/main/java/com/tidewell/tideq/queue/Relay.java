@@ -65,7 +65,7 @@ final class Relay {
       var move = Envelope.open(message.tag(), message.body()).move();
       if (move == null || !arrivals.get(i).isAbsent()) continue;
       var note = StrandedLease.awaiting(stores, subject, move);
-      if (note == null || !note.lease().isMoving()) continue;
+      if (note == null || !note.lease().isPinned()) continue;
       var next =
           calls().pack(subject, note.sequence(), message.tag(), note.lease(), message.body());
       passed
@@ -86,9 +86,7 @@ final class Relay {
                 for (int i = 0; i < batch.size(); i++) {
                   var passed = batch.get(i);
                   arrivals.set(
-                      passed.index,
-                      Standings.asItsNext(
-                          taken.arrivals().get(i), passed.sequence, passed.next.number()));
+                      passed.index, Standings.asItsNext(taken.arrivals().get(i), passed.sequence));
                 }
               }
               heard.accept(reply instanceof Reply.Moves);

@@ -41,14 +41,16 @@ final class Settler {
 
   private final Stores stores;
   private final Views views;
+  private final Mover mover;
   private final MoveCalls calls;
   private final MoveMemory memory;
   private final Map<Long, Job> jobs = new LinkedHashMap<>();
 
-  Settler(Stores stores, Views views, MoveCalls calls, MoveMemory memory) {
+  Settler(Stores stores, Views views, Mover mover, MoveMemory memory) {
     this.stores = stores;
     this.views = views;
-    this.calls = calls;
+    this.mover = mover;
+    calls = mover.calls();
     this.memory = memory;
   }
 
@@ -65,8 +67,9 @@ final class Settler {
 
   private void repeat(Exchange exchange, Call.RepeatMoves call, int pollsLeft) {
     if (!stores.isLeader()) exchange.retry();
-    else if (!hurry(call.targetShard(), call.losses()) && views.areAllLoaded())
-      exchange.answer(new Reply.Done());
+    else if (!hurry(call.targetShard(), call.losses())
+        && !mover.isInDoubtAbout(call.targetShard())
+        && views.areAllLoaded()) exchange.answer(new Reply.Done());
     else if (pollsLeft == 0) exchange.refuse(Refusal.OVERLOADED);
     else stores.loop().schedule(REPEAT_POLL_MILLIS, () -> repeat(exchange, call, pollsLeft - 1));
   }

@@ -64,8 +64,8 @@ final class Shard implements Views.Observer {
     deadLetters = new DeadLetters(this);
     var moveMemory = limits.bodyBytes().moves;
     var moveCalls = new MoveCalls(id, stores, courier, names, moveMemory);
-    mover = new Mover(stores, views, moveCalls, moveMemory);
-    settler = new Settler(stores, views, moveCalls, moveMemory);
+    mover = new Mover(stores, views, moveCalls, moveMemory, other -> recall().awaitsListOf(other));
+    settler = new Settler(stores, views, mover, moveMemory);
     departed = new Departed(stores, mover, moveCalls);
     inboxSweeper = new InboxSweeper(this);
     recall = new Recall(this);
@@ -220,7 +220,7 @@ final class Shard implements Views.Observer {
     view.chores().sweptThrough = 0;
     if (led) {
       mover.inherit(view);
-      strandedLeases.inherit(view);
+      strandedLeases.sweep(view.subject());
     }
     changed(view);
   }

@@ -73,8 +73,7 @@ final class Standings {
       if (arrival.isAbsent()
           && stores.read(exchange.subject(), move.sequence(), record)
           && record.isForwarded()) {
-        var there = record.arrival();
-        var next = new Call.Sought(move.serial(), there.sequence(), there.serial());
+        var next = MoveCalls.sought(record);
         forwards
             .computeIfAbsent(record.target(), _ -> new ArrayList<>())
             .add(new Forward(arrivals.size(), move, next));
@@ -110,17 +109,16 @@ final class Standings {
                 for (int i = 0; i < forwards.size(); i++) {
                   var lost = forwards.get(i).lost;
                   arrivals.set(
-                      forwards.get(i).index,
-                      asItsNext(found.arrivals().get(i), lost.sequence(), lost.serial()));
+                      forwards.get(i).index, asItsNext(found.arrivals().get(i), lost.sequence()));
                 }
               }
               heard.accept(reply instanceof Reply.Moves);
             });
   }
 
-  /** How a move stands whose message had those numbers here, given how its next one does. */
-  static Arrival asItsNext(Arrival next, long sequence, long serial) {
-    return next.isAbsent() || next.isSettled() ? next : Arrival.taken(sequence, serial);
+  /** How a move stands whose message had that number here, given how its next one does. */
+  static Arrival asItsNext(Arrival next, long sequence) {
+    return next.isAbsent() || next.isSettled() ? next : Arrival.taken(sequence);
   }
 
   private Arrival standing(Inbox.Channel channel, long sourceLosses, Call.Sought move) {
@@ -129,7 +127,6 @@ final class Standings {
     boolean hasEnded =
         stream.inbox().isForgotten(channel, sourceLosses, move.number())
             || LossNotes.hadEnded(stores, channel.subject(), move.sequence())
-            || shard.recall().hasMovedOn(channel.subject(), move.serial())
             || wentWithItsQueue(channel.subject(), move.sequence());
     return hasEnded ? Arrival.SETTLED : Arrival.ABSENT;
   }
@@ -152,19 +149,22 @@ final class Standings {
         row.index() <= stream.replica().heldByAll()
             || row.sequence() >>> StateMachine.LEAP_BITS < stream.losses()
             || stream.isReleased(subject, row.sequence());
-    return isSettled
-        ? Arrival.SETTLED
-        : Arrival.taken(row.sequence(), stream.serial(subject, row.sequence()));
+    return isSettled ? Arrival.SETTLED : Arrival.taken(row.sequence());
   }
 
   private void answerPage(Exchange exchange, Call.ListMoves call) {
     boolean needsViews = call.areLost() && stream.replica().lossesAccepted() > 0;
-    if (!shard.leads() || (needsViews && !shard.views().areAllLoaded())) {
+    if (!shard.leads()
+        || (needsViews && !shard.views().areAllLoaded())
+        || (call.areLost() && shard.recall().isListingHeld())) {
       exchange.retry();
       return;
     }
     var moves = call.areLost() ? lostMoves(call) : heldMoves(call);
-    exchange.answer(new Reply.TakenMoves(moves, stream.replica().lossesAccepted()));
+    // A shard that has yet to list its moves may tell this one of more lost arrivals.
+    if (call.areLost() && moves.isEmpty() && shard.recall().awaitsAnyList())
+      exchange.refuse(Refusal.OVERLOADED);
+    else exchange.answer(new Reply.TakenMoves(moves, stream.replica().lossesAccepted()));
   }
 
   private List<Reply.TakenMove> lostMoves(Call.ListMoves call) {
@@ -180,15 +180,17 @@ final class Standings {
                 first,
                 Objects::nonNull,
                 note -> StrandedLease.after(stores, note.subject(), note.sequence())))
-        .filter(note -> note.isWaiting() && note.move().source().shard() == call.sourceShard())
+        .filter(note -> note.isWaiting() && note.move().isKnown())
+        .filter(note -> note.move().source().shard() == call.sourceShard())
         .limit(LISTED_MOVES)
         .map(note ->
             new Reply.TakenMove(
                 note.move().source().subject(),
                 note.subject(),
                 note.move().number(),
-                Arrival.taken(note.sequence(), stream.serial(note.subject(), note.sequence())),
-                !Tag.isDeadLetter(note.lease().tag())))
+                Arrival.taken(note.sequence()),
+                note.lease().tag(),
+                MoveMemo.encode(Tag.ofRedriven(note.lease().tag()), note.move().before())))
         .toList();
   }
 
@@ -202,7 +204,8 @@ final class Standings {
                 row.channel().subject(),
                 row.number(),
                 standing(row),
-                !Tag.isDeadLetter(row.tag())))
+                row.tag(),
+                row.memo()))
         .toList();
   }
 }

@@ -98,6 +98,7 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
       long deadlineMillis,
       WriteListener listener) {
     boolean pinned = next.isPinned();
+    if (pinned && next.number() == 0) next.numbered(stream.serial(subject, sequence));
     if (pinned && !version().isCurrent()) next.useFormerKind();
     state.put(
         Spaces.messages(subject),

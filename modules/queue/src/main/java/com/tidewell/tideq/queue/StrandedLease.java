@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.state.WriteListener;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * floor closes it. A receipt finds it by its sequence number. A message finds it by its move,
  * through an index entry.
  *
- * @param sequence that of the lost arrival
+ * @param sequence that of the lost arrival, or a stand-in if neither store saw it
  * @param revision the note's, or 0 before it is written
  * @param carriedTo the message's next sequence number, or 0 while that is awaited
  * @param lease the record as it was at the loss, or the move that had followed it
@@ -37,6 +38,10 @@ record StrandedLease(
     return key < Spaces.STRANDED_INDEX ? read(stores, subject, key - Spaces.strandedKey(0)) : null;
   }
 
+  static boolean isAnyIn(Stores stores, long subject) {
+    return stores.stream().losses() > 0 && after(stores, subject, 0) != null;
+  }
+
   static @Nullable StrandedLease awaiting(Stores stores, long subject, MoveId move) {
     for (long losses = 0; losses < stores.stream().losses(); losses++) {
       var in = new Decoder();
@@ -55,14 +60,30 @@ record StrandedLease(
     var move = lease.broughtBy();
     if (move == null
         || lossesBefore(sequence) >= stores.stream().losses()
-        || move.arrivalIn(stores.stream(), subject) == sequence
-        || read(stores, subject, sequence) != null) return null;
+        || move.arrivalIn(stores.stream(), subject) == sequence) return null;
     // One that had left comes again only if its next queue has lost it too. A lease may wait there.
-    if (lease.isPinned()) lease.move(lease.target(), lease.isRedrive());
-    var note = new StrandedLease(subject, sequence, 0, 0, lease);
-    // A double of the message, left by an earlier loss, may have used up the key.
-    long key = note.indexKey();
-    return stores.state().retiredAfter(Spaces.profile(subject), key - 1) == key ? null : note;
+    if (lease.isPinned()) {
+      long number = lease.number();
+      lease.move(lease.target(), lease.isRedrive()).numbered(number);
+    }
+    return new StrandedLease(subject, sequence, 0, 0, lease).ifKeysAreFree(stores);
+  }
+
+  /** For a move that only its target knew of. Null if it has had a note. */
+  static @Nullable StrandedLease recalled(Stores stores, long subject, MessageRecord moved) {
+    if (stores.stream().losses() == 0) return null;
+    // No message reaches the upper half of the numbers that the loss has leapt over.
+    long leapt = stores.stream().losses() << StateMachine.LEAP_BITS;
+    long standIn = leapt - 1 - moved.number() % (1L << (StateMachine.LEAP_BITS - 1));
+    return new StrandedLease(subject, standIn, 0, 0, moved).ifKeysAreFree(stores);
+  }
+
+  /** A double of the message, left by an earlier loss, may have used up the index's key. */
+  private @Nullable StrandedLease ifKeysAreFree(Stores stores) {
+    boolean isRetired =
+        LongStream.of(indexKey(), Spaces.strandedKey(sequence))
+            .anyMatch(key -> stores.state().retiredAfter(Spaces.profile(subject), key - 1) == key);
+    return isRetired || read(stores, subject, sequence) != null ? null : this;
   }
 
   boolean isWaiting() {
@@ -88,6 +109,10 @@ record StrandedLease(
   void expect(Stores stores, MoveId next, WriteListener listener) {
     lease.setBroughtBy(next);
     put(stores, listener);
+  }
+
+  void replace(Stores stores, MessageRecord later, WriteListener listener) {
+    new StrandedLease(subject, sequence, revision, carriedTo, later).put(stores, listener);
   }
 
   void remove(Stores stores, WriteListener listener) {

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 /**
  * Gives a moved message its lease, receive count and receipt again, after a loss has taken its
  * arrival from the stream. Its source sends it once more, and it gets a new sequence number. One
- * that had moved on does so again, since its lease may wait in a later queue. One that had ended
- * ends again: a source that never heard of its arrival cannot ask about it first.
+ * that had moved on resumes that move, under its old number, so its next queue takes it once. One
+ * that had ended ends again: a source that never heard of its arrival cannot ask about it first.
  *
  * <pre>
  * a record ── the recovery ──▶ waiting ── the move is made again ──▶ carried
@@ -95,10 +95,33 @@ final class StrandedLeases {
     return SequenceSet.NONE;
   }
 
+  /**
+   * The {@link Recall} has learned of a move that followed a lost arrival. False means "not known".
+   */
+  void movedOn(long subject, MoveId arrival, MessageRecord moved, Consumer<Boolean> done) {
+    var written =
+        WriteListener.of(outcome -> {
+          sweep(subject);
+          done.accept(outcome instanceof WriteOutcome.Written);
+        });
+    var known = StrandedLease.awaiting(stores, subject, arrival);
+    var fresh = known == null ? StrandedLease.recalled(stores, subject, moved) : null;
+    if (fresh != null) {
+      stores.state().beginTogether();
+      fresh.create(stores, written);
+      stores.state().endTogether();
+    } else if (known != null && known.lease().isLeased()) {
+      moved.setBroughtBy(known.move());
+      known.replace(stores, moved, written);
+    } else {
+      done.accept(true);
+    }
+  }
+
   /** Completes what an earlier leader has left, and removes the notes that have served. */
-  void inherit(QueueView view) {
-    if (view.takesMoves() && stores.stream().losses() > 0 && swept.add(view.subject()))
-      stores.loop().execute(new Sweep(view.subject())::step);
+  void sweep(long subject) {
+    if (stores.stream().losses() > 0 && swept.add(subject))
+      stores.loop().execute(new Sweep(subject)::step);
   }
 
   /** None if no lease can be waiting. */
@@ -154,7 +177,7 @@ final class StrandedLeases {
       Gather.<StrandedLease, Boolean>all(
           nextNotes(),
           (note, ended) -> {
-            boolean mayBeRelayed = note.isWaiting() && note.lease().isMoving();
+            boolean mayBeRelayed = note.isWaiting() && note.lease().isPinned();
             if ((isDropped && !mayBeRelayed) || hasServed(note))
               note.remove(stores, WriteListener.of(_ -> ended.accept(true)));
             else if (note.isWaiting()) carry(note, () -> ended.accept(true));
@@ -186,6 +209,8 @@ final class StrandedLeases {
             && note.move().arrivalIn(stores.stream(), subject) <= note.sequence()
             && Math.max(heardAllMillis, lease.untilMillis())
                 < stores.stateMillis() - Chores.KEEP_FINISHED_MILLIS;
+      if (lease.isPinned())
+        return !(stores.read(subject, note.carriedTo(), record) && record.isPinned());
       long now = follow(subject, note.carriedTo(), lease.claim());
       return now != SequenceSet.NONE
           && !(stores.read(subject, now, record)

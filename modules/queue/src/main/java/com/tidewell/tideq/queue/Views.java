@@ -121,6 +121,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
   /** The view and its spaces are loaded again if they are ever needed. */
   private boolean forgetIfEmpty(QueueView view) {
     if (view.isRedriving()
+        || StrandedLease.isAnyIn(stores, view.subject())
         || stores.entryAfter(view.subject(), 0) != null
         || stores.recordAfter(view.subject(), 0) != SequenceSet.NONE) {
       return false;

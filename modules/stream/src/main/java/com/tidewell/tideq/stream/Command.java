@@ -82,12 +82,12 @@ sealed interface Command extends Encodable
 
   /** See {@link Inbox#append}. */
   record AppendToInbox(
-      Inbox.Channel channel, long losses, long number, boolean inOrder, Content content)
+      Inbox.Channel channel, long losses, long number, boolean inOrder, Bytes memo, Content content)
       implements Command {
     @Override
     public void encode(Encoder out) {
       out.choice(Kind.APPEND_TO_INBOX).value(channel).number(losses).number(number);
-      out.bool(inOrder).value(content);
+      out.bool(inOrder).bytes(memo).value(content);
     }
   }
 
@@ -240,7 +240,12 @@ sealed interface Command extends Encodable
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
       case APPEND_TO_INBOX ->
           new AppendToInbox(
-              Inbox.Channel.decode(in), in.number(), in.number(), in.bool(), Content.decode(in));
+              Inbox.Channel.decode(in),
+              in.number(),
+              in.number(),
+              in.bool(),
+              in.bytes(),
+              Content.decode(in));
       case FORGET -> new Forget(Inbox.Channel.decode(in), in.number(), in.number(), in.number());
       case MARK, DOUBTFUL_RETRY_MARK, RECORDED_MARK -> Mark.decode(kind, in);
       case FORMER_MARK -> new FormerMark(in.number(), in.number(), Stream.Key.decode(in));

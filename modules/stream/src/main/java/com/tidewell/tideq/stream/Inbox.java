@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -37,8 +38,9 @@ public interface Inbox {
    *
    * @param sequence what its message got here
    * @param index that of the log entry which brought it
+   * @param memo what its sender would need to know of it after a loss
    */
-  record Row(Channel channel, long number, long sequence, long tag, long index) {}
+  record Row(Channel channel, long number, long sequence, long tag, long index, Bytes memo) {}
 
   /**
    * Appends each message whose number is new. Any other gives a duplicate, even once the subject is

@@ -42,7 +42,12 @@ final class InboxRows {
   }
 
   void add(Row row) {
-    var value = new Encoder(30).number(row.sequence()).signed(row.tag()).number(row.index());
+    var value =
+        new Encoder(30)
+            .number(row.sequence())
+            .signed(row.tag())
+            .number(row.index())
+            .raw(row.memo());
     table.put(key(row.channel(), row.number()), value.toBytes());
     var bounds = bounds(row.channel());
     put(
@@ -86,7 +91,8 @@ final class InboxRows {
     var named = new Decoder(key);
     named.skip(1);
     var in = new Decoder(value);
-    return new Row(Channel.decode(named), named.fixed64(), in.number(), in.signed(), in.number());
+    return new Row(
+        Channel.decode(named), named.fixed64(), in.number(), in.signed(), in.number(), in.rest());
   }
 
   private static Bytes key(Channel channel, long number) {

@@ -17,7 +17,8 @@ record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implement
     stream.submitNumbered(
         channel.subject(),
         messages,
-        (number, content) -> new Command.AppendToInbox(channel, losses, number, false, content),
+        (each, content) ->
+            new Command.AppendToInbox(channel, losses, each.number(), false, each.memo(), content),
         deadlineMillis,
         done);
   }
@@ -31,7 +32,8 @@ record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implement
     stream.submitNumbered(
         channel.subject(),
         messages,
-        (number, content) -> new Command.AppendToInbox(channel, 0, number, true, content),
+        (each, content) ->
+            new Command.AppendToInbox(channel, 0, each.number(), true, each.memo(), content),
         deadlineMillis,
         done);
   }

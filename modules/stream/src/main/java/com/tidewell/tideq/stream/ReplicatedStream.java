@@ -109,7 +109,7 @@ public final class ReplicatedStream implements Stream {
     submitNumbered(
         subject,
         messages,
-        (number, content) -> new Command.AppendOnce(subject, source, number, content),
+        (each, content) -> new Command.AppendOnce(subject, source, each.number(), content),
         deadlineMillis,
         done);
   }
@@ -335,7 +335,7 @@ public final class ReplicatedStream implements Stream {
   void submitNumbered(
       long subject,
       List<Numbered> messages,
-      BiFunction<Long, Command.Content, Command> command,
+      BiFunction<Numbered, Command.Content, Command> command,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done) {
     var obstacle = appender.obstacleToArrivals(subject);
@@ -345,7 +345,7 @@ public final class ReplicatedStream implements Stream {
     }
     var commands =
         messages.stream()
-            .map(each -> command.apply(each.number(), Command.Content.of(each.draft())))
+            .map(each -> command.apply(each, Command.Content.of(each.draft())))
             .toList();
     submit(commands, deadlineMillis, done);
   }

@@ -67,7 +67,12 @@ public interface Stream {
   /** A mark, with the {@link AttemptTag} of the request that made it. */
   record Marked(long sequence, long attempt, long ageMillis) {}
 
-  record Numbered(long number, Draft draft) {}
+  /** Only an {@link Inbox.Row} keeps the memo. */
+  record Numbered(long number, Draft draft, Bytes memo) {
+    public Numbered(long number, Draft draft) {
+      this(number, draft, Bytes.EMPTY);
+    }
+  }
 
   /** The sequence numbers from {@code first} to {@code last}, both included. */
   record Range(long subject, long first, long last) {}

@@ -297,7 +297,10 @@ final class StreamState {
     var content = append.content();
     long sequence = subject.last + 1;
     if (append.inOrder()) inbox.raiseFloor(channel, append.losses(), append.number());
-    else inbox.add(new Inbox.Row(channel, append.number(), sequence, content.tag(), logIndex));
+    else
+      inbox.add(
+          new Inbox.Row(
+              channel, append.number(), sequence, content.tag(), logIndex, append.memo()));
     int bodyBytes = content.body().length();
     store(subject, content.tag(), bodyBytes, content.checksum(), timeMillis, address, length);
     return new Done(sequence, false);

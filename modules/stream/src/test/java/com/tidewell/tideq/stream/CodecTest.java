@@ -40,7 +40,8 @@ class CodecTest {
             new Command.AppendOnce(a, b, c, content),
             new Command.Mark(a, b, key, null, true, a),
             new Command.Mark(a, b, key, new Stream.Key(c, a, key.attempt()), false, a),
-            new Command.AppendToInbox(new Inbox.Channel(c, a, b), b, a, true, content),
+            new Command.AppendToInbox(
+                new Inbox.Channel(c, a, b), b, a, true, Bytes.utf8("memo"), content),
             new Command.Forget(new Inbox.Channel(c, a, b), c, a, b),
             new Command.FormerMark(a, b, key),
             new Command.Fence(a, b),
