@@ -1,6 +1,6 @@
 # A suspended tenant's unmarked repeat is refused though it took effect
 
-**Fixed** for a call with an invocation ID, but for a receive whose claim is no longer indexed. With no ID it is a [limit](../docs/guarantees.md#retries). A numbered retry gets 503, as it should.
+**Fixed** for a call with an invocation ID. With no ID it is a [limit](../docs/guarantees.md#retries). A numbered retry gets 503, as it should.
 
 **Found by** a review of the manual, which called all of it a limit and had no proof.
 
@@ -28,8 +28,21 @@ Only the last was built.
 | **Sends and changes of the catalog look for their traces, and other writes get 503** | Chosen, for 2,115 s after the suspension. Those look-ups were there. A tenant that can receive nothing soon has nothing to delete. |
 
 **Receives** at first kept their 403, so that workers would learn why they were idle. They now ask each part for their attempt's claim, with the call that a wide queue's retry already had, and get 503 only if there is one or a part is silent.
-A doubtful ID names no attempt, since a fork's new receive is the same bytes. A claim that has been replaced or ended leaves no trace, like a first copy that never came. One can also be missed after five minutes, or past its tenant's share of memory, as for any replay.
+A doubtful ID names no attempt, since a fork's new receive is the same bytes. A claim that has been replaced or ended leaves no trace, like a first copy that never came.
+
+### Claims that the index lacks
+
+That call went by the index for replays, which drops a claim after five minutes and takes none past its tenant's share of memory. The message's record still names the attempt, so a node can tell, and the 403 was a wrong answer.
+
+| Option | Why not |
+|---|---|
+| Index claims for 35 minutes | Every tenant's abandoned leases would be charged seven times as long, and the share would still leave some out. |
+| 503 whenever the index is incomplete | A suspended tenant deletes nothing, so after five minutes that is every busy queue, and its workers would not learn why they are idle. |
+| **Read the records that the index may lack** | Chosen. The index keeps one more number: the last message that it left out. |
+
+Only a suspension's search reads them, since a wide queue's retry wants the part that can replay. It reads at most 4,096, and a queue with more gets 503. Its mark is a stamp with no order, so a node of 0.2.0 answers from its index, and nothing is gated.
+The first test of age passed without the fix: a queue's newest 64 claims are never indexed, and always found.
 
 **Cost.** Meanwhile each send with an ID asks its shard, 8 at a time on a loop, and those past 256 in line get 503. A node that starts cannot tell a suspension's age, and begins the count again.
 
-**Tests.** `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotRefusedForItsTenantsSuspension` failed before, and those after it cover the other actions. `SendToDeletedQueueTest` has the cluster's side.
+**Tests.** `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotRefusedForItsTenantsSuspension` failed before, and those after it cover the other actions. `SendToDeletedQueueTest` has the cluster's side and the old claim, and `QueueMemoryTest` the spent share.

@@ -35,7 +35,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
 - [A cluster that grows from one node acknowledges on one disk until the second has caught up](one-voter.md#a-cluster-that-grows-from-one-node)
 - [From reading: a message can be doubled if survivors missed its whole stay in several queues in a row](bug-lost-arrival-lost-its-lease.md#open)
-- [A suspended tenant's repeated receive can miss its claim after five minutes, or past its share of memory](bug-suspended-tenants-repeat.md)
 - [With a visibility timeout of 0 and no added key, a payload that was altered on disk can become a dead letter](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/cluster.md#old-calls); not traced.

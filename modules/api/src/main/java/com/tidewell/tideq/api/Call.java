@@ -192,7 +192,19 @@ public sealed interface Call<R extends Reply> extends Encodable {
    * with an earlier stamp claim nothing more in this part. It is refused as OVERTAKEN if the shard
    * has seen a later one, even once the queue is deleted.
    */
-  record FindClaim(long attempt, long stamp) implements Call<Reply.Found> {}
+  record FindClaim(long attempt, long stamp) implements Call<Reply.Found> {
+    /** It has no order among attempts, so the last release takes it for a plain search. */
+    private static final long OF_ANY_AGE = AttemptStamp.anonymous(Long.MIN_VALUE);
+
+    /** Also finds a claim that is not replayed. If it cannot rule one out, it names a message. */
+    public static FindClaim ofAnyAge(long attempt) {
+      return new FindClaim(attempt, OF_ANY_AGE);
+    }
+
+    public boolean isOfAnyAge() {
+      return stamp == OF_ANY_AGE;
+    }
+  }
 
   /** Confirms with a quorum that the route is current. */
   record Check() implements Call<Reply.Done> {}

@@ -134,6 +134,26 @@ class SendToDeletedQueueTest {
     }
   }
 
+  @Test
+  void aClaimThatIsTooOldToBeReplayedIsFoundAfterASuspension() {
+    var key = new TenantKey("KEY", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(3, node -> node.tenants().create(new Tenant("acme", ACCOUNT), key));
+    var next = cluster.create(3, "jobs");
+    // A queue's newest claims need no index, so there must be many.
+    for (int i = 0; i < 170; i++) cluster.send(3, next, "job");
+    for (int attempt = 61; attempt <= 77; attempt++)
+      cluster.finish(cluster.call(3, next, new Call.Receive(10, 900, 0, attempt, false)));
+
+    cluster.on(
+        3, node -> node.tenants().update("acme", old -> old.with(Tenant.State.SUSPENDED), null));
+
+    for (var lease : List.of("running", "lapsed")) {
+      cluster.simulation.runFor(500_000);
+      assertThat(IntStream.rangeClosed(61, 77)).as(lease).allMatch(this::mayHaveClaimed);
+      assertThat(mayHaveClaimed(78)).isFalse();
+    }
+  }
+
   private boolean mayHaveClaimed(long attempt) {
     return cluster.on(
         3, node -> node.directory().mayHaveClaimed(ACCOUNT, ACCOUNT, "jobs", _ -> attempt));

@@ -28,6 +28,8 @@ final class Attempts {
   /** No entry may go before this time of the state group's. */
   private long forgetMillis = Chores.NEVER;
 
+  private long lastLeftOut;
+
   /** One entry, unless its sequence number is 0. A lone straggler needs no table. */
   private long loneAttempt;
 
@@ -47,6 +49,15 @@ final class Attempts {
     return sequences == null ? Chores.NEVER : forgetMillis;
   }
 
+  /** Every lease above this message has its entry. */
+  long lastLeftOut() {
+    return lastLeftOut;
+  }
+
+  void leaveOut(long sequence) {
+    lastLeftOut = Math.max(lastLeftOut, sequence);
+  }
+
   /** Drops the entries whose time is over. */
   void forgetOld(long nowMillis) {
     if (sequences == null || nowMillis < forgetMillis) return;
@@ -55,6 +66,7 @@ final class Attempts {
     removeIf(entry -> {
       long ticksLeft = (entry - (tick << SEQUENCE_BITS)) >> SEQUENCE_BITS;
       if (ticksLeft > 0) forgetMillis = Math.min(forgetMillis, (tick + ticksLeft) * TICK_MILLIS);
+      else leaveOut(sequenceOf(entry));
       return ticksLeft <= 0;
     });
   }
@@ -74,6 +86,7 @@ final class Attempts {
     for (int tried = 0; tried < SLOTS; tried++) {
       if (sequences.putIfAbsent(key(attempt, sequence + tried), entry) == 0) return;
     }
+    leaveOut(sequence);
   }
 
   void remove(long attempt, long sequence) {

@@ -248,9 +248,21 @@ abstract class CommittedView extends MessageWindow {
     var overflow = overflow();
     if (overflow != null) overflow.attempts.find(attempt, found);
     for (long live = nextLiveInWindow(0); live != NONE; live = nextLiveInWindow(live + 1)) {
-      var record = context.read(subject, live);
-      if (record.isLeased() && record.attempt() == attempt) found.add(live);
+      if (isHeldBy(attempt, live)) found.add(live);
     }
+  }
+
+  /** The lowest live message not below {@code from} that {@link #heldBy} could miss. */
+  long nextUnindexed(long from) {
+    var overflow = overflow();
+    if (overflow == null) return NONE;
+    long next = Math.min(overflow.visible.next(from), overflow.inFlight.next(from));
+    return next <= overflow.attempts.lastLeftOut() ? next : NONE;
+  }
+
+  boolean isHeldBy(long attempt, long sequence) {
+    var record = context.read(subject, sequence);
+    return record.isLeased() && record.attempt() == attempt;
   }
 
   /** How long until time alone may make a message visible, or {@link Long#MAX_VALUE}. */
@@ -436,6 +448,7 @@ abstract class CommittedView extends MessageWindow {
     if (untilMillis >= context.stores.state().replica().appliedTimeMillis()
         && (overflow.attempts.hasFreePlace() || charge().isWithinShare(QueueMemory.Margin.WIDE)))
       overflow.attempts.add(record.attempt(), sequence, untilMillis);
+    else overflow.attempts.leaveOut(sequence);
   }
 
   private long nextLapseMillis() {

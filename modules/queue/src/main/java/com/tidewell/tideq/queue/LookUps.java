@@ -24,6 +24,9 @@ final class LookUps {
 
   private static final StreamOutcome BARRED = new StreamOutcome.Done(0, true);
 
+  /** Keeps one search from holding up its loop. */
+  private static final int MOST_RECORDS_READ = 4_096;
+
   private final Stream stream;
 
   LookUps(Stream stream) {
@@ -100,8 +103,19 @@ final class LookUps {
           var held = new LongArrayList();
           view.heldBy(call.attempt(), held);
           long first = held.isEmpty() ? Reply.Found.NOTHING : held.getLong(0);
+          if (held.isEmpty() && call.isOfAnyAge()) first = searchRecords(view, call.attempt());
           exchange.answer(new Reply.Found(List.of(first)));
         }));
+  }
+
+  /** The first message outside the index that the attempt holds, or that was left unread. */
+  private static long searchRecords(QueueView view, long attempt) {
+    long next = view.nextUnindexed(0);
+    for (int read = 0; next != SequenceSet.NONE; read++) {
+      if (read == MOST_RECORDS_READ || view.isHeldBy(attempt, next)) return next;
+      next = view.nextUnindexed(next + 1);
+    }
+    return Reply.Found.NOTHING;
   }
 
   /** A subject has a view only after its fence has committed. */

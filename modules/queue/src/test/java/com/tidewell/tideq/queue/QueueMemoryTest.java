@@ -68,6 +68,33 @@ class QueueMemoryTest {
   }
 
   @Test
+  void claimsThatFoundNoRoomInTheIndexAreNeverDenied() {
+    memoryBytes = AMPLE_BYTES;
+    start(_ -> memoryBytes);
+    var deep = greedyQueue(0, STANDARD);
+    var shallow = greedyQueue(0, STANDARD);
+    claimInTens(deep, 600);
+    claimInTens(shallow, 300);
+
+    memoryBytes = LIMIT_BYTES;
+    shards.restartAll();
+
+    assertThat(IntStream.rangeClosed(1, 600)).allMatch(attempt -> mayHaveClaimed(deep, attempt));
+    assertThat(IntStream.rangeClosed(1, 300)).allMatch(attempt -> mayHaveClaimed(shallow, attempt));
+    assertThat(mayHaveClaimed(shallow, 301)).isFalse();
+  }
+
+  private static void claimInTens(TestQueue queue, int attempts) {
+    queue.send(numbered("job", 10 * attempts));
+    for (int attempt = 1; attempt <= attempts; attempt++)
+      queue.reply(new Call.Receive(10, HOURS, 0, attempt, false));
+  }
+
+  private static boolean mayHaveClaimed(TestQueue queue, long attempt) {
+    return ((Reply.Found) queue.reply(Call.FindClaim.ofAnyAge(attempt))).has(0);
+  }
+
+  @Test
   void shareCoversAllOfATenantsQueuesAndShards() {
     start(_ -> LIMIT_BYTES);
     var held = new ArrayList<Integer>();

@@ -75,7 +75,7 @@ final class SendTraces {
 
   CompletableFuture<Boolean> mayHaveClaimed(Queue queue, long attempt) {
     var places = queue.parts().stream().map(part -> new Place(part, queue.version())).toList();
-    return enqueue(Maps.toMap(places, _ -> new Call.FindClaim(attempt, 0)));
+    return enqueue(Maps.toMap(places, _ -> Call.FindClaim.ofAnyAge(attempt)));
   }
 
   private CompletableFuture<Boolean> enqueue(Map<Place, Call<Reply.Found>> calls) {
