@@ -33,7 +33,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
-- [A cluster that grows from one node acknowledges on one disk until the second has caught up](one-voter.md#a-cluster-that-grows-from-one-node)
 - [From reading: a message can be doubled if survivors missed its whole stay in several queues in a row](bug-lost-arrival-lost-its-lease.md#open)
 - [With a visibility timeout of 0 and no added key, a payload that was altered on disk can become a dead letter](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
@@ -59,6 +58,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Two lost moves through a deleted queue, or a loss on both sides of a move, cost a lease or the message](bug-lost-arrival-lost-its-lease.md#a-deleted-queue-and-a-loss-on-both-sides)
 - [A source with a new leader refused counts for moves that it had never sent](bug-deleted-letter-shown-by-source.md)
 - [With a visibility timeout of 0, a node that lacked a key made dead letters](encryption-at-rest.md#a-receive-that-cannot-decrypt)
+- [A cluster that had gained a second node still acknowledged on one disk](one-voter.md#a-cluster-that-grows-from-one-node)
 - [A suspended tenant's unmarked repeat was refused though it took effect](bug-suspended-tenants-repeat.md)
 - [After a flood of changes, a retry undid a newer one](bug-flood-forgot-a-change.md)
 - [After a full survivor's recovery, a moved message came again after its delete, or was in two queues](breaking-the-recovery.md#fixed)

@@ -133,6 +133,7 @@ function nodeState(node, role) {
   if (!node.up) return h("span", { class: "bad" }, "● Down");
   if (node.vitals.diskFull) return h("span", { class: "bad" }, "● Disk full");
   if (node.vitals.notReady) return h("span", { class: "warn" }, "● Not ready");
+  if (role === "joining") return h("span", { class: "warn" }, "● Joining");
   return role === "draining"
     ? h("span", { class: "warn" }, "● Draining")
     : h("span", { class: "good" }, "● Up");

@@ -75,6 +75,9 @@ public interface Admin {
   /** Every node that has not been removed, from this node's copy. Safe for any thread. */
   List<NodeLoad> nodes();
 
+  /** False for the newcomers to a cluster of one node, until they have copied every shard. */
+  boolean hasJoined(int node);
+
   /**
    * Lets a node join, under an ID that was never used, or the next such if it is 0. Start it
    * afterwards, on a newly formatted directory and with the same founders as every other node.

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Admin;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Groups that have one voter, which leads and has nobody to hand over to. */
 class SoleVoterTest {
   private static final int SHARD = 0;
+  private static final int SHARDS = 6;
   private static final List<Integer> GROUPS =
       List.of(Groups.CATALOG, Groups.stream(SHARD), Groups.state(SHARD));
 
@@ -112,6 +114,60 @@ class SoleVoterTest {
     }
 
     assertThat(cluster.drain(1, queue)).hasSize(sent).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void secondNodeGetsNoVoteUntilItHasEveryShard(long seed) {
+    var cluster = new TestCluster(seed, 1, SHARDS);
+    var queues = cluster.queueOnEachShard(1);
+    cluster.join(1, 2, "");
+    cluster.starve(2, Groups.stream(SHARDS - 1));
+    cluster.simulation.runFor(30_000);
+
+    for (int group : GROUPS) assertThat(voters(cluster, group)).containsExactly(1);
+    assertThat(hasJoined(cluster, 2)).isFalse();
+    cluster.kill(2);
+    cluster.simulation.runFor(5_000);
+    for (var queue : queues) cluster.send(1, queue, "in a cluster of one");
+
+    cluster.feedAll();
+    cluster.start(2);
+    cluster.eventually(60_000, 1, () -> hasJoined(cluster, 2));
+    cluster.kill(2);
+    var alone = queues.stream().map(queue -> cluster.call(1, queue, cluster.sendOf("alone")));
+    assertThat(alone.toList()).map(cluster::refusal).containsOnly(Refusal.UNAVAILABLE);
+
+    cluster.start(2);
+    awaitVoters(cluster, List.of(1, 2));
+    cluster.simulation.runFor(10_000);
+    for (var queue : queues) {
+      cluster.send(1, queue, "on two disks");
+      assertThat(cluster.drain(2, queue)).contains("in a cluster of one", "on two disks");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void clusterOfOneGrowsThoughANewcomerIsGivenUp(long seed) {
+    var cluster = new TestCluster(seed, 1, SHARDS);
+    for (int node : List.of(2, 3)) {
+      cluster.join(1, node, "");
+      for (int shard = 0; shard < SHARDS; shard++) cluster.starve(node, Groups.stream(shard));
+    }
+    cluster.simulation.runFor(10_000);
+
+    cluster.kill(2);
+    cluster.feedAll();
+    cluster.on(1, node -> node.admin().setDraining(2, true));
+
+    awaitVoters(cluster, List.of(1, 3));
+    cluster.eventually(
+        10_000, () -> voters(cluster, Groups.stream(SHARDS - 1)).equals(List.of(1, 3)));
+  }
+
+  private static boolean hasJoined(TestCluster cluster, int id) {
+    return cluster.on(id, node -> completedFuture(node.admin().hasJoined(id)));
   }
 
   private static boolean isTrusted(TestCluster cluster, int node) {

@@ -301,6 +301,11 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public boolean hasJoined(int node) {
+    return true;
+  }
+
+  @Override
   public List<NodeLoad> nodes() {
     return List.of();
   }

@@ -111,6 +111,21 @@ public final class Topology implements Exchange.AddressBook {
     return changed != null ? changed : first.get(shard == Groups.CATALOG_SHARD ? 0 : shard);
   }
 
+  /** False for the newcomers to a cluster of one node, until they have copied every shard. */
+  public boolean hasJoined(int node) {
+    var replicas = placement(Groups.CATALOG_SHARD).replicas();
+    return replicas.size() > 1 || replicas.contains(node);
+  }
+
+  /**
+   * Whether a second node has joined. All shards gain their second replica in one write, but the
+   * last release gave it to a few at a time, in any order.
+   */
+  public boolean needsTwoDisks(int shard) {
+    return placement(shard).replicas().size() > 1
+        || placement(Groups.CATALOG_SHARD).replicas().size() > 1;
+  }
+
   public Weight weight(int shard) {
     return Objects.requireNonNullElse(tables.weights.get(shard), Weight.AVERAGE);
   }

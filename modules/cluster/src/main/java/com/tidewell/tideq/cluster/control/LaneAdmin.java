@@ -127,6 +127,11 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
+  public boolean hasJoined(int node) {
+    return catalog.topology().hasJoined(node);
+  }
+
+  @Override
   public CompletableFuture<Member> addNode(Member node) {
     return Job.start(loop, job -> catalog.sync(job, () -> roster.add(job, node)));
   }

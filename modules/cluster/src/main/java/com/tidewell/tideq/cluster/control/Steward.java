@@ -15,6 +15,7 @@ import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Health;
 import com.tidewell.tideq.cluster.placement.Loads;
+import com.tidewell.tideq.cluster.placement.OnlyNode;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Planner;
 import com.tidewell.tideq.cluster.placement.StandIns;
@@ -197,7 +198,10 @@ public final class Steward {
                   if (aligned) advanced.put(shard.getKey(), shard.getValue().advanced());
                   done.accept(aligned);
                 }),
-        _ -> write(round, asOf, advanced, () -> plan(round)));
+        _ -> {
+          var steps = OnlyNode.allowedSteps(topology.placements(), advanced);
+          write(round, asOf, steps, () -> plan(round));
+        });
   }
 
   private void plan(Job<Boolean> round) {

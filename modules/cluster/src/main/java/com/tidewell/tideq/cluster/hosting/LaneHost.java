@@ -151,7 +151,7 @@ public final class LaneHost {
     var stream =
         new ReplicatedStream(
             streamHost, sizes.stream(), () -> catalog.topology().placement(shard).hosts());
-    stream.requireTwoVotersWhile(() -> catalog.topology().placement(shard).replicas().size() > 1);
+    stream.requireTwoVotersWhile(() -> catalog.topology().needsTwoDisks(shard));
     var state = new ReplicatedStateStore(stateHost, sizes.statePages());
     var engine =
         new QueueEngine(

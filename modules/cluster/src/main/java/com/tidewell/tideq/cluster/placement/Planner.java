@@ -34,6 +34,10 @@ public final class Planner {
   private final Domains domains;
   private final Cells cells;
   private final boolean mayReplaceDead;
+
+  /** 0 unless the cluster has {@link OnlyNode one node}. Its moves all begin at once. */
+  private final int onlyNode;
+
   private final NavigableMap<Integer, Placement> changes = new TreeMap<>();
 
   /**
@@ -73,6 +77,7 @@ public final class Planner {
         Domains.among(
             current.stream().filter(member -> member.role() == Member.Role.ACTIVE).toList());
     mayReplaceDead = !isMassOutage();
+    onlyNode = OnlyNode.of(placements);
     placements.forEach((shard, placement) -> count(shard, placement, 1));
     rankTargets();
   }
@@ -91,6 +96,7 @@ public final class Planner {
     var planner = new Planner(members, placements, health, loads, cells);
     placements.forEach(planner::rescue);
     planner.forEachSettled(planner::repair);
+    if (planner.onlyNode != 0) return planner.changes;
     planner.forEachSettled(planner::spread);
     boolean allUp =
         members.stream()
@@ -130,7 +136,9 @@ public final class Planner {
   /** Turns a move round if the node that it was for has gone, or has filled up. */
   private void rescue(int shard, Placement placement) {
     if (placement.joining() != 0) {
-      if (!isActive(placement.joining()) || health.isHopeless(shard, placement.joining()))
+      if (!isActive(placement.joining())
+          || health.isHopeless(shard, placement.joining())
+          || (onlyNode != 0 && placement.leaving() != nextToGo(placement)))
         change(shard, placement.abandoned());
     } else if (placement.leaving() != 0 && !health.isDown(placement.leaving())) {
       placement.replicas().stream()
@@ -162,14 +170,22 @@ public final class Planner {
     return !isActive(node) || (mayReplaceDead && health.dead().contains(node));
   }
 
+  /** 0 if none. An only node with several heirs stays until the shard has a second replica. */
+  private int nextToGo(Placement placement) {
+    boolean growsFirst =
+        placement.replicas().size() == 1
+            && members.keySet().stream().filter(this::isActive).count() > 1;
+    return growsFirst ? 0 : firstToReplace(placement, this::mustGo);
+  }
+
   /** Replaces a replica that must go, or adds one that is missing. */
   private void repair(int shard, Placement placement) {
-    int from = firstToReplace(placement, this::mustGo);
+    int from = nextToGo(placement);
     if (from == 0 && placement.replicas().size() >= Placement.REPLICAS) return;
     boolean awaits = from != 0 && !health.isDown(from) && hasSuccessor(shard, placement, from);
     successorAwaited |= awaits;
     // A node that is down sends nothing, so its shards are rebuilt side by side.
-    if (from == 0 || health.isDown(from) || moves.count(from) < MOVES_PER_NODE) {
+    if (from == 0 || health.isDown(from) || mayMoveMore(from)) {
       if (move(shard, placement, from, Integer.MAX_VALUE, awaits) || awaits) return;
       targets.stream()
           .filter(target -> inherits(shard, from, target))
@@ -240,7 +256,7 @@ public final class Planner {
     if (!placement.replicas().stream().allMatch(this::isServing)) return;
     var crowded =
         placement.replicas().stream()
-            .filter(node -> moves.count(node) < MOVES_PER_NODE)
+            .filter(this::mayMoveMore)
             .filter(node ->
                 !isAloneInDomain(shard, node, Invariant.present(members.get(node), "a node")))
             .sorted(Comparator.<Integer>comparingInt(replicas::count).reversed())
@@ -277,7 +293,7 @@ public final class Planner {
     for (int from : placement.replicas().stream().sorted(fullestFirst).toList()) {
       int most = Math.min(replicas.count(from) - 2, (int) Math.ceil(under) - 1);
       if (replicas.count(from) > over
-          && moves.count(from) < MOVES_PER_NODE
+          && mayMoveMore(from)
           && move(shard, placement, from, most, together)) return;
     }
   }
@@ -426,10 +442,14 @@ public final class Planner {
     counts.setCount(key, counts.count(key) + amount);
   }
 
+  private boolean mayMoveMore(int node) {
+    return onlyNode != 0 || moves.count(node) < MOVES_PER_NODE;
+  }
+
   private void rankTargets() {
     targets =
         members.values().stream()
-            .filter(member -> isServing(member.id()) && moves.count(member.id()) < MOVES_PER_NODE)
+            .filter(member -> isServing(member.id()) && mayMoveMore(member.id()))
             .sorted(Comparator.comparingInt(member -> replicas.count(member.id())))
             .toList();
     var seen = new HashSet<String>();

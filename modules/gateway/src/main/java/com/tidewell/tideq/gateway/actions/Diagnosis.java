@@ -90,12 +90,6 @@ final class Diagnosis {
           .distinct()
           .filter(node -> joining != 0 || node != leaving);
     }
-
-    /** The first of two groups is the stream. */
-    boolean refusesSendsForWantOfVoters() {
-      var first = groups.getFirst();
-      return groups.size() > 1 && first.leader() != 0 && voters(first) == 1 && placed().count() > 1;
-    }
   }
 
   private final List<NodeStatus> nodes;
@@ -148,14 +142,14 @@ final class Diagnosis {
             problem(
                 "Only one replica votes, so sends fail",
                 "shard",
-                shardsThat(Shard::refusesSendsForWantOfVoters),
+                shardsThat(this::refusesSendsForWantOfVoters),
                 "One disk must not acknowledge them. Receives and deletes work. " + ADD_VOTERS),
             problem(
                 "Short of voters",
                 "shard",
                 shardsThat(shard ->
                     condition(shard) == Condition.FEW_VOTERS
-                        && !shard.refusesSendsForWantOfVoters()),
+                        && !refusesSendsForWantOfVoters(shard)),
                 "One more failure would stop it. " + ADD_VOTERS),
             problem(
                 "Queues refuse calls while their shard recovers from a loss",
@@ -389,7 +383,7 @@ final class Diagnosis {
   private Condition condition(Shard shard) {
     if (shard.groups.stream().anyMatch(group -> group.leader() == 0)) return Condition.LEADERLESS;
     if (!hasMajority(shard, this::takesWrites)) return Condition.STALLED;
-    if (shard.refusesSendsForWantOfVoters()
+    if (refusesSendsForWantOfVoters(shard)
         || shard.groups.stream().anyMatch(group -> voters(group) < wantedVoters))
       return Condition.FEW_VOTERS;
     if (shard.settled().anyMatch(replica -> replica.cutOff() || down.contains(replica.node())))
@@ -407,9 +401,18 @@ final class Diagnosis {
   /** Whether its queues take all calls, sends too. */
   private boolean serves(Shard shard) {
     return condition(shard) != Condition.LEADERLESS
-        && !shard.refusesSendsForWantOfVoters()
+        && !refusesSendsForWantOfVoters(shard)
         && shard.closedQueues == 0
         && hasMajority(shard, replica -> takesWrites(replica) && !full.contains(replica.node()));
+  }
+
+  /** The first of two groups is the stream. */
+  private boolean refusesSendsForWantOfVoters(Shard shard) {
+    var first = shard.groups.getFirst();
+    return shard.groups.size() > 1
+        && first.leader() != 0
+        && voters(first) == 1
+        && (shard.placed().count() > 1 || voters(catalog.groups.getFirst()) > 1);
   }
 
   private static long voters(GroupStatus group) {

@@ -20,7 +20,7 @@ final class NodeActions {
   private NodeActions() {}
 
   static CompletableFuture<Result> list(Exchange exchange) {
-    var nodes = exchange.admin().nodes().stream().map(NodeActions::load).toList();
+    var nodes = exchange.admin().nodes().stream().map(load -> load(exchange, load)).toList();
     return completedFuture(out -> out.structures("nodes", "node", nodes));
   }
 
@@ -36,7 +36,7 @@ final class NodeActions {
             Objects.requireNonNullElse(params.optionalText("zone"), ""),
             Objects.requireNonNullElse(params.optionalText("machine"), ""),
             Member.Role.ACTIVE);
-    return exchange.admin().addNode(node).thenApply(NodeActions::member);
+    return exchange.admin().addNode(node).thenApply(added -> member(exchange, added));
   }
 
   static CompletableFuture<Result> drain(Exchange exchange) {
@@ -52,11 +52,11 @@ final class NodeActions {
     return exchange
         .admin()
         .setDraining(id, draining, exchange.stamp(Integer.toString(id), ""))
-        .thenApply(NodeActions::member);
+        .thenApply(node -> member(exchange, node));
   }
 
   static CompletableFuture<Result> remove(Exchange exchange) {
-    return exchange.admin().removeNode(id(exchange)).thenApply(NodeActions::member);
+    return exchange.admin().removeNode(id(exchange)).thenApply(node -> member(exchange, node));
   }
 
   static CompletableFuture<Result> canStop(Exchange exchange) {
@@ -148,10 +148,11 @@ final class NodeActions {
     }
   }
 
-  private static Result member(Member node) {
+  private static Result member(Exchange exchange, Member node) {
+    boolean isJoining = node.role() == Member.Role.ACTIVE && !exchange.admin().hasJoined(node.id());
     return out -> {
       out.number("id", node.id());
-      out.text("role", node.role().name().toLowerCase(Locale.ROOT));
+      out.text("role", isJoining ? "joining" : node.role().name().toLowerCase(Locale.ROOT));
       out.text("peer", node.peer());
       out.text("endpoint", node.endpoint());
       out.text("zone", node.zone());
@@ -159,9 +160,10 @@ final class NodeActions {
     };
   }
 
-  private static Result load(Admin.NodeLoad load) {
+  private static Result load(Exchange exchange, Admin.NodeLoad load) {
+    var member = member(exchange, load.member());
     return out -> {
-      member(load.member()).write(out);
+      member.write(out);
       out.number("replicas", load.replicas());
       out.number("leads", load.leads());
       out.number("leadTrafficPercent", load.leadTraffic());

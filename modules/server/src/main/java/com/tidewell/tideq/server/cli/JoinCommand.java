@@ -7,6 +7,7 @@ import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,8 @@ import tools.jackson.databind.JsonNode;
     name = "join",
     description = "Add a node to a running cluster. Replicas move to it once it runs.")
 final class JoinCommand extends Subcommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofMillis(500);
+
   @Parameters(
       paramLabel = "HOST",
       description = "The name or address at which nodes and clients reach it.")
@@ -91,14 +94,38 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
             dir.toAbsolutePath().normalize().toString(),
             null);
     record(node);
+    // A second node that has joined can no longer take the first one's place.
+    boolean drainsFirst = isJoining(added);
+    if (drainsFirst) drainReplaced();
     if (start) {
       var children = new NodeChildren();
       record(node.withPid(children.start(dir.toAbsolutePath())));
       Readiness.await(List.of(node.endpoint()), cluster.trust(), children);
+      if (isJoining(added)) added = awaitJoined(id, children);
     }
-    if (replaces != null) tideq().admin("DrainNode", Map.of("id", replaces));
+    if (!drainsFirst) drainReplaced();
     output.print(added, _ -> whatNext(id));
     return 0;
+  }
+
+  private void drainReplaced() {
+    if (replaces != null) tideq().admin("DrainNode", Map.of("id", replaces));
+  }
+
+  private static boolean isJoining(JsonNode node) {
+    return node.path("role").asString().equals("joining");
+  }
+
+  private JsonNode awaitJoined(int id, NodeChildren children)
+      throws IOException, InterruptedException {
+    output.note("Node " + id + " runs, and copies every shard. 'tideq status' shows any obstacle.");
+    while (true) {
+      for (var node : tideq().admin("ListNodes", Map.of()).path("nodes")) {
+        if (node.path("id").asInt() == id && !isJoining(node)) return node;
+      }
+      children.requireAlive();
+      Thread.sleep(POLL);
+    }
   }
 
   /** Finds what can be found before the cluster is told, since an ID is never taken back. */
