@@ -17,8 +17,8 @@ import java.util.function.Function;
 
 /**
  * One thread's connections to the nodes, handed out as a load balancer would: to the node with the
- * fewest calls under way. One that has failed to answer, or is stopping, is passed over until it
- * says that it is ready.
+ * fewest calls under way. One that has failed a call and answered no other meanwhile, or is
+ * stopping, is passed over until it says that it is ready.
  *
  * <p>Each node has a pool of its own, as in an SDK: a call that finds it empty dials.
  */
@@ -41,6 +41,9 @@ final class NodePool {
     private final int node;
     private final Connection connection;
     private boolean opening = true;
+
+    /** How many calls its node had answered when this one began. */
+    private long answersBefore;
 
     private Lease(int node) {
       this.node = node;
@@ -73,6 +76,7 @@ final class NodePool {
     final ArrayDeque<Lease> idle = new ArrayDeque<>();
     int busy;
     int opening;
+    long answers;
     boolean down;
     boolean beingChecked;
     long checkedNanos = System.nanoTime() - CHECK_EVERY_NANOS;
@@ -118,6 +122,12 @@ final class NodePool {
   }
 
   private Lease lease(int index) {
+    Lease lease = idleOrNew(index);
+    lease.answersBefore = nodes.get(index).answers;
+    return lease;
+  }
+
+  private Lease idleOrNew(int index) {
     Node node = nodes.get(index);
     node.busy++;
     if (!node.down) checkIfDue(node);
@@ -139,7 +149,8 @@ final class NodePool {
     lease.endOpening();
     if (lease.connection.isOpen()) node.idle.push(lease);
     else lease.connection.close();
-    node.down |= !answered;
+    if (answered) node.answers++;
+    else node.down |= node.answers == lease.answersBefore;
   }
 
   private void checkIfDue(Node node) {

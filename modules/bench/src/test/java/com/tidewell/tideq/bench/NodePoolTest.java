@@ -79,6 +79,24 @@ class NodePoolTest {
     assertThat(nodes.join()).filteredOn(node -> node == 1).hasSize(NodePool.MOST_OPENING);
   }
 
+  @Test
+  void aNodeIsPassedOverOnlyIfItAnsweredNothingWhileACallFailed() {
+    var nodes =
+        CompletableFuture.supplyAsync(
+            () -> {
+              var slow = pool.takeAt(0);
+              pool.giveBack(pool.takeAt(0), true);
+              pool.giveBack(slow, false);
+              var next = pool.takeAt(0);
+              pool.giveBack(next, false);
+              return List.of(next.node(), pool.takeAt(0).node());
+            },
+            loop);
+
+    assertThat(nodes.join().getFirst()).isZero();
+    assertThat(nodes.join().getLast()).isNotZero();
+  }
+
   /** Each begins once the last has reached its node. Then all are answered. */
   private List<NodePool.Lease> overlappingCalls(int leader) {
     var leases = IntStream.range(0, CALLS).mapToObj(_ -> callUntilHeld(leader)).toList();

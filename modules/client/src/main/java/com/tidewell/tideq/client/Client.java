@@ -22,6 +22,7 @@ import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class Client implements AutoCloseable {
   private final Trust trust;
   private final EventLoopGroup group;
   private final @Nullable EventLoopGroup diallers;
+  private final Map<EventLoop, Executor> dialQueues = new LinkedHashMap<>();
   private final Map<EventLoop, RequestSigner> signers = new LinkedHashMap<>();
 
   /** Trusts the system's certificate authorities only. */
@@ -44,6 +46,8 @@ public final class Client implements AutoCloseable {
   private Client(int threads, Trust trust, @Nullable EventLoopGroup diallers) {
     this.trust = trust;
     this.diallers = diallers;
+    if (diallers != null)
+      diallers.forEach(loop -> dialQueues.put((EventLoop) loop, new Dialler((EventLoop) loop)));
     group = newGroup(threads, "tideq-client", Thread.NORM_PRIORITY);
     group.forEach(loop -> signers.put((EventLoop) loop, new RequestSigner()));
   }
@@ -82,13 +86,16 @@ public final class Client implements AutoCloseable {
     }
     int port = endpoint.getPort() >= 0 ? endpoint.getPort() : https ? 443 : 80;
     var pipeline = new Pipeline(https ? trust.nettyContext() : null, endpoint.getHost(), port);
+    var shakesHands = https && diallers != null ? diallers.next() : loop;
     var bootstrap =
         new Bootstrap()
-            .group(https && diallers != null ? diallers.next() : loop)
+            .group(shakesHands)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(pipeline);
-    return new Connection(endpoint, port, loop, bootstrap, requireNonNull(signers.get(loop)));
+    var dialler = dialQueues.getOrDefault(shakesHands, Runnable::run);
+    return new Connection(
+        endpoint, port, loop, bootstrap, dialler, requireNonNull(signers.get(loop)));
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class Connection implements AutoCloseable {
   private final int port;
   private final EventLoop loop;
   private final Bootstrap bootstrap;
+  private final Executor dialler;
   private final RequestSigner signer;
 
   private @Nullable Socket socket;
@@ -44,11 +46,18 @@ public final class Connection implements AutoCloseable {
   private @Nullable Future<?> alarm;
   private long alarmNanos;
 
-  Connection(URI endpoint, int port, EventLoop loop, Bootstrap bootstrap, RequestSigner signer) {
+  Connection(
+      URI endpoint,
+      int port,
+      EventLoop loop,
+      Bootstrap bootstrap,
+      Executor dialler,
+      RequestSigner signer) {
     this.endpoint = endpoint;
     this.port = port;
     this.loop = loop;
     this.bootstrap = bootstrap;
+    this.dialler = dialler;
     this.signer = signer;
   }
 
@@ -128,16 +137,28 @@ public final class Connection implements AutoCloseable {
   private void dial(Call call, List<InetAddress> addresses) {
     dropSocket();
     var untried = addresses.subList(1, addresses.size());
-    var connecting =
-        bootstrap
-            .option(
-                ChannelOption.CONNECT_TIMEOUT_MILLIS,
-                untried.isEmpty() ? null : NEXT_ADDRESS_MILLIS)
-            .connect(addresses.getFirst(), port);
-    var dialled = new Socket(connecting.channel(), untried);
-    socket = dialled;
-    // Deferred, so that a refusal known at once does not recurse into a caller that retries.
-    connecting.addListener(result -> loop.execute(() -> dialled.connected(result, call)));
+    var caller = waiter;
+    long leftNanos = deadlineNanos - System.nanoTime();
+    // A wait for the dialler is this process's fault, and no reason to give up on the node.
+    cancelAlarm();
+    dialler.execute(() -> {
+      var connecting =
+          bootstrap
+              .option(
+                  ChannelOption.CONNECT_TIMEOUT_MILLIS,
+                  untried.isEmpty() ? null : NEXT_ADDRESS_MILLIS)
+              .connect(addresses.getFirst(), port);
+      var dialled = new Socket(connecting.channel(), untried);
+      onLoop(() -> {
+        if (Objects.equals(waiter, caller)) {
+          socket = dialled;
+          deadlineNanos = System.nanoTime() + leftNanos;
+          armAlarm();
+        }
+        // Deferred, so that a refusal known at once does not recurse into a caller that retries.
+        connecting.addListener(result -> loop.execute(() -> dialled.connected(result, call)));
+      });
+    });
   }
 
   private void write(Channel channel, Call call) {
