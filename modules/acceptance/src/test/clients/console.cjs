@@ -68,6 +68,39 @@ async function spoilEachChange(page, spoil, after) {
 }
 
 const stories = {
+  async findOne(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "failed" }).click();
+    const card = page.locator("section", { has: button(page, "Search") });
+    async function openMatch(text, summary) {
+      await card.getByLabel("Text").fill(text);
+      await button(page, "Search").click();
+      await sees(page, summary);
+      await card.locator("td button").first().click();
+    }
+
+    await openMatch("load", "Searched 21 of about 26, found 20.");
+    await button(page, "Close").click();
+    const mend = await intercept(page, /SearchMessages/, loseAnswer);
+    await button(page, "Search on").click();
+    await card.getByText("The node did not answer").waitFor();
+    await mend();
+    await button(page, "Search on").click();
+    await sees(page, "Searched all 26, found 25.");
+
+    await openMatch("load 24", "Searched all 26, found 1.");
+    await button(page, "Delete this one…").waitFor();
+    await picture(page, "find");
+    await button(page, "Delete this one…").click();
+    await confirm(page, "Delete from queue", "failed");
+    await sees(page, "Searched all 26, found 0.");
+
+    await openMatch("A-1742", "Searched all 25, found 1.");
+    await button(page, "Redrive this one…").click();
+    await confirm(page, "Redrive from queue", "failed");
+    await notice(page, "good", "Redrove");
+  },
+
   async topics(page) {
     await signIn(page, SECRET_KEY);
     await page.getByRole("link", { name: "Topics" }).click();

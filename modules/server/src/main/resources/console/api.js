@@ -5,7 +5,7 @@ const SIGNED_HEADERS = "host;x-amz-date;x-amz-target";
 const TIMEOUT_MILLIS = 20_000;
 /** A node knows a retry for 5 minutes. This leaves a minute for its way there. */
 const RETRY_MILLIS = 240_000;
-const LOOKING = /^(Get|List|Status|NodeInfo)/;
+const LOOKING = /^(Get|List|Search|Status|NodeInfo)/;
 
 const utf8 = (text) => new TextEncoder().encode(text);
 const hex = (bytes) =>

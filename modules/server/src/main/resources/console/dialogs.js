@@ -69,7 +69,7 @@ export function messageDialog(message) {
   const own = Object.entries(message.MessageAttributes ?? {}).map(([name, value]) =>
     fact(`@${name}`, value.StringValue ?? value.BinaryValue),
   );
-  showDialog(
+  return showDialog(
     message.MessageId,
     h("pre", {}, message.Body),
     table(["Attribute", "Value"], [state, ...facts, ...own]),

@@ -4,6 +4,8 @@ import { messageDialog } from "./dialogs.js";
 import { alertBox, h, pager, row, table, update } from "./dom.js";
 import { age, bytes, count, moment } from "./format.js";
 import { live } from "./live.js";
+import { removalButtons } from "./removal.js";
+import { searchCard } from "./search.js";
 
 const PAGE_SIZE = 20;
 const PREVIEW_CHARACTERS = 200;
@@ -14,9 +16,20 @@ export function messageList(queue, signal) {
   const errors = alertBox();
   const listing = h("div");
   const read = async (MessageId) => (await queue.call("GetMessage", { MessageId })).Message;
-  const open = (id) => errors.watch(async () => messageDialog(await read(id)));
+  const open = (id) => errors.watch(() => show(id));
+  const search = searchCard(queue, signal, show, state);
   let page;
   let previews = new Map();
+
+  async function show(id) {
+    const message = await read(id);
+    messageDialog(message).firstChild.append(removalButtons(queue, message, removed));
+  }
+
+  function removed(id) {
+    search.forget(id);
+    reading.refresh();
+  }
 
   /** An answer may be short or empty and still lead on, as one from each part of a wide queue does. */
   async function load(token) {
@@ -99,10 +112,8 @@ export function messageList(queue, signal) {
     h("form", { class: "row", onsubmit }, wanted, h("button", {}, "Find")),
     pages.buttons,
   );
-  return {
-    element: h("section", { class: "card stack" }, heading, errors.element, reading.element, listing),
-    reload: pages.restart,
-  };
+  const card = h("section", { class: "card stack" }, heading, errors.element, reading.element, listing);
+  return { element: h("div", { class: "stack" }, search.element, card), reload: pages.restart };
 }
 
 function state({ State, VisibleInSeconds }) {

@@ -151,6 +151,19 @@ class ConsoleTest {
   }
 
   @Test
+  void messagesAreFoundByTheirTextAndOneIsDeletedAndOneRedriven(Tenant tenant) throws Exception {
+    String failed = tenant.createQueue("failed");
+    String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("failed", 1));
+    tenant.deadLetter(url, failed, "order A-1742");
+    for (int i = 0; i < 25; i++) tenant.send(failed, "load " + i);
+
+    play("findOne", tenant);
+
+    assertThat(tenant.take(url).body()).isEqualTo("order A-1742");
+    assertThat(tenant.counts(failed)).containsExactly(24, 0, 0);
+  }
+
+  @Test
   void aDeadLetterIsSeenAndRedriven(Tenant tenant) throws Exception {
     String failed = tenant.createQueue("failed");
     String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("failed", 1));

@@ -163,6 +163,32 @@ public sealed interface Call<R extends Reply> extends Encodable {
   }
 
   /**
+   * Lists the live messages that match, among as many as the shard reads in a moment.
+   *
+   * @param throughSequence no later message is read. 0 stands for the part's newest.
+   * @param criteria for the shard's {@link Matcher}
+   */
+  record Search(long afterSequence, long throughSequence, int max, Bytes criteria)
+      implements Call<Reply.Matches> {}
+
+  /**
+   * Deletes or redrives one message, if its record still has the revision at which a {@link Get}
+   * showed it as not in flight.
+   *
+   * @param destination null to send a dead letter back to its source
+   */
+  record Remove(long serial, long revision, boolean redrives, @Nullable Part destination)
+      implements Call<Reply.Removal> {
+    public static Remove deleting(Message read) {
+      return new Remove(read.serial(), read.claim(), false, null);
+    }
+
+    public static Remove redriving(Message read, @Nullable Part destination) {
+      return new Remove(read.serial(), read.claim(), true, destination);
+    }
+  }
+
+  /**
    * Purges a part, or finishes the purge that this call may be a retry of.
    *
    * @param byName the call's key in any queue of this name. The shard keeps it for as long as a

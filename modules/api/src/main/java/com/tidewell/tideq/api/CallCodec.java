@@ -39,6 +39,16 @@ final class CallCodec {
           CallHead.write(out, CallKind.FIND_DEAD_LETTER, find.allowance())
               .number(find.idSubject())
               .number(find.idSequence());
+      case Call.Search search ->
+          CallHead.write(out, CallKind.SEARCH)
+              .number(search.afterSequence())
+              .number(search.throughSequence())
+              .number(search.max())
+              .bytes(search.criteria());
+      case Call.Remove remove -> {
+        CallHead.write(out, CallKind.REMOVE).number(remove.serial()).number(remove.revision());
+        destination(out.bool(remove.redrives()), remove.destination());
+      }
       case Call.Purge(var key, var byName, boolean mayBegin) -> {
         CallHead.write(out, byName == null ? CallKind.PURGE : CallKind.RECORDED_PURGE).value(key);
         if (byName != null) out.value(byName);
@@ -145,6 +155,8 @@ final class CallCodec {
       case LIST_MESSAGES -> new Call.ListMessages(in.number(), in.smallNumber(), in.bool());
       case GET -> new Call.Get(in.number(), head.allowance());
       case FIND_DEAD_LETTER -> new Call.FindDeadLetter(in.number(), in.number(), head.allowance());
+      case SEARCH -> new Call.Search(in.number(), in.number(), in.smallNumber(), in.bytes());
+      case REMOVE -> new Call.Remove(in.number(), in.number(), in.bool(), destination(in));
       case PURGE -> new Call.Purge(DedupKey.decode(in), null, in.bool());
       case RECORDED_PURGE -> new Call.Purge(DedupKey.decode(in), DedupKey.decode(in), in.bool());
       case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));

@@ -36,7 +36,9 @@ public enum CallKind {
   LIST_MOVES,
   FIND_MOVE_FLOOR,
   REPEAT_MOVES,
-  LIST_BACKLOGS;
+  LIST_BACKLOGS,
+  SEARCH,
+  REMOVE;
 
   static final CallKind[] ALL = values();
 

@@ -14,6 +14,7 @@ public final class Effects {
     return switch (kind) {
       case COUNT,
           LIST_MESSAGES,
+          SEARCH,
           GET,
           FIND_DEAD_LETTER,
           FIND_SENDS,
@@ -37,6 +38,7 @@ public final class Effects {
   public static boolean mayHaveActed(Call<?> call, Reply reply) {
     return switch (reply) {
       case Reply.Started started -> started.decision() == Reply.Started.Decision.STARTED;
+      case Reply.Removal removal -> removal.outcome() == Reply.Removal.Outcome.DONE;
       case Reply.Purged purged -> purged.standing() != Reply.Purged.Standing.BARRED;
       case Reply.Redrives tasks when call instanceof Call.CancelRedrive cancel ->
           tasks.find(cancel.id()).filter(task -> task.status().isCancelled()).isPresent();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A stored message and its state.
  *
  * @param payload what the gateway stored: the body, attributes and digests
- * @param claim the revision of its latest claim, or 0
+ * @param claim from a receive, the revision of its claim. From a read, that of its record, or 0.
  * @param firstReceiveWallMillis for display; 0 if it was never received
  * @param origin null unless it is a dead letter
  * @param redrivenWallMillis 0, or when a redrive sent it anew, which replaces its send time

@@ -108,6 +108,30 @@ public sealed interface Reply extends Encodable {
   record Listing(List<Listed> messages, long resumeAfter, long lastSequence) implements Reply {}
 
   /**
+   * A page of a search. Its last sequence number is the one at which the search of this part ends.
+   *
+   * @param searched how many live messages it covers
+   * @param unreadable how many of those could not be tested
+   */
+  record Matches(Listing page, int searched, int unreadable) implements Reply {}
+
+  /** What has become of a {@link Call.Remove}. */
+  record Removal(Removal.Outcome outcome) implements Reply {
+    public enum Outcome {
+      /** Now, or by an earlier attempt. A redrive's move may still be under way. */
+      DONE,
+      /** The message is there, at another revision. */
+      CHANGED,
+      /** Something else has taken it. */
+      GONE,
+      /** It is gone, and nothing says what took it. */
+      FORGOTTEN,
+      /** It has no queue to go back to. */
+      NO_SOURCE
+    }
+  }
+
+  /**
    * One message of a listing.
    *
    * @param hiddenMillis what is left of its lease or delay; 0 if it is visible, or is being moved
@@ -193,7 +217,8 @@ public sealed interface Reply extends Encodable {
    * @param moved how many of the task's messages have arrived, in all its steps
    * @param moving how many more are on their way
    */
-  record Stepped(boolean isSpent, long moved, long moving, Outcome outcome) implements Reply {
+  record Stepped(boolean isSpent, long moved, long moving, Stepped.Outcome outcome)
+      implements Reply {
     public enum Outcome {
       GOES_ON,
       /** It waits for moves under way, or for messages that stand behind one in flight. */

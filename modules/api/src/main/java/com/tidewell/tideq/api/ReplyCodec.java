@@ -34,11 +34,12 @@ final class ReplyCodec {
         out.choice(ReplyKind.COUNTS).number(counts.visible()).number(counts.inFlight());
         out.number(counts.delayed()).number(counts.oldestAgeMillis()).number(counts.storedBytes());
       }
-      case Reply.Listing page ->
-          out.choice(ReplyKind.LISTING)
-              .list(page.messages(), ReplyCodec::listed)
-              .number(page.resumeAfter())
-              .number(page.lastSequence());
+      case Reply.Listing page -> listing(out.choice(ReplyKind.LISTING), page);
+      case Reply.Matches(var page, int searched, int unreadable) -> {
+        listing(out.choice(ReplyKind.MATCHES), page);
+        out.number(searched).number(unreadable);
+      }
+      case Reply.Removal removal -> out.choice(ReplyKind.REMOVAL).choice(removal.outcome());
       case Reply.Redrives redrives -> out.choice(ReplyKind.REDRIVES).list(redrives.tasks());
       case Reply.Purged purged ->
           out.choice(ReplyKind.PURGED).choice(purged.standing()).fixed64(purged.attempt());
@@ -88,7 +89,9 @@ final class ReplyCodec {
           new Reply.Verdicts(repeat(VerdictsFrame.open(in), () -> VerdictsFrame.nextVerdict(in)));
       case COUNTS ->
           new Reply.Counts(in.number(), in.number(), in.number(), in.number(), in.number());
-      case LISTING -> new Reply.Listing(in.list(ReplyCodec::listed), in.number(), in.number());
+      case LISTING -> listing(in);
+      case MATCHES -> new Reply.Matches(listing(in), in.smallNumber(), in.smallNumber());
+      case REMOVAL -> new Reply.Removal(in.choice(Reply.Removal.Outcome.values()));
       case REDRIVES -> new Reply.Redrives(in.list(Redrive::decode));
       case PURGED -> new Reply.Purged(in.choice(Reply.Purged.Standing.values()), in.fixed64());
       case ADMITTED -> new Reply.Admitted(in.smallNumber());
@@ -164,6 +167,15 @@ final class ReplyCodec {
     while (reader.next()) messages.add(reader.toRecord());
     in.skip(in.remaining() - reader.remaining());
     return new Reply.Messages(messages, reader.neededBytes());
+  }
+
+  private static void listing(Encoder out, Reply.Listing page) {
+    out.list(page.messages(), ReplyCodec::listed);
+    out.number(page.resumeAfter()).number(page.lastSequence());
+  }
+
+  private static Reply.Listing listing(Decoder in) {
+    return new Reply.Listing(in.list(ReplyCodec::listed), in.number(), in.number());
   }
 
   private static void listed(Encoder out, Reply.Listed message) {

@@ -25,7 +25,9 @@ public enum ReplyKind {
   MOVES,
   TAKEN_MOVES,
   MOVE_FLOOR,
-  BACKLOGS;
+  BACKLOGS,
+  MATCHES,
+  REMOVAL;
 
   static final ReplyKind[] ALL = values();
 

@@ -29,6 +29,9 @@ class CodecTest {
         new Call.ListMessages(3, 1000),
         new Call.Get(4),
         new Call.FindDeadLetter(5, 6),
+        new Call.Search(1, 2, 3, BODY),
+        new Call.Remove(1, 2, false, null),
+        new Call.Remove(1, 2, true, PART),
         new Call.Purge(KEY),
         new Call.Check(),
         new Call.FindSends(List.of(KEY)),
@@ -108,6 +111,8 @@ class CodecTest {
                 new Message(1, BODY, Message.State.DELAYED, 0, 0, 0, null, 0))),
         new Reply.Verdicts(List.of(Reply.Verdict.values())),
         new Reply.Counts(1, 2, 3, 4, 5),
+        new Reply.Matches(new Reply.Listing(List.of(), 1, 2), 3, 4),
+        new Reply.Removal(Reply.Removal.Outcome.CHANGED),
         new Reply.Listing(
             List.of(new Reply.Listed(1, Message.State.DELAYED, 900, 2, 3, origin)), 4, 9),
         new Reply.Redrives(

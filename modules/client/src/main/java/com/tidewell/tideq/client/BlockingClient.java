@@ -12,14 +12,15 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Calls for command-line tools: plain objects in, a JSON tree out. It passes over nodes that are
- * down, hung or not ready. It repeats a request only if its node could not tell its age, as for two
- * seconds after a lone node hears a peer again. One thread at a time may use it.
+ * down, hung or not ready. {@link #call} repeats a request only if its node could not tell its age,
+ * as for two seconds after a lone node hears a peer again. One thread at a time may use it.
  */
 public final class BlockingClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final String OF_UNKNOWN_AGE = "The call may have waited too long in this node.";
   private static final Duration REPEAT_PAUSE = Duration.ofMillis(500);
   private static final int MAX_REPEATS = 8;
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final Client client;
   private final List<Connection> connections;
@@ -53,13 +54,7 @@ public final class BlockingClient implements AutoCloseable {
    * @throws CallFailedException unless the answer is a success
    */
   public JsonNode call(Credentials credentials, String target, Object request) {
-    var call =
-        new Call(
-            credentials,
-            target,
-            Json.MAPPER.writeValueAsBytes(request),
-            timeout,
-            Invocation.first());
+    var call = firstAttempt(credentials, target, request);
     var outcome = chosen == null ? null : chosen.call(call).join();
     if (outcome == null || outcome instanceof Outcome.NeverSent) {
       chosen = choose(credentials);
@@ -70,6 +65,30 @@ public final class BlockingClient implements AutoCloseable {
       call = call.nextAttempt();
       outcome = Objects.requireNonNull(chosen).call(call).join();
     }
+    return resultOf(target, outcome);
+  }
+
+  /**
+   * As {@link #call}, but it retries as an SDK does, through any node, for up to a minute. It is
+   * for calls that are safe to repeat.
+   */
+  public JsonNode insist(Credentials credentials, String target, Object request) {
+    long endNanos = System.nanoTime() + PATIENCE.toNanos();
+    for (var call = firstAttempt(credentials, target, request); ; call = call.nextAttempt()) {
+      if (chosen == null) chosen = choose(credentials);
+      var outcome = chosen.call(call).join();
+      if (!outcome.isRetryable() || System.nanoTime() > endNanos) return resultOf(target, outcome);
+      chosen = null;
+      LockSupport.parkNanos(REPEAT_PAUSE.toNanos());
+    }
+  }
+
+  private Call firstAttempt(Credentials credentials, String target, Object request) {
+    byte[] json = Json.MAPPER.writeValueAsBytes(request);
+    return new Call(credentials, target, json, timeout, Invocation.first());
+  }
+
+  private static JsonNode resultOf(String target, Outcome outcome) {
     if (outcome instanceof Outcome.Answered answer && answer.isSuccess()) {
       return answer.json();
     }

@@ -124,7 +124,9 @@ public final class Node {
       var router = new Router(transport, catalog.topology(), catalog.revocations(), budget);
       loop.execute(router::start);
       routers.add(router);
-      hosts.add(new LaneHost(transport, router, raft, catalog, index, sizes, holdings));
+      hosts.add(
+          new LaneHost(
+              transport, router, raft, catalog, index, sizes, holdings, spec.matchers().get()));
       var lobby = new Lobby(loop, lobbyBytes, inLobbies);
       directories.add(
           new LaneDirectory(loop, catalog, index, tenantIndex, router, lobby, holdings));

@@ -1,11 +1,13 @@
 package com.tidewell.tideq.cluster;
 
+import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * What a node is told when it starts.
@@ -16,6 +18,7 @@ import java.util.function.LongSupplier;
  * @param cpuMillis the CPU time that this process has used
  * @param memoryBytes what {@link NodeMemory} divides
  * @param replaceAfterMillis how long a node may be down before its replicas are rebuilt elsewhere
+ * @param matchers makes one for each loop
  */
 public record NodeSpec(
     int id,
@@ -27,7 +30,8 @@ public record NodeSpec(
     LongSupplier cpuMillis,
     long memoryBytes,
     long replaceAfterMillis,
-    Weighing weighing) {
+    Weighing weighing,
+    Supplier<Matcher> matchers) {
   public static final long DEFAULT_REPLACE_AFTER_MILLIS = 600_000;
 
   public NodeMemory memory() {

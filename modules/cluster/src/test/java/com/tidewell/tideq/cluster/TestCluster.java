@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
@@ -236,7 +237,8 @@ final class TestCluster {
             () -> id,
             memoryBytes,
             REPLACE_AFTER_MILLIS,
-            WEIGHING);
+            WEIGHING,
+            () -> Matcher.RAW);
     Network dialled =
         greeter -> {
           var peers = network.join(id, process, greeter).peers(loops);

@@ -397,11 +397,12 @@ abstract class CommittedView extends MessageWindow {
     if (before.isAbsent()) removeDelayed(sequence);
     var groups = groups();
     if (!before.isAbsent()) {
-      noteGone(sequence, before.tag());
+      noteGone(sequence, before);
     } else if (groups != null) {
-      // Its group may know it from a search, unless this replica's stream lacks it.
+      // Its group may know it from a search, though a stream that is ahead has released its tag.
       var entry = context.stores.entry(subject, sequence);
       if (entry != null) groups.remove(sequence, entry.tag());
+      else groups.removeUntagged(sequence);
     }
   }
 
@@ -410,14 +411,16 @@ abstract class CommittedView extends MessageWindow {
     if (overflow.outbox == null) overflow.outbox = new Outbox();
     overflow.outbox.add(sequence, moved);
     removeInFlight(sequence);
-    noteGone(sequence, moved.tag());
+    noteGone(sequence, moved);
   }
 
-  private void noteGone(long sequence, long tag) {
+  private void noteGone(long sequence, MessageRecord record) {
     // A stream that is behind reports a delay after the lease that followed it has lapsed.
     removeDelayed(sequence);
     var groups = groups();
-    if (groups != null) groups.finished(sequence, tag);
+    if (groups == null) return;
+    if (record.wasPicked()) groups.finished(sequence, record.tag());
+    else groups.remove(sequence, record.tag());
   }
 
   /** A lease under the floor. The sweeper may have passed over it while it was pinned. */
@@ -429,7 +432,7 @@ abstract class CommittedView extends MessageWindow {
   private void depart(long sequence, MessageRecord move) {
     var overflow = ensureOverflow();
     if (overflow.departures == null) overflow.departures = new Departures();
-    overflow.departures.add(move.target(), move.revision(), sequence, move.isRedrive());
+    overflow.departures.add(move.target(), move.revision(), sequence, move.isOfTask());
     if (sequence > floor) takeOff(sequence, move);
   }
 

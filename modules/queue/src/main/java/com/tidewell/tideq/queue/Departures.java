@@ -81,8 +81,8 @@ final class Departures {
     return Iterables.getLast(Iterables.limit(lane.keySet(), count));
   }
 
-  void add(Part target, long number, long sequence, boolean isRedrive) {
-    if (isRedrive && !redriven.contains(sequence)) {
+  void add(Part target, long number, long sequence, boolean isOfTask) {
+    if (isOfTask && !redriven.contains(sequence)) {
       redriven.add(sequence);
       redriveShards.add(target.shard());
     }

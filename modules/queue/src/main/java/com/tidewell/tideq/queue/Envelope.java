@@ -82,6 +82,11 @@ record Envelope(
         origin, firstReceiveWallMillis, redrivenWallMillis, next, sourceName, payload);
   }
 
+  Envelope withoutPayload() {
+    return new Envelope(
+        origin, firstReceiveWallMillis, redrivenWallMillis, move, sourceName, Bytes.EMPTY);
+  }
+
   Bytes toBody() {
     var past = origin == null ? NO_ORIGIN : origin;
     if (origin == null && move != null)
@@ -105,7 +110,7 @@ record Envelope(
         sequence,
         payload,
         state,
-        record.isLeased() ? record.claim() : 0,
+        record.revision(),
         record.allReceives(),
         firstReceive(record),
         origin,

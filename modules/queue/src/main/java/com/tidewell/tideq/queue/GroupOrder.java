@@ -170,6 +170,15 @@ final class GroupOrder {
     rank(group);
   }
 
+  /** The same for a message whose group is not known. It looks through all of them. */
+  void removeUntagged(long sequence) {
+    if (sequence > searchedThrough) return;
+    groups.values().stream()
+        .filter(group -> group.members.contains(sequence))
+        .findAny()
+        .ifPresent(group -> remove(sequence, group.id));
+  }
+
   void closedThrough(long last) {
     searchedThrough = Math.max(searchedThrough, last);
     for (var group : List.copyOf(groups.values())) {

@@ -29,12 +29,10 @@ final class Inspection {
 
   private final Departed departed;
   private final Stores stores;
-  private final BodyBudget budget;
 
   Inspection(Shard shard) {
     departed = shard.departed();
     stores = shard.stores();
-    budget = shard.bodyBytes();
   }
 
   void count(Exchange exchange) {
@@ -210,8 +208,10 @@ final class Inspection {
   }
 
   /** Ends the call if the shard has no room for them. Gives null for one that is not to be had. */
-  private void readBodies(
+  static void readBodies(
       Exchange exchange, List<Stores.Entry> entries, Consumer<List<@Nullable Bytes>> done) {
+    var budget = exchange.shard().bodyBytes();
+    var stores = exchange.shard().stores();
     long subject = exchange.subject();
     long bytes = entries.stream().mapToLong(Stores.Entry::bodyBytes).sum();
     if (!budget.hasRoom(subject, bytes)) {
@@ -230,6 +230,24 @@ final class Inspection {
 
   private static void confirmed(Exchange exchange, Consumer<QueueView> next) {
     exchange.enter(_ -> exchange.confirmBoth(next));
+  }
+
+  /** All that a listing shows of a live message, but for what only its body says. */
+  Reply.Listed describe(QueueView view, Stores.Entry entry, Message.State state) {
+    var record = record(view, entry.sequence(), entry.tag());
+    long hiddenMillis =
+        switch (state) {
+          case VISIBLE -> 0;
+          case IN_FLIGHT -> record.isLeased() ? record.untilMillis() - stores.stateMillis() : 0;
+          case DELAYED -> delayLeftMillis(entry.timeMillis(), entry.tag());
+        };
+    return new Reply.Listed(
+        entry.sequence(),
+        state,
+        Math.max(0, hiddenMillis),
+        record.allReceives(),
+        Envelope.payloadBytes(entry.tag(), entry.bodyBytes()),
+        null);
   }
 
   private MessageRecord record(QueueView view, long sequence, long tag) {
@@ -270,23 +288,10 @@ final class Inspection {
         return false;
       }
       if (state == null) return true;
-      var record = record(view, sequence, tag);
-      long hiddenMillis =
-          switch (state) {
-            case VISIBLE -> 0;
-            case IN_FLIGHT -> record.isLeased() ? record.untilMillis() - stores.stateMillis() : 0;
-            case DELAYED -> delayLeftMillis(timeMillis, tag);
-          };
-      listed.add(
-          new Reply.Listed(
-              sequence,
-              state,
-              Math.max(0, hiddenMillis),
-              record.allReceives(),
-              Envelope.payloadBytes(tag, bodyBytes),
-              null));
+      var entry = new Stores.Entry(sequence, timeMillis, tag, bodyBytes);
+      listed.add(describe(view, entry, state));
       if (Tag.isDeadLetter(tag)) {
-        deadLetters.add(new Stores.Entry(sequence, timeMillis, tag, bodyBytes));
+        deadLetters.add(entry);
         deadLetterBytes += bodyBytes;
       }
       return true;

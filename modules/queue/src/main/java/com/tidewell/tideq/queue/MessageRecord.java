@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * history:  | tag | receives | first receive's wall time | refused by |
  * leased:   | 0 | history | claim, or 0 for this revision | claimed | until | attempt, 8 bytes |
- * moving:   | 3 | history | target | redrive | number |, or before version 7: 1, and no number
- * moved:    | 4 | history | target | redrive | number | there: sequence number, losses |
+ * moving:   | 3 | history | target | cause | number |, or before version 7: 1, and no number
+ * moved:    | 4 | history | target | cause | number | there: sequence number, losses |
  * finished: | 2 | winning claim | finished |
  * the same, once a loss has taken the body of one that was moving or moved:
  *           | 5 | 0 | finished | target | number | sequence number there, or 0 |
@@ -39,6 +39,15 @@ final class MessageRecord implements Encodable {
   private static final int NAMES_A_MOVE = 64;
   private static final long MAX_HIDDEN_MILLIS = 43_200_000;
 
+  /** Why a message moves. It is stored by ordinal, and the last needs version 7. */
+  private enum Cause {
+    DEAD_LETTER,
+    TASK,
+    BY_ID;
+
+    static final Cause[] ALL = values();
+  }
+
   private final Decoder source = new Decoder();
   private final LeaseChanges changes = new LeaseChanges();
   private int kind = ABSENT;
@@ -56,7 +65,7 @@ final class MessageRecord implements Encodable {
   private long untilMillis;
   private long attempt;
   private @Nullable Part target;
-  private boolean redrive;
+  private Cause cause = Cause.DEAD_LETTER;
   private long number;
   private long targetSequence;
   private long targetLosses;
@@ -106,7 +115,7 @@ final class MessageRecord implements Encodable {
     } else {
       Invariant.check(isPinned(), "a message's record is of no known kind");
       target = Part.decode(in);
-      redrive = in.bool();
+      cause = in.choice(Cause.ALL);
       number = kind == FORMER_MOVING ? storedRevision : in.number();
       if (kind == MOVED) {
         targetSequence = in.number();
@@ -129,7 +138,7 @@ final class MessageRecord implements Encodable {
   private void encodeLive(Encoder out) {
     out.number(tag).number(receives).number(firstReceiveWallMillis).number(refusedBy);
     if (kind == LEASED) out.number(claim).number(sinceMillis).number(untilMillis).fixed64(attempt);
-    else out.value(target()).bool(redrive);
+    else out.value(target()).choice(cause);
     if (kind == MOVING || kind == MOVED) out.number(number);
     if (kind == MOVED) out.number(targetSequence).number(targetLosses);
   }
@@ -185,6 +194,7 @@ final class MessageRecord implements Encodable {
   }
 
   /** Finished, and by no receipt. */
+  @CanIgnoreReturnValue
   MessageRecord expire(long nowMillis) {
     claim = 0;
     return finish(nowMillis);
@@ -209,7 +219,7 @@ final class MessageRecord implements Encodable {
   MessageRecord move(Part newTarget, boolean isRedrive) {
     kind = MOVING;
     target = newTarget;
-    redrive = isRedrive;
+    cause = isRedrive ? Cause.TASK : Cause.DEAD_LETTER;
     return numbered(0);
   }
 
@@ -217,6 +227,11 @@ final class MessageRecord implements Encodable {
   MessageRecord numbered(long moveNumber) {
     number = moveNumber;
     return this;
+  }
+
+  /** A redrive that is part of no task. */
+  void redriveById(Part newTarget) {
+    move(newTarget, /* isRedrive= */ true).cause = Cause.BY_ID;
   }
 
   /** Gives a move the form that version 6 reads. */
@@ -371,7 +386,16 @@ final class MessageRecord implements Encodable {
   }
 
   boolean isRedrive() {
-    return redrive;
+    return cause != Cause.DEAD_LETTER;
+  }
+
+  boolean isOfTask() {
+    return cause == Cause.TASK;
+  }
+
+  /** Whether a receive or a task has reached it, and so has passed all older messages. */
+  boolean wasPicked() {
+    return receives > 0 || (isPinned() && cause != Cause.BY_ID);
   }
 
   /** What its target last said. */

@@ -417,7 +417,7 @@ final class Mover {
               if (all.stream().anyMatch(WriteOutcome.Failed.class::isInstance)) retryLater(lane);
               else step(lane);
             });
-    long redriven = unmade.stream().filter(move -> move.record().isRedrive()).count();
+    long redriven = unmade.stream().filter(move -> move.record().isOfTask()).count();
 
     stores.state().beginTogether();
     if (redriven > 0)

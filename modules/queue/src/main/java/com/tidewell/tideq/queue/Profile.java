@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param held whether moves to it must wait, since its messages may be about to be destroyed
  * @param owner null until a queue has claimed the subject. From then on it is that queue's for
  *     good.
+ * @param takenSleeper 0, or the last of the {@link Sleepers} that was removed by its ID
  */
 record Profile(
     long version,
@@ -30,14 +31,16 @@ record Profile(
     long arrivalsFrom,
     Tasks tasks,
     boolean held,
-    @Nullable Owner owner)
+    @Nullable Owner owner,
+    long takenSleeper)
     implements Encodable {
   static final Profile NONE =
-      new Profile(0, false, new Rules(false, 0, 0, null), 0, 0, Tasks.NONE, false, null);
+      new Profile(0, false, new Rules(false, 0, 0, null), 0, 0, Tasks.NONE, false, null, 0);
 
   private static final int HELD = 1;
   private static final int HAS_TASKS = 2;
   private static final int HAS_OWNER = 4;
+  private static final int HAS_TAKEN_SLEEPER = 8;
 
   boolean isTopic() {
     return owner != null && Topics.isTopic(owner.name());
@@ -51,39 +54,57 @@ record Profile(
   /** Changes nothing if the subject is another queue's. */
   Profile claimedBy(@Nullable Owner claimant) {
     if (claimant == null || !admits(claimant)) return this;
-    return new Profile(version, dropped, rules, delaysFrom, arrivalsFrom, tasks, held, claimant);
+    return new Profile(
+        version, dropped, rules, delaysFrom, arrivalsFrom, tasks, held, claimant, takenSleeper);
   }
 
   Profile configured(long newVersion, Rules newRules, boolean isHeld) {
     if (dropped || newVersion <= version) return this;
-    return new Profile(newVersion, false, newRules, delaysFrom, arrivalsFrom, tasks, isHeld, owner);
+    return new Profile(
+        newVersion, false, newRules, delaysFrom, arrivalsFrom, tasks, isHeld, owner, takenSleeper);
   }
 
   Profile asDropped() {
-    return new Profile(version, true, rules, delaysFrom, arrivalsFrom, Tasks.NONE, false, owner);
+    return new Profile(
+        version, true, rules, delaysFrom, arrivalsFrom, Tasks.NONE, false, owner, takenSleeper);
   }
 
   Profile withDelaysFrom(long sequence) {
     return delaysFrom != 0
         ? this
-        : new Profile(version, dropped, rules, sequence, arrivalsFrom, tasks, held, owner);
+        : new Profile(
+            version, dropped, rules, sequence, arrivalsFrom, tasks, held, owner, takenSleeper);
   }
 
   Profile withArrivalsFrom(long sequence) {
     return arrivalsFrom != 0
         ? this
-        : new Profile(version, dropped, rules, delaysFrom, sequence, tasks, held, owner);
+        : new Profile(
+            version, dropped, rules, delaysFrom, sequence, tasks, held, owner, takenSleeper);
+  }
+
+  Profile withTakenSleeper(long sequence) {
+    return new Profile(
+        version, dropped, rules, delaysFrom, arrivalsFrom, tasks, held, owner, sequence);
   }
 
   /** For a subject that a {@link FormerCopy} fills, which may bring any kind of message. */
   Profile asCopied() {
-    return new Profile(version, dropped, rules, 1, 1, tasks, held, owner);
+    return new Profile(version, dropped, rules, 1, 1, tasks, held, owner, takenSleeper);
   }
 
   Profile withTasks(UnaryOperator<Tasks> change) {
     if (dropped) return this;
     return new Profile(
-        version, false, rules, delaysFrom, arrivalsFrom, change.apply(tasks), held, owner);
+        version,
+        false,
+        rules,
+        delaysFrom,
+        arrivalsFrom,
+        change.apply(tasks),
+        held,
+        owner,
+        takenSleeper);
   }
 
   /** Takes messages whose moves were not made out of their task's count. A status ends the task. */
@@ -102,10 +123,12 @@ record Profile(
     int flags =
         (held ? HELD : 0)
             | (tasks.areAllLegacy() ? 0 : HAS_TASKS)
-            | (owner == null ? 0 : HAS_OWNER);
+            | (owner == null ? 0 : HAS_OWNER)
+            | (takenSleeper == 0 ? 0 : HAS_TAKEN_SLEEPER);
     if (flags != 0) out.u8(flags);
     if (!tasks.areAllLegacy()) tasks.encodeCurrent(out);
     if (owner != null) out.value(owner);
+    if (takenSleeper != 0) out.number(takenSleeper);
   }
 
   static Profile of(Revisioned record) {
@@ -126,6 +149,7 @@ record Profile(
         arrivalsFrom,
         tasks,
         (flags & HELD) != 0,
-        (flags & HAS_OWNER) != 0 ? Owner.decode(in) : null);
+        (flags & HAS_OWNER) != 0 ? Owner.decode(in) : null,
+        (flags & HAS_TAKEN_SLEEPER) != 0 ? in.number() : 0);
   }
 }

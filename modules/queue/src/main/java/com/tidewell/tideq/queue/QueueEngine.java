@@ -26,6 +26,7 @@ public final class QueueEngine implements Engine {
   private final Inspection inspection;
   private final Management management;
   private final TaskSteps taskSteps;
+  private final MoveMemory batchMemory;
 
   public QueueEngine(
       int shard,
@@ -44,6 +45,7 @@ public final class QueueEngine implements Engine {
     inspection = new Inspection(this.shard);
     management = new Management(this.shard);
     taskSteps = new TaskSteps(this.shard);
+    batchMemory = limits.bodyBytes().moves;
     this.shard.start();
   }
 
@@ -171,6 +173,8 @@ public final class QueueEngine implements Engine {
       case Call.ListMessages call -> inspection.list(exchange, call);
       case Call.Get call -> inspection.get(exchange, call);
       case Call.FindDeadLetter call -> inspection.findDeadLetter(exchange, call);
+      case Call.Search call -> new Search(exchange, call, inspection, batchMemory).start();
+      case Call.Remove call -> new Removal(exchange, call).start();
       case Call.Check _ -> exchange.confirmState(_ -> exchange.answer(new Reply.Done()));
       case Call.Crowded call -> {
         shard.admission().noticed(call.account());

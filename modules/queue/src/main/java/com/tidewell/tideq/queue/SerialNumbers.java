@@ -27,6 +27,8 @@ final class SerialNumbers {
               map(page, each -> each.withSerial(stream.serial(subject, each.sequence()))),
               resumeAfter,
               lastSequence);
+      case Reply.Matches(var page, int searched, int unreadable) ->
+          new Reply.Matches((Reply.Listing) addTo(page, stream, subject), searched, unreadable);
       default -> reply;
     };
   }

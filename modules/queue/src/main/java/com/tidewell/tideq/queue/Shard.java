@@ -158,6 +158,10 @@ final class Shard implements Views.Observer {
     return deadLetters;
   }
 
+  Waker waker() {
+    return waker;
+  }
+
   Redriver redriver() {
     return redriver;
   }

@@ -93,7 +93,10 @@ final class ViewLoader {
     long done = recordsThrough;
     var sleep = stores.stream().sleep();
     long unreleased = sleep.nextAwake(subject, done);
-    // A sleeper has no record, unless the stream is behind.
+    // A sleeper has no record, unless it was taken or the stream is behind.
+    long taken = view.profile().takenSleeper();
+    if (taken > done && stores.entry(subject, taken) != null)
+      unreleased = Math.min(unreleased, taken);
     if (Stores.position(stores.stream().replica()) < stores.state().reliedOn())
       unreleased = Math.min(unreleased, sleep.nextAsleep(subject, done));
     long releasedThrough =

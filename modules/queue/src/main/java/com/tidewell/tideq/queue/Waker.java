@@ -1,9 +1,12 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,12 @@ final class Waker {
     if (view.sleepers() == null) return;
     watched.add(view.subject());
     if (timer == null) timer = loop.schedule(0, this::tick);
+  }
+
+  /** Does not wait for the next tick. */
+  void hurry(QueueView view) {
+    due.add(view.subject());
+    propose();
   }
 
   private void tick() {
@@ -94,8 +103,19 @@ final class Waker {
       var view = views.ifLoaded(subject);
       if (view == null) continue;
       underWay++;
-      stores.stream().sleep().wakeDue(subject, view.floor(), outcome -> woke(subject, outcome));
+      endSleep(view, outcome -> woke(subject, outcome));
     }
+  }
+
+  /** One that was deleted is released, so that a stream which alone survives does not show it. */
+  private void endSleep(QueueView view, Consumer<StreamOutcome> done) {
+    long subject = view.subject();
+    var sleepers = view.sleepers();
+    long taken = sleepers == null ? 0 : sleepers.taken();
+    if (taken == 0) stores.stream().sleep().wakeDue(subject, view.floor(), done);
+    else if (view.context.read(subject, taken).isFinished())
+      stores.release(List.of(new Stream.Range(subject, taken, taken)), done);
+    else stores.stream().sleep().wakeOne(subject, taken, done);
   }
 
   private void woke(long subject, StreamOutcome outcome) {

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.CallHead;
+import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.ReceiptsFrame;
 import com.tidewell.tideq.api.SendFrame;
 import com.tidewell.tideq.base.ArrayPool;
@@ -29,6 +30,7 @@ public final class Workspace {
   final Pool<Receipts> receipts;
   final Pool<ReceiptUse> receiptUses;
   final Pool<WaitingRooms.Room> rooms;
+  final SearchLine searches;
 
   // Each of these is filled and read within one step, which calls no other operation.
   final CallHead head = new CallHead();
@@ -45,7 +47,8 @@ public final class Workspace {
   /** Never read. See {@link com.tidewell.tideq.base.Prefetchable}. */
   long prefetched;
 
-  public Workspace(long spareBytes) {
+  public Workspace(long spareBytes, Matcher matcher) {
+    searches = new SearchLine(matcher);
     int spares = (int) Math.min(MAX_SPARES, spareBytes / 2 / SLOTS_BYTES);
     var bodies = new ArrayPool(spareBytes - (long) spares * SLOTS_BYTES);
     claims = new Pool<>(spares, Claim::new);

@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
@@ -161,7 +162,7 @@ final class SimulatedShards {
               memories.put(node.id(), memory);
               var limits =
                   new EngineLimits(sizes.receives, 50_000, 32 << 20, sizes.loadSteps, memory);
-              var work = new Workspace(2 << 20);
+              var work = new Workspace(2 << 20, Matcher.RAW);
               return List.of(build(node, 0, limits, work), build(node, 1, limits, work));
             });
     simulation = nodes.simulation();

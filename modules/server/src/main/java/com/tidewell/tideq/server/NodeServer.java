@@ -12,6 +12,7 @@ import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.gateway.GatewaySettings;
 import com.tidewell.tideq.gateway.encryption.Keyring;
+import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.server.monitor.Monitor;
 import com.tidewell.tideq.storage.FounderAddresses;
@@ -98,7 +99,8 @@ public final class NodeServer implements AutoCloseable {
             NodeServer::cpuMillis,
             config.memoryBytes(),
             config.replaceAfterMillis(),
-            Weighing.DEFAULT);
+            Weighing.DEFAULT,
+            () -> new PayloadMatcher(keyring));
     var raftSettings = ShardSizes.raft(spec);
     var joined = new CompletableFuture<Mesh>();
     var security = tls.linkSecurity();

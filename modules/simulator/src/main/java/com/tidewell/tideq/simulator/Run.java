@@ -87,8 +87,8 @@ final class Run {
     checkHistory();
     audit.demandEqualReplicas();
     audit.demandEmptyLogs();
-    if (MajorityLoss.isPartOf(world.simulation.seed()) || (workload.hasTopics() && dice.oneIn(3)))
-      acceptALoss();
+    boolean mayLose = workload.hasTopics() || Workload.hasRemovals(world);
+    if (MajorityLoss.isPartOf(world.simulation.seed()) || (mayLose && dice.oneIn(3))) acceptALoss();
     else if (dice.oneIn(4)) restoreOneBackupAgainAndAgain();
     else if (dice.oneIn(2)) boundAStall();
   }

@@ -94,6 +94,13 @@ class SimulationTest {
   }
 
   @Test
+  void promisesHoldWhileMessagesAreFoundAndRemovedById() {
+    assertThat(passing(Workload.FIRST_REMOVING_SEED + Workload.FIRST_GROUPED_SEED, 60).tally())
+        .containsKeys(
+            "removals of DELAYED: DONE", "removals of VISIBLE: CHANGED", "redrives by ID: DONE");
+  }
+
+  @Test
   void promisesHoldWhileShardsChangeCells() {
     var _ = passing(Shape.FIRST_DIVIDED_SEED, 30);
   }

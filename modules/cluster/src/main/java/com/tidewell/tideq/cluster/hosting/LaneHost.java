@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.hosting;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -55,7 +56,8 @@ public final class LaneHost {
       Catalog catalog,
       QueueIndex index,
       ShardSizes sizes,
-      Holdings holdings) {
+      Holdings holdings,
+      Matcher matcher) {
     this.holdings = holdings;
     this.index = index;
     this.loop = transport.loop();
@@ -65,7 +67,7 @@ public final class LaneHost {
     this.catalog = catalog;
     this.sizes = sizes;
     eras = new Eras(loop, catalog);
-    workspace = new Workspace(sizes.spareBytesPerLoop());
+    workspace = new Workspace(sizes.spareBytesPerLoop(), matcher);
   }
 
   Loop loop() {

@@ -20,7 +20,10 @@ final class Actions {
       Guards.forTenants(
           Map.ofEntries(
               listing(onQueue("ListMessages", Permission.RECEIVE, Peeking::list)),
+              listing(onQueue("SearchMessages", Permission.RECEIVE, Peeking::search)),
               onQueue("GetMessage", Permission.RECEIVE, Peeking::get),
+              onQueue("DeleteMessageById", Permission.PURGE, Removals::delete),
+              named("RedriveMessageById", Removals::redrive),
               onQueue("PurgeQueue", Permission.PURGE, QueueActions::purge),
               onQueue(
                   "GetQueueAttributes", Permission.GET_ATTRIBUTES, SettingsActions::getAttributes),

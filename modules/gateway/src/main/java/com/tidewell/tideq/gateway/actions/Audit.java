@@ -62,6 +62,7 @@ final class Audit {
           "QueueName",
           "SourceArn",
           "DestinationArn",
+          "MessageId",
           "Label",
           "Name",
           "TopicArn",

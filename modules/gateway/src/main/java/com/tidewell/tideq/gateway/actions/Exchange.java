@@ -174,7 +174,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   }
 
   boolean onlyLooks() {
-    return action.startsWith("Get") || action.startsWith("List");
+    return action.startsWith("Get") || action.startsWith("List") || action.startsWith("Search");
   }
 
   /** Whether the call has been held up, and may have arrived when the name had another queue. */

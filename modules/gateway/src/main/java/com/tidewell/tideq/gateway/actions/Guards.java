@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.actions;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,8 @@ import java.util.Set;
 
 /** Says which right each SQS action needs, and which actions are audited. */
 final class Guards {
-  private static final Set<String> RECEIVING = Set.of("ListMessages", "GetMessage");
+  private static final Set<String> RECEIVING =
+      Set.of("ListMessages", "SearchMessages", "GetMessage");
 
   /** Any key may call these, since libraries do before they send or receive. */
   private static final Set<String> LOOKING =
@@ -24,7 +26,13 @@ final class Guards {
   /** These destroy messages, move them, or change who can reach them. */
   private static final Set<String> AUDITED =
       Set.of(
-          "PurgeQueue", "DeleteQueue", "StartMessageMoveTask", "AddPermission", "RemovePermission");
+          "PurgeQueue",
+          "DeleteQueue",
+          "StartMessageMoveTask",
+          "DeleteMessageById",
+          "RedriveMessageById",
+          "AddPermission",
+          "RemovePermission");
 
   /** The other admin actions that change nothing. The rest are audited. */
   private static final Set<String> READING =
@@ -120,6 +128,13 @@ final class Guards {
       checkRight(exchange, right);
       return action.run(exchange);
     };
+  }
+
+  /** For an action whose calls the last release cannot read. */
+  static void checkVersion(Exchange exchange) {
+    if (exchange.context().backend().version().isCurrent()) return;
+    throw SqsError.INVALID_ACTION.because(
+        exchange.action() + " is not available yet. " + ClusterVersion.REMEDY);
   }
 
   static void checkRight(Exchange exchange, Scope.Right right) {

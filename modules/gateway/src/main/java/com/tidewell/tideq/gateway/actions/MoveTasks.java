@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Tasks that drain a dead-letter queue. */
@@ -32,9 +33,17 @@ final class MoveTasks {
     var params = exchange.params();
     var source = named(params, "SourceArn");
     int perSecond = params.integer("MaxNumberOfMessagesPerSecond", 1, MAX_PER_SECOND, 0);
+    return toDestination(exchange, source, queue -> start(exchange, source, queue, perSecond));
+  }
+
+  /** Runs the step with the queue that a redrive names, or with null if it names none. */
+  static CompletableFuture<Result> toDestination(
+      Exchange exchange,
+      QueueName source,
+      Function<@Nullable Queue, CompletableFuture<Result>> step) {
+    var params = exchange.params();
     if (params.bytesOrEmpty("DestinationArn").length() == 0) {
-      if (exchange.caller().scope().prefix().isEmpty())
-        return start(exchange, source, null, perSecond);
+      if (exchange.caller().scope().prefix().isEmpty()) return step.apply(null);
       throw SqsError.ACCESS_DENIED.because(
           "A key with a prefix must give a DestinationArn, since messages may have come from any queue.");
     }
@@ -44,8 +53,7 @@ final class MoveTasks {
       throw Params.invalid(
           "DestinationArn", "It must be another queue of the same type, standard or FIFO.");
     }
-    return Routes.other(exchange, destination, notFound("DestinationArn"))
-        .thenCompose(queue -> start(exchange, source, queue, perSecond));
+    return Routes.other(exchange, destination, notFound("DestinationArn")).thenCompose(step);
   }
 
   static CompletableFuture<Result> list(Exchange exchange) {

@@ -13,6 +13,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.message.MessageIds;
+import com.tidewell.tideq.gateway.search.Criteria;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** ListMessages and GetMessage, our own actions, which read without consuming. */
+/** ListMessages, SearchMessages and GetMessage, our own actions, which read without consuming. */
 final class Peeking {
   private static final int DEFAULT_PAGE_SIZE = 100;
 
@@ -52,10 +53,44 @@ final class Peeking {
     }
   }
 
+  @FunctionalInterface
+  private interface PageReader {
+    CompletableFuture<Result> read(Queue queue, Part part, Cursor after, int max);
+  }
+
   private Peeking() {}
 
-  /** A page comes from one part. Its token leads on through that part, and then to the next. */
   static OnRoute<Result> list(Exchange exchange) {
+    return paged(
+        exchange,
+        (queue, part, after, max) -> {
+          boolean isFirst = part.equals(queue.parts().getFirst());
+          var call =
+              new Call.ListMessages(after.sequence(), max, after.metDeadLetters() && !isFirst);
+          return exchange
+              .call(queue, part, call)
+              .thenApply(page -> describe(exchange, queue, part, after, page));
+        });
+  }
+
+  static OnRoute<Result> search(Exchange exchange) {
+    Guards.checkVersion(exchange);
+    var criteria = Criteria.of(exchange.params()).toBytes();
+    return paged(
+        exchange,
+        (queue, part, after, max) ->
+            exchange
+                .call(queue, part, new Call.Search(after.sequence(), after.newest(), max, criteria))
+                .thenApply(matches ->
+                    out -> {
+                      describe(exchange, queue, part, after, matches.page()).write(out);
+                      out.number("SearchedCount", matches.searched());
+                      out.number("UnreadableCount", matches.unreadable());
+                    }));
+  }
+
+  /** A page comes from one part. Its token leads on through that part, and then to the next. */
+  private static OnRoute<Result> paged(Exchange exchange, PageReader reader) {
     int max = exchange.params().integer("MaxResults", 1, Limits.MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
     var token = QueueListings.token(exchange, Handles.Kind.MESSAGE_PAGE);
     var given = token == null ? null : Cursor.read(token);
@@ -64,28 +99,18 @@ final class Peeking {
           given != null ? given : new Cursor(queue.parts().getFirst().subject(), 0, 0, false);
       var part = Routes.partOf(queue, after.subject());
       if (part == null) throw QueueListings.invalidToken();
-      boolean isFirst = part.equals(queue.parts().getFirst());
-      var call = new Call.ListMessages(after.sequence(), max, after.metDeadLetters() && !isFirst);
-      return exchange
-          .call(queue, part, call)
-          .thenApply(page ->
-              out -> {
-                out.structures(
-                    "Messages",
-                    "Message",
-                    page.messages().stream()
-                        .filter(after::lists)
-                        .map(listed -> describe(exchange, part, listed))
-                        .toList());
-                out.optionalText("NextToken", nextToken(exchange, queue, part, after, page));
-              });
+      return reader.read(queue, part, after, max);
     };
   }
 
-  static OnRoute<Result> get(Exchange exchange) {
-    var ids = exchange.context().ids();
-    var place = ids.locate(exchange.params().text("MessageId"));
+  static MessageIds.Place messageId(Exchange exchange) {
+    var place = exchange.context().ids().locate(exchange.params().text("MessageId"));
     if (place == null) throw Params.invalid("MessageId", "It must have the form of a UUID.");
+    return place;
+  }
+
+  static OnRoute<Result> get(Exchange exchange) {
+    var place = messageId(exchange);
     return queue ->
         sentHere(exchange, queue, place)
             .thenCompose(found ->
@@ -138,6 +163,16 @@ final class Peeking {
     return exchange.context().handles().seal(Handles.Kind.MESSAGE_PAGE, cursor::write);
   }
 
+  private static Result describe(
+      Exchange exchange, Queue queue, Part part, Cursor after, Reply.Listing page) {
+    var listed = page.messages().stream().filter(after::lists);
+    var shown = listed.map(each -> describe(exchange, part, each)).toList();
+    return out -> {
+      out.structures("Messages", "Message", shown);
+      out.optionalText("NextToken", nextToken(exchange, queue, part, after, page));
+    };
+  }
+
   private static Result describe(Exchange exchange, Part part, Reply.Listed listed) {
     return out -> {
       exchange
@@ -160,6 +195,7 @@ final class Peeking {
           .ids()
           .write(out, "MessageId", part.subject(), message.serial(), message.origin());
       out.text("State", name(message.state()));
+      out.optionalText("Revision", Removals.revision(exchange, part, message));
       var cursor = new MessagesFrame.Reader().open(frame);
       if (!cursor.next()) return;
       var writer = exchange.context().workspace().messageWriter;

@@ -60,6 +60,13 @@ public final class Attributes {
     return value;
   }
 
+  /** A binary value is in base64. */
+  public Slice shownValue() {
+    if (!isBinary(type)) return value;
+    byte[] raw = Arrays.copyOfRange(value.array(), value.start(), value.end());
+    return Slice.of(Base64.getEncoder().encode(raw));
+  }
+
   /** Works out the digest of those whose names are wanted, and returns whether there are any. */
   @CanIgnoreReturnValue
   public boolean digest(Slice stored, Predicate<Slice> wanted, Md5 into) {
@@ -86,12 +93,7 @@ public final class Attributes {
       if (!wanted.test(name)) continue;
       out.beginEntry(MapShape.MESSAGE_ATTRIBUTES, name);
       out.beginStructure(Output.VALUE);
-      if (isBinary(type)) {
-        byte[] raw = Arrays.copyOfRange(value.array(), value.start(), value.end());
-        out.text("BinaryValue", Slice.of(Base64.getEncoder().encode(raw)));
-      } else {
-        out.text("StringValue", value);
-      }
+      out.text(isBinary(type) ? "BinaryValue" : "StringValue", shownValue());
       out.text("DataType", type);
       out.endStructure(Output.VALUE);
       out.endEntry(MapShape.MESSAGE_ATTRIBUTES);

@@ -22,7 +22,8 @@ public final class Handles {
     RECEIPT,
     MESSAGE_PAGE,
     QUEUE_PAGE,
-    MOVE_TASK
+    MOVE_TASK,
+    REVISION
   }
 
   private static final Kind[] KINDS = Kind.values();

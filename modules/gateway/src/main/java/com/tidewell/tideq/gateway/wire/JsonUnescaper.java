@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.wire;
 
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.Words;
 import java.util.HexFormat;
 
@@ -7,13 +8,20 @@ import java.util.HexFormat;
  * Turns a JSON string into UTF-8 where it lies, since no escape is shorter than what it stands for.
  * The same pass notes whether the characters need a closer look.
  */
-final class JsonUnescaper {
+public final class JsonUnescaper {
   private int end;
   private int from;
   private int to;
 
   /** Not 0 once there has been a forbidden character, or raw UTF-8, which may be malformed. */
   private long doubts;
+
+  /** For the inside of a string that has been checked. It overwrites that. */
+  public Slice unescape(Encoder json, Slice into) {
+    json.u8('"');
+    var _ = read(json.array(), 0, json.size());
+    return into.set(json.array(), 0, to);
+  }
 
   /** Starts after the opening quote, and returns the place after the closing one. */
   int read(byte[] array, int start, int inputEnd) {

@@ -29,6 +29,7 @@ public enum SqsError {
   TENANT_EXISTS(400, "TenantExists"),
   NO_SUCH_TENANT(400, "NoSuchTenant"),
   REJECTED(400, "Rejected"),
+  MESSAGE_CHANGED(400, "MessageChanged"),
 
   INVALID_PARAMETER(
       400, "com.amazon.coral.service#InvalidParameterValueException", "InvalidParameterValue"),

@@ -140,9 +140,7 @@ final class XmlOutput extends Output {
 
   @Override
   public void escapedText(String name, Encoder json) {
-    json.u8('"');
-    var _ = unescaper.read(json.array(), 0, json.size());
-    text(name, unescaped.set(json.array(), 0, unescaper.textEnd()));
+    text(name, unescaper.unescape(json, unescaped));
     unescaped.clear();
   }
 

@@ -22,6 +22,10 @@ final class Message {
   private final List<Claim> claims = new ArrayList<>(1);
 
   private final List<Event.Read> reads = new ArrayList<>(0);
+
+  /** Those that were not refused. */
+  private final List<Event.Removal> removals = new ArrayList<>(0);
+
   private long id = Fingerprint.NONE;
   private boolean hasSeveralIds;
   private boolean wasRefused;
@@ -84,6 +88,22 @@ final class Message {
     } else {
       sends.add(send);
     }
+  }
+
+  List<Event.Removal> removals() {
+    return removals;
+  }
+
+  void removed(Event.Removal removal) {
+    if (!removal.call().outcome().didNothing()) {
+      removals.add(removal);
+    }
+  }
+
+  /** Whether a delete has been acknowledged, by a receipt or by its ID. */
+  boolean isDeleted() {
+    return deletedByNanos() != NEVER
+        || removals.stream().anyMatch(removal -> removal.call().ok() && !removal.redrives());
   }
 
   void identifiedAs(long messageId) {
@@ -212,9 +232,17 @@ final class Message {
     // Nothing comes back, so whatever took the message did so after it was last seen.
     long alive = lastSeen == null ? sent : lastSeen.startNanos();
     long mayBePurgedFrom = purges.mayTakeFrom(alive);
+    long purgedBy = purges.takenBy(existsBy);
+    // A delete by ID is a purge of one message.
+    for (Event.Removal removal : removals) {
+      if (!removal.redrives()) {
+        mayBePurgedFrom = Math.min(mayBePurgedFrom, removal.call().startNanos());
+        purgedBy = Math.min(purgedBy, removal.call().ok() ? removal.call().endNanos() : NEVER);
+      }
+    }
     long mayBeTakenFrom =
         Math.min(Math.min(mayBePurgedFrom, mayBeMovedFrom), mayBeDeletedFrom(mayBePurgedFrom));
-    long purgedBy = purges.takenBy(existsBy);
+
     long goneBy = Math.min(purgedBy, deletedByNanos());
     long mayBeGoneFrom = Math.min(goneBy, Math.max(alive, mayBeTakenFrom));
     lifetime = new Lifetime(sent, existsBy, mayBeGoneFrom, goneBy, mayBePurgedFrom, purgedBy);

@@ -31,6 +31,11 @@ final class MessageCheck {
         queue.report(Promise.DELAY_HONOURED, message, "delivered during its delay");
       }
     }
+    for (Event.Removal removal : message.removals()) {
+      if (removal.call().ok() && wasAWorkers(message, removal.call().endNanos())) {
+        queue.report(Promise.NOT_FROM_UNDER_A_WORKER, message, "removed by " + removal.call());
+      }
+    }
     for (Event.Read read : message.reads()) {
       if (read.body() != Fingerprint.NONE) {
         checkBody(queue, message, read.body());
@@ -47,6 +52,13 @@ final class MessageCheck {
       until = Math.min(until, Timeouts.earliestEnd(send.call().startNanos(), send.delayMillis()));
     }
     return until;
+  }
+
+  /** No delivery follows a removal, so the last one's timeout must have ended by then. */
+  private static boolean wasAWorkers(Message message, long nanos) {
+    return message.deletedByNanos() != Call.NEVER
+        || (!message.claims().isEmpty()
+            && nanos < message.claims().getLast().earliestExpiry(nanos));
   }
 
   private static void checkBody(QueueHistory queue, Message message, long body) {

@@ -35,7 +35,7 @@ final class MoveCheck {
     // Lost replies may have used up its deliveries unseen, so it can move at any later time.
     Call lastSeen = message.lastSeen();
     long movableFrom = lastSeen == null ? message.firstSentNanos() : lastSeen.startNanos();
-    boolean deleted = message.deletedByNanos() != Call.NEVER;
+    boolean deleted = message.isDeleted();
     message.deduceLifetime(sourcePurges);
     boolean owed = message.isOwed();
     message.mayBeMovedFrom(deleted ? Call.NEVER : movableFrom);
@@ -51,7 +51,7 @@ final class MoveCheck {
       arrive(target, message, moved, movableFrom);
     }
     if (moved.claims().isEmpty()) {
-      if (owed && source.drained()) {
+      if (owed && source.drained() && moved.removals().stream().allMatch(Event.Removal::redrives)) {
         demand(target, message, moved);
       }
       return;

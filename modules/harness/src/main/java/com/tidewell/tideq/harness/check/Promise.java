@@ -34,6 +34,8 @@ public enum Promise {
   DEAD_LETTERED_ONCE,
   /** A move task takes each message to its destination once, or leaves it. */
   REDRIVEN_ONCE,
+  /** A message that a worker holds, or has deleted, is not deleted or redriven by its ID. */
+  NOT_FROM_UNDER_A_WORKER,
   /** An acknowledged change to a queue, a grant or a key holds for later calls on every node. */
   CHANGES_HOLD,
   /** A shard without a majority answers nothing. */

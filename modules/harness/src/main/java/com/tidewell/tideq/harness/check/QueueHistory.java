@@ -107,6 +107,7 @@ final class QueueHistory {
     for (Event.Recreation recreation : all(Event.Recreation.class)) {
       messages().forEach(message -> message.met(recreation));
     }
+    all(Event.Removal.class).forEach(removal -> message(removal.key()).removed(removal));
     all(Event.Delete.class).forEach(this::gatherUse);
     all(Event.ChangeVisibility.class).forEach(this::gatherUse);
   }

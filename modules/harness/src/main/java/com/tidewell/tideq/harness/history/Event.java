@@ -63,6 +63,9 @@ public sealed interface Event {
   record ChangeVisibility(Call call, long key, long receipt, int visibilityMillis)
       implements ReceiptUse {}
 
+  /** A delete or redrive by ID. All attempts at one revision are one call. */
+  record Removal(Call call, long key, boolean redrives) implements Request {}
+
   record Purge(Call call) implements Request {}
 
   /** The queue was deleted, and then created under the same name. Both were acknowledged. */
@@ -104,7 +107,10 @@ public sealed interface Event {
   /** A read by ID. The body is {@link Fingerprint#NONE} if the message was said to be gone. */
   record Read(Call call, long messageId, long body) implements Request {}
 
-  /** The pages of one listing, in order. It is complete if it reached the last page. */
+  /**
+   * The pages of one listing, or of a search that all messages match, in order. It is complete if
+   * it reached the last page.
+   */
   record Listing(int queue, List<Page> pages, boolean complete) implements Event {}
 
   record Page(Call call, LongList messageIds) {}

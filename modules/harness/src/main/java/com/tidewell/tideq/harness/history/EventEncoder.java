@@ -22,7 +22,8 @@ final class EventEncoder {
     CHANGE,
     LOOK,
     SUBSCRIBER,
-    SUBSCRIPTION
+    SUBSCRIPTION,
+    REMOVAL
   }
 
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -56,6 +57,7 @@ final class EventEncoder {
       case Event.Delete e -> put(Tag.DELETE, e.call(), e.key(), e.receipt());
       case Event.ChangeVisibility e ->
           put(Tag.CHANGE_VISIBILITY, e.call(), e.key(), e.receipt(), e.visibilityMillis());
+      case Event.Removal e -> put(Tag.REMOVAL, e.call(), e.key(), e.redrives() ? 1 : 0);
       case Event.Purge e -> put(Tag.PURGE, e.call());
       case Event.Count e -> put(Tag.COUNT, e.call(), e.visible(), e.inFlight(), e.delayed());
       case Event.Read e -> put(Tag.READ, e.call(), e.messageId(), e.body());

@@ -29,6 +29,8 @@ final class Exchange {
       Pattern.compile("The last was refused with ([\\w.]+):");
   private static final Set<String> RECEIPT_ACTIONS =
       Set.of("DeleteMessage", "ChangeMessageVisibility");
+  private static final Set<String> REMOVAL_REFUSALS =
+      Set.of("MessageChanged", "ResourceNotFoundException");
   private static final Set<String> RECEIPT_REFUSALS =
       Set.of(
           "ReceiptHandleIsInvalid",
@@ -153,6 +155,9 @@ final class Exchange {
 
   private Outcome refusal(String action, String code, Object details) {
     if (RECEIPT_ACTIONS.contains(action) && RECEIPT_REFUSALS.contains(code)) {
+      return Outcome.REFUSED;
+    }
+    if (action.endsWith("ById") && REMOVAL_REFUSALS.contains(code)) {
       return Outcome.REFUSED;
     }
     if (NO_SUCH_QUEUE.contains(code)) {

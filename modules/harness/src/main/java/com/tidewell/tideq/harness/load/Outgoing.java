@@ -15,8 +15,11 @@ import java.util.stream.Collectors;
  * @param hasDedupId without one, only attempts under the same invocation ID are the same message
  */
 public record Outgoing(long key, int bodyChars, boolean hasDedupId, int delaySeconds) {
-  /** What follows the key in every body, with a character for each of its bytes. */
-  public static final String MARK = new String(":é\n".getBytes(UTF_8), ISO_8859_1);
+  /** What follows the key in every body. */
+  static final String AFTER_KEY = ":é\n";
+
+  /** The same, with a character for each of its bytes. */
+  public static final String MARK = new String(AFTER_KEY.getBytes(UTF_8), ISO_8859_1);
 
   /** Enough of a body, from its mark on, that random bytes never look like it. */
   public static final Pattern TRACE = Pattern.compile(MARK + "[ -~]{24}");
@@ -54,7 +57,7 @@ public record Outgoing(long key, int bodyChars, boolean hasDedupId, int delaySec
 
   String body() {
     int offset = (int) (key * 7919 % MOST_BODY_CHARS);
-    return key + ":é\n" + FILLER.substring(offset, offset + bodyChars);
+    return key + AFTER_KEY + FILLER.substring(offset, offset + bodyChars);
   }
 
   static long keyOf(String body) {

@@ -11,10 +11,13 @@ import com.tidewell.tideq.harness.support.Report;
 import com.tidewell.tideq.harness.support.Wait;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -182,22 +185,71 @@ public final class RecordedClient {
 
   /** Asks the node named for the first page and any node for the others. */
   public void list(TestQueue queue, int node, int pageSize, int mostPages) {
+    list(queue, node, "ListMessages", Map.of("MaxResults", pageSize), mostPages, _ -> {});
+  }
+
+  /** Finds all messages by a text that each has, and deletes or redrives one of them. */
+  void findAndRemove(TestQueue queue, int node, @Nullable TestQueue destination) {
+    var random = ThreadLocalRandom.current();
+    var ids = new ArrayList<String>();
+    var search = Map.of("Text", Outgoing.AFTER_KEY, "MaxResults", random.nextInt(1, 100));
+    list(queue, node, "SearchMessages", search, PAGE_ATTEMPTS, ids::add);
+    if (ids.isEmpty()) {
+      return;
+    }
+    var request = new HashMap<>(Map.of("MessageId", ids.get(random.nextInt(ids.size()))));
+    var read = exchange.call(queue, node, "GetMessage", request, null).body().path("Message");
+    if (!read.has("Revision")) {
+      return;
+    }
+    request.put("Revision", read.path("Revision").asString());
+    if (destination != null) {
+      request.put("DestinationArn", destination.arn());
+    }
+    Wait.millis(random.nextInt(200));
+    long key = Outgoing.keyOf(read.path("Body").asString());
+    remove(queue, key, destination != null, request);
+  }
+
+  private void remove(TestQueue queue, long key, boolean redrives, Map<String, ?> request) {
+    String action = redrives ? "RedriveMessageById" : "DeleteMessageById";
+    var invocation = Invocation.first();
+    Call call = exchange.call(queue, wire.anyNode(), action, request, invocation).call();
+    try {
+      while (call.outcome() == Outcome.UNKNOWN
+          && call.endNanos() - call.startNanos() < Wait.PATIENCE.toNanos()) {
+        Wait.millis(100);
+        invocation = invocation.next();
+        call = exchange.call(queue, wire.anyNode(), action, request, invocation).call().since(call);
+      }
+    } finally {
+      history.add(new Event.Removal(call, key, redrives));
+    }
+  }
+
+  private void list(
+      TestQueue queue,
+      int node,
+      String action,
+      Map<String, ?> members,
+      int mostPages,
+      Consumer<String> onId) {
     List<Event.Page> pages = new ArrayList<>();
     String token = "";
     boolean complete = false;
     for (int failures = 0; !complete && pages.size() < mostPages && failures < PAGE_ATTEMPTS; ) {
-      var request =
-          token.isEmpty()
-              ? Map.of("MaxResults", pageSize)
-              : Map.of("MaxResults", pageSize, "NextToken", token);
+      var request = new HashMap<String, Object>(members);
+      if (!token.isEmpty()) {
+        request.put("NextToken", token);
+      }
       int through = pages.isEmpty() ? node : wire.anyNode();
-      Result result = exchange.call(queue, through, "ListMessages", request, null);
+      Result result = exchange.call(queue, through, action, request, null);
       if (result.call().ok()) {
         var ids = new LongArrayList();
-        result
-            .body()
-            .path("Messages")
-            .forEach(message -> ids.add(fingerprint(message, "MessageId")));
+        for (JsonNode message : result.body().path("Messages")) {
+          ids.add(fingerprint(message, "MessageId"));
+          onId.accept(message.path("MessageId").asString());
+        }
         pages.add(new Event.Page(result.call(), ids));
         token = result.body().path("NextToken").asString("");
         complete = token.isEmpty();

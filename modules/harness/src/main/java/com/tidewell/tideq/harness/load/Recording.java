@@ -126,6 +126,28 @@ public final class Recording implements Closeable {
     facts.start(queues.declareOther("of changes"));
   }
 
+  /** Creates queues whose owners search them, and remove messages by ID while workers receive. */
+  public void startRemovals(double sendsPerSecond) {
+    for (String suffix : List.of("", ".fifo")) {
+      TestQueue rescued = queues.create("rescued" + suffix);
+      TestQueue dead = queues.createRedrivenTo("searched-dead" + suffix, rescued);
+      TestQueue searched = queues.createWithDeadLetters("searched" + suffix, dead, 2);
+      List<TestQueue> both = List.of(searched, dead);
+      if (suffix.isEmpty()) {
+        traffic.execute(() -> chores.widenInSteps(searched, 2));
+      }
+      traffic.start(sendsPerSecond, both, jobs::produceUnruly);
+      traffic.start(sendsPerSecond / 2, List.of(searched, dead, rescued), jobs::consumeUnruly);
+      traffic.start(2, List.of(searched), (queue, node) -> client.receive(queue, node, 2, 0));
+      traffic.start(2, both, jobs::observe);
+      traffic.start(sendsPerSecond, both, (queue, node) -> client.findAndRemove(queue, node, null));
+      traffic.start(
+          sendsPerSecond / 2,
+          List.of(dead),
+          (queue, node) -> client.findAndRemove(queue, node, rescued));
+    }
+  }
+
   /** Creates a standard topic and a FIFO one, with their queues, and starts calls on them all. */
   public void startTopicTraffic(int publishesPerSecond) {
     for (String suffix : List.of("", ".fifo")) {

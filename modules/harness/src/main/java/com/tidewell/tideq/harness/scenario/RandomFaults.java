@@ -54,6 +54,7 @@ final class RandomFaults {
   static void run(Run run) throws IOException {
     var faults = new RandomFaults(run);
     faults.recording.startMixedTraffic(run.size(100, 1000));
+    faults.recording.startRemovals(run.size(10, 50));
     faults.play();
   }
 

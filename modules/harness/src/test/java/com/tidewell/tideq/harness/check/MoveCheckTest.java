@@ -36,6 +36,12 @@ class MoveCheckTest {
   }
 
   @Test
+  void deadLetterThatIsDeletedByItsIdIsNotLost() {
+    story.with(new Event.Removal(inQueue(1, ok(20, 21)), 1, false));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
   void extraDeliveryIsCaught() {
     story.receive(ok(20, 21), 1, 2).delete(ok(22, 23), 1, 2);
 

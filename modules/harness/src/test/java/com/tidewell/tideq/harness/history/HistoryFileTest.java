@@ -24,6 +24,7 @@ class HistoryFileTest {
           new Event.Delete(CALL, 1, 2),
           new Event.ChangeVisibility(CALL, 1, 2, 3),
           new Event.Purge(CALL),
+          new Event.Removal(CALL, 1, true),
           new Event.Recreation(CALL, CALL.with(Outcome.ABSENT)),
           new Event.Change(CALL, "jobs exists", true),
           new Event.Look(CALL, "jobs exists", false),

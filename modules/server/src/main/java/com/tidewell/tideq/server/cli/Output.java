@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.base.Stopwatch;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ final class Output {
   @Spec(Spec.Target.MIXEE)
   private @Nullable CommandSpec command;
 
+  private final Stopwatch sinceProgress = Stopwatch.createStarted();
+
   void print(JsonNode answer, Function<JsonNode, ?> forPeople) {
     String text = json ? answer.toPrettyString() : String.valueOf(forPeople.apply(answer));
     commandLine().getOut().println(Terminal.safe(text));
@@ -25,6 +28,13 @@ final class Output {
   /** Progress and remarks. They go to standard error, so that a script's input stays clean. */
   void note(String text) {
     commandLine().getErr().println(Terminal.safeLine(text));
+  }
+
+  /** A note that is left out unless a second has passed since the last. */
+  synchronized void progress(String text) {
+    if (sinceProgress.elapsed().toSeconds() < 1) return;
+    sinceProgress.reset().start();
+    note(text);
   }
 
   /** Whether something that was printed did not arrive, as when a pipe has closed. */

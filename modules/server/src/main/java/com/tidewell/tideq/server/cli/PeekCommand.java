@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.tidewell.tideq.server.UserException;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -12,6 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "peek",
@@ -45,11 +47,7 @@ final class PeekCommand extends Subcommand implements Runnable {
             list(session),
             answer -> answer.path("Messages").isEmpty() ? "The queue is empty." : table(answer));
       } else {
-        var message = get(session, session.on(queue), messageId);
-        UserException.require(
-            message.isObject(),
-            "that message is not in the queue. It was deleted or purged, has expired, or is in the dead-letter queue under the same ID.");
-        output.print(message, MessageText::of);
+        output.print(read(session, session.on(queue), messageId), MessageText::of);
       }
     }
   }
@@ -57,24 +55,39 @@ final class PeekCommand extends Subcommand implements Runnable {
   private JsonNode list(TenantSession session) {
     var onQueue = session.on(queue);
     var request = new HashMap<String, @Nullable Object>(onQueue);
+    var listed = session.list("ListMessages", request, "Messages", limit);
+    if (request.get("NextToken") != null)
+      output.note("There may be more. Raise --limit to see them.");
+    return withContents(session, onQueue, listed);
+  }
+
+  static ObjectNode withContents(
+      TenantSession session, Map<String, @Nullable Object> onQueue, List<JsonNode> page) {
     var answer = JsonMapper.shared().createObjectNode();
     var messages = answer.putArray("Messages");
-    for (var listed : session.list("ListMessages", request, "Messages", limit)) {
+    for (var listed : page) {
       var message = get(session, onQueue, listed.path("MessageId").asString());
       messages.add(
           message.isObject()
               ? listed.asObject().setAll(message.asObject())
               : listed.asObject().put("State", "Gone"));
     }
-    if (request.get("NextToken") != null)
-      output.note("There may be more. Raise --limit to see them.");
     return answer;
+  }
+
+  /** Adds the ID to the request. */
+  static JsonNode read(TenantSession session, Map<String, @Nullable Object> onQueue, String id) {
+    var message = get(session, onQueue, id);
+    UserException.require(
+        message.isObject(),
+        "that message is not in the queue. It was deleted or purged, has expired, or is in the dead-letter queue under the same ID.");
+    return message;
   }
 
   private static JsonNode get(
       TenantSession session, Map<String, @Nullable Object> onQueue, String id) {
     onQueue.put("MessageId", id);
-    return session.call("GetMessage", onQueue).path("Message");
+    return session.insist("GetMessage", onQueue).path("Message");
   }
 
   private static String visibleIn(long seconds) {
@@ -87,7 +100,7 @@ final class PeekCommand extends Subcommand implements Runnable {
         Math.max(0, Instant.ofEpochMilli(sentMillis.asLong()).until(Instant.now()).toSeconds()));
   }
 
-  private static Table table(JsonNode answer) {
+  static Table table(JsonNode answer) {
     var table = new Table("ID", "STATE", "VISIBLE IN", "RECEIVES", "AGE", "GROUP", "BODY");
     for (var message : answer.path("Messages")) {
 

@@ -20,8 +20,14 @@ final class RedriveCommand extends Subcommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofSeconds(1);
   private static final Set<String> ACTIVE = Set.of("RUNNING", "CANCELLING");
 
-  @Parameters(paramLabel = "DEAD_LETTER_QUEUE")
+  @Parameters(index = "0", paramLabel = "DEAD_LETTER_QUEUE")
   private String queue = "";
+
+  @Option(
+      names = "--id",
+      paramLabel = "MESSAGE_ID",
+      description = "Move only this one, from any queue, unless a worker holds it.")
+  private @Nullable String messageId;
 
   @Option(names = "--to", paramLabel = "QUEUE", description = "Move them here instead.")
   private @Nullable String destination;
@@ -38,6 +44,10 @@ final class RedriveCommand extends Subcommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try (var session = new TenantSession(tideq())) {
+      if (messageId != null) {
+        moveOne(session, messageId);
+        return 0;
+      }
       String source = session.arn(queue);
       if (cancel) cancel(session, source);
       else start(session, source);
@@ -50,6 +60,14 @@ final class RedriveCommand extends Subcommand implements Callable<Integer> {
       output.print(task, RedriveCommand::progress);
       return cancel || task.path("Status").asString().equals("COMPLETED") ? 0 : 1;
     }
+  }
+
+  private void moveOne(TenantSession session, String id) {
+    UserException.require(!cancel && perSecond == null, "--id takes no --cancel or --per-second");
+    var request = RemoveCommand.atItsRevision(session, queue, id);
+    request.put("DestinationArn", destination == null ? null : session.arn(destination));
+    confirmation.require("hands that message to workers now, under a new ID", queue);
+    output.print(session.insist("RedriveMessageById", request), _ -> "Redriven.");
   }
 
   private void start(TenantSession session, String source) {

@@ -64,7 +64,13 @@ final class TenantSession implements AutoCloseable {
     return send(Actions.sqs(action), request);
   }
 
-  /** The same for an action on topics. */
+  /** For a call that is safe to repeat. See {@link BlockingClient#insist}. */
+  @CanIgnoreReturnValue
+  JsonNode insist(String action, Map<String, ? extends @Nullable Object> request) {
+    return client.insist(key, Actions.sqs(action), present(request));
+  }
+
+  /** As {@link #call}, for an action on topics. */
   @CanIgnoreReturnValue
   JsonNode callSns(String action, Map<String, ? extends @Nullable Object> request) {
     return send(Actions.sns(action), request);
@@ -103,11 +109,15 @@ final class TenantSession implements AutoCloseable {
   }
 
   private JsonNode send(String target, Map<String, ? extends @Nullable Object> request) {
+    return client.call(key, target, present(request));
+  }
+
+  private static Map<String, Object> present(Map<String, ? extends @Nullable Object> request) {
     var present = new HashMap<String, Object>();
     request.forEach((name, value) -> {
       if (value != null) present.put(name, value);
     });
-    return client.call(key, target, present);
+    return present;
   }
 
   /** A request that names the queue, to add more members to. */
@@ -121,6 +131,13 @@ final class TenantSession implements AutoCloseable {
     var request = on(queue);
     request.put("AttributeNames", List.of("All"));
     return call("GetQueueAttributes", request).path("Attributes");
+  }
+
+  /** How many messages a queue with those attributes holds, in any state. */
+  static long depth(JsonNode attributes) {
+    return Stream.of("", "NotVisible", "Delayed")
+        .mapToLong(state -> attributes.path("ApproximateNumberOfMessages" + state).asLong(0))
+        .sum();
   }
 
   String arn(String queue) {

@@ -56,6 +56,8 @@ import tools.jackson.databind.JsonNode;
       ReceiveCommand.class,
       AckCommand.class,
       PeekCommand.class,
+      SearchCommand.class,
+      RemoveCommand.class,
       RedriveCommand.class,
       EnvCommand.class,
       NodesCommand.class,

@@ -112,6 +112,17 @@ public final class History {
     add(new Event.Purge(call(queue, answer)));
   }
 
+  void deletedById(TestQueue queue, Message message, Answer<Reply.Removal> answer) {
+    var outcome =
+        switch (answer.get().outcome()) {
+          case DONE -> Outcome.OK;
+          case CHANGED, GONE, NO_SOURCE -> Outcome.REFUSED;
+          case FORGOTTEN -> Outcome.REFUSED_IN_DOUBT;
+        };
+    long key = Letter.keyIn(message.payload());
+    add(new Event.Removal(call(queue, answer).with(outcome), key, /* redrives= */ false));
+  }
+
   void counted(TestQueue queue, Answer<Reply.Counts> answer) {
     var counts = answer.ok() ? answer.get() : new Reply.Counts(0, 0, 0, 0, 0);
     add(

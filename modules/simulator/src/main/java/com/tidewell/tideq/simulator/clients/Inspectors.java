@@ -74,9 +74,9 @@ final class Inspectors {
   private void list(TestQueue queue, long after, int pageSize, List<Event.Page> pages) {
     client
         .wire()
-        .call(
+        .onRoute(
             queue.name(),
-            new Call.ListMessages(after, pageSize),
+            page(after, pageSize),
             answer -> {
               pages.add(History.page(queue, answer));
               long next = answer.ok() ? answer.get().resumeAfter() : after;
@@ -98,6 +98,16 @@ final class Inspectors {
                 list(queue, next, pageSize, pages);
               }
             });
+  }
+
+  /** A search that every message matches is a listing too. */
+  private BiFunction<Queues, Queue, CompletableFuture<Reply.Listing>> page(long after, int size) {
+    if (!Workload.hasRemovals(client.world()) || dice.oneIn(4))
+      return (via, route) ->
+          via.call(route, route.parts().getFirst(), new Call.ListMessages(after, size));
+    var search = new Call.Search(after, 0, size, Removers.IN_EVERY_LETTER);
+    return (via, route) ->
+        via.call(route, route.parts().getFirst(), search).thenApply(Reply.Matches::page);
   }
 
   /** Retries until it is answered, since an unanswered purge would excuse any later loss. */

@@ -66,6 +66,7 @@ public final class Ledger {
     boolean keepsDeletes = streamFollows || stateFollows;
     for (int rounds = dice.between(1, 2); rounds > 0; rounds--) {
       for (int sends = dice.between(1, 50); sends > 0; sends--) send(streamFollows);
+      if (Workload.hasRemovals(world)) deleteSomeById(keepsDeletes);
       awaitDelays();
       for (int receives = dice.between(1, 8); receives > 0; receives--) {
         for (var message : receive()) {
@@ -130,6 +131,18 @@ public final class Ledger {
       }
     }
     require(live.isEmpty(), "every message is delivered");
+  }
+
+  private void deleteSomeById(boolean isKept) {
+    for (long serial : List.copyOf(live.descendingKeySet())) {
+      if (!dice.oneIn(8)) continue;
+      for (var message : call(new Call.Get(serial)).messages()) {
+        if (message.state() == Message.State.IN_FLIGHT) continue;
+        var outcome = call(Call.Remove.deleting(message)).outcome();
+        require(outcome == Reply.Removal.Outcome.DONE, "a free message can be deleted by its ID");
+        if (isKept) live.remove(serial);
+      }
+    }
   }
 
   private void awaitDelays() {

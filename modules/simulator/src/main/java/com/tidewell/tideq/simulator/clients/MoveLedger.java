@@ -153,8 +153,18 @@ public final class MoveLedger {
   /** It may still be under way when the disks go. */
   private void redrive(int from, int step) {
     var target = parts.get((from + step) % parts.size());
-    call(QUEUES.get(from), new Call.StartTask(dice.random().nextLong(), target, 0));
+    if (Workload.hasRemovals(world)) redriveById(QUEUES.get(from), target);
+    else call(QUEUES.get(from), new Call.StartTask(dice.random().nextLong(), target, 0));
     world.simulation.runFor(dice.anyScale(1_000));
+  }
+
+  private void redriveById(String queue, Part target) {
+    for (var listed : call(queue, new Call.ListMessages(0, 10)).messages().reversed()) {
+      for (var message : call(queue, new Call.Get(listed.serial())).messages()) {
+        if (message.state() != Message.State.IN_FLIGHT)
+          call(queue, Call.Remove.redriving(message, target));
+      }
+    }
   }
 
   private void hold(String queue) {

@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.simulator.world.Dice;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class Redrives {
   private final Map<Long, Place> deleted = new HashMap<>();
   private final String source;
   private final String dead;
+  private final TestQueue deadPart;
   private final boolean fifo;
 
   /** An accepted loss may have taken or brought back the messages up to this one. */
@@ -50,6 +52,7 @@ public final class Redrives {
     source = name;
     dead = "dead-" + name;
     var target = tenant.create(dead, Tenant.rules(fifo, null));
+    deadPart = new TestQueue(Event.Queue.standard(Event.Queue.NONE, dead), target);
     tenant.create(source, Tenant.rules(fifo, new Rules.DeadLetter(target, 1)));
   }
 
@@ -74,6 +77,10 @@ public final class Redrives {
   }
 
   void act() {
+    if (Workload.hasRemovals(client.world()) && dice.oneIn(3)) {
+      redriveOne();
+      return;
+    }
     switch (dice.between(0, 9)) {
       case 0, 1, 2 -> send();
       case 3 -> redrive();
@@ -126,6 +133,15 @@ public final class Redrives {
               say("send", key, source, answer);
               if (answer.ok()) owed.add(key);
             });
+  }
+
+  private void redriveOne() {
+    new Removers(client)
+        .removeOne(
+            deadPart,
+            message -> Call.Remove.redriving(message, null),
+            (_, answer) ->
+                client.world().trace.count("redrives by ID: " + answer.get().outcome(), 1));
   }
 
   private void redrive() {

@@ -59,6 +59,17 @@ final class Wire {
     return open;
   }
 
+  /** A pause between a client's attempts, which counts as an open one. */
+  void after(long millis, Runnable next) {
+    open++;
+    world.simulation.afterMillis(
+        millis,
+        () -> {
+          open--;
+          next.run();
+        });
+  }
+
   /** Makes a call on the named queue through any node, which follows changes of its route. */
   <R extends Reply> void call(String queue, Call<R> call, Consumer<Answer<R>> done) {
     BiFunction<Queues, Queue, CompletableFuture<R>> step =

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The queues of a run, and a mix of calls on them that the seed picks. */
@@ -19,6 +20,9 @@ public final class Workload {
 
   /** Lower seeds have no wide queue, so that those which once failed replay as they did. */
   public static final long FIRST_WIDE_SEED = 1_000_000;
+
+  /** The million seeds from this one on search their queues, and remove messages by ID. */
+  public static final long FIRST_REMOVING_SEED = 6_000_000;
 
   /** The million seeds from this one on may have a second tenant, which hoards leases. */
   public static final long FIRST_HOARDING_SEED = 8_000_000;
@@ -77,6 +81,10 @@ public final class Workload {
     return hasGroups(world) && world.isFinalized();
   }
 
+  public static boolean hasRemovals(World world) {
+    return world.simulation.seed() / 1_000_000 == FIRST_REMOVING_SEED / 1_000_000;
+  }
+
   public void createQueues() {
     serve(tenant.declare("orders", false, null), dice.between(8, 20));
     // Hardly read, so that its messages outlive their neighbours and are evacuated.
@@ -89,6 +97,7 @@ public final class Workload {
       weigh(dice.between(0, 4), () -> workers.work(dead));
       weigh(2, () -> inspectors.count(dead, () -> {}));
       weigh(1, () -> inspectors.list(dead));
+      removeFrom(() -> dead);
     }
     if (world.simulation.seed() >= FIRST_WIDE_SEED) serveWide(tenant.declare("wide", false, null));
     if (dice.oneIn(4)) {
@@ -234,6 +243,7 @@ public final class Workload {
     weigh(dice.between(1, 3), () -> inspectors.read(queue));
     if (dice.oneIn(3)) weigh(1, () -> inspectors.purge(queue));
     if (dice.oneIn(3)) weigh(1, () -> tenant.retag(queue));
+    removeFrom(() -> queue);
   }
 
   private void serveWide(TestQueue queue) {
@@ -247,6 +257,12 @@ public final class Workload {
     weigh(dice.between(1, 2), widening::widen);
     weigh(1, widening::lookUp);
     weigh(10, senders::resend);
+    removeFrom(widening::anyPart);
+  }
+
+  private void removeFrom(Supplier<TestQueue> queue) {
+    if (hasRemovals(world))
+      weigh(dice.between(2, 10), () -> new Removers(client).deleteOne(queue.get()));
   }
 
   private void weigh(int weight, Runnable action) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.world;
 
+import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.NodeSpec;
@@ -79,7 +80,8 @@ public record Shape(
         () -> 0,
         memoryBytes,
         replaceAfterMillis,
-        weighing);
+        weighing,
+        () -> Matcher.RAW);
   }
 
   /** The ID of the one node that may join later. */

@@ -1,0 +1,94 @@
+package com.tidewell.tideq.gateway.search;
+
+import com.tidewell.tideq.api.Matcher;
+import com.tidewell.tideq.api.Payloads;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.gateway.encryption.Keyring;
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
+import com.tidewell.tideq.gateway.message.Attributes;
+import com.tidewell.tideq.gateway.message.Compression;
+import com.tidewell.tideq.gateway.message.Payload;
+import com.tidewell.tideq.gateway.wire.JsonUnescaper;
+import com.tidewell.tideq.gateway.wire.Slice;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Tests stored payloads against {@link Criteria}. It takes no memory between searches. */
+public record PayloadMatcher(Keyring keyring) implements Matcher {
+  @Override
+  public Function<Bytes, Result> compile(Bytes criteria) {
+    return new Test(Criteria.decode(new Decoder(criteria)), new PayloadCipher(keyring));
+  }
+
+  private static final class Test implements Function<Bytes, Result> {
+    /** Reading leaves it untouched, so all loops can share it. */
+    private static final Compression UNUSED = new Compression();
+
+    private static final int MOST_KEPT_BYTES = 16 << 10;
+
+    private final Map<String, String> wanted;
+    private final @Nullable Needle needle;
+    private final PayloadCipher cipher;
+    private final JsonUnescaper unescaper = new JsonUnescaper();
+    private Encoder decrypted = new Encoder(0);
+    private Encoder expanded = new Encoder(0);
+
+    Test(Criteria criteria, PayloadCipher cipher) {
+      this.cipher = cipher;
+      wanted = criteria.attributes();
+      needle = criteria.text().isEmpty() ? null : new Needle(criteria.text());
+    }
+
+    @Override
+    public Result apply(Bytes stored) {
+      try {
+        return matches(open(new Decoder(stored))) ? Result.MATCH : Result.NO_MATCH;
+      } catch (SqsException | MalformedException _) {
+        return Result.UNREADABLE;
+      } finally {
+        if (decrypted.array().length > MOST_KEPT_BYTES) decrypted = new Encoder(0);
+        if (expanded.array().length > MOST_KEPT_BYTES) expanded = new Encoder(0);
+      }
+    }
+
+    /** A topic's message is tested as it was published. */
+    private Payload open(Decoder stored) {
+      if (stored.remaining() > 0 && stored.array()[stored.position()] == Payloads.NOTIFICATION)
+        stored.skip(1 + 2 * Long.BYTES);
+      if (PayloadCipher.isEncrypted(stored)) {
+        cipher.decrypt(stored, decrypted);
+        stored.borrow(decrypted);
+      }
+      var payload = new Payload(UNUSED);
+      payload.read(stored, expanded);
+      return payload;
+    }
+
+    private boolean matches(Payload payload) {
+      int met = 0;
+      boolean hasText = hasText(payload.groupId);
+      for (var each = new Attributes().open(payload.attributes); each.next(); ) {
+        var value = each.shownValue();
+        String whole = wanted.get(each.name().toString());
+        if (whole != null && value.is(Slice.utf8(whole))) met++;
+        hasText = hasText || hasText(value);
+      }
+      return met == wanted.size() && (hasText || hasText(bodyOf(payload)));
+    }
+
+    private boolean hasText(Slice text) {
+      return needle == null || needle.isIn(text);
+    }
+
+    private Slice bodyOf(Payload payload) {
+      return payload.escapedBody.isEmpty()
+          ? payload.body
+          : unescaper.unescape(expanded, payload.body);
+    }
+  }
+}

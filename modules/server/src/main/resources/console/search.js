@@ -1,0 +1,85 @@
+// Searches a queue on the nodes, a page after another, and shows how far it has come.
+
+import { alertBox, h, row, table, update } from "./dom.js";
+import { bytes, count } from "./format.js";
+
+const MATCHES_AT_A_TIME = 20;
+const COUNTS = ["", "NotVisible", "Delayed"].map((kind) => `ApproximateNumberOfMessages${kind}`);
+
+/** `open` shows the message with an ID, and `state` words a listed one's state. */
+export function searchCard(queue, signal, open, state) {
+  const [text, name, value] = ["Text", "Attribute", "Its exact value"].map((hint) =>
+    h("input", { type: "search", placeholder: hint, "aria-label": hint, spellcheck: "false" }),
+  );
+  const errors = alertBox();
+  const results = h("div", { class: "stack" });
+  let current;
+
+  function begin(event) {
+    event.preventDefault();
+    const request = { Text: text.value, Attributes: name.value ? { [name.value.trim()]: value.value } : {} };
+    current = { request, matches: [], searched: 0, unreadable: 0 };
+    proceed(current);
+  }
+
+  /** A page that fails changes nothing, so the search can go on from there. */
+  async function proceed(search) {
+    const isWanted = () => search === current && !signal.aborted;
+    Object.assign(search, { isRunning: true, limit: search.matches.length + MATCHES_AT_A_TIME });
+    draw();
+    await errors.watch(async () => {
+      search.total ??= await depth();
+      while (isWanted() && !search.isComplete && search.matches.length < search.limit) {
+        await readPage(search);
+        draw();
+      }
+    });
+    search.isRunning = false;
+    draw();
+  }
+
+  async function depth() {
+    const { Attributes } = await queue.call("GetQueueAttributes", { AttributeNames: COUNTS });
+    return COUNTS.reduce((sum, kind) => sum + Number(Attributes[kind]), 0);
+  }
+
+  async function readPage(search) {
+    const MaxResults = search.limit - search.matches.length;
+    const page = await queue.call("SearchMessages", { ...search.request, MaxResults });
+    search.matches.push(...page.Messages);
+    search.searched += page.SearchedCount;
+    search.unreadable += page.UnreadableCount;
+    search.request.NextToken = page.NextToken;
+    search.isComplete = !page.NextToken;
+  }
+
+  function matchRow(listed) {
+    const onclick = () => errors.watch(() => open(listed.MessageId));
+    const id = h("button", { class: "link", onclick }, listed.MessageId);
+    return row(id, state(listed), count(listed.ReceiveCount), bytes(listed.Size));
+  }
+
+  function draw() {
+    const { matches, searched, total = 0, unreadable, isRunning, isComplete } = current;
+    const extent = isComplete ? `all ${count(searched)}` : `${count(searched)} of about ${count(total)}`;
+    const control = isRunning
+      ? h("button", { onclick: () => (current.limit = 0) }, "Stop")
+      : !isComplete && h("button", { onclick: () => proceed(current) }, "Search on");
+    update(
+      results,
+      h("p", { class: "row" }, `Searched ${extent}, found ${count(matches.length)}.`, control),
+      unreadable > 0 && h("p", { role: "alert" }, `${count(unreadable)} could not be read, and may match.`),
+      matches.length > 0 && table(["ID", "State when found", "Receives", "Stored"], matches.map(matchRow)),
+    );
+  }
+
+  function forget(id) {
+    if (!current) return;
+    current.matches = current.matches.filter((listed) => listed.MessageId !== id);
+    draw();
+  }
+
+  const form = h("form", { class: "row", onsubmit: begin }, text, name, value, h("button", {}, "Search"));
+  const heading = h("div", { class: "row" }, h("h2", {}, "Search"), form);
+  return { element: h("section", { class: "card stack" }, heading, errors.element, results), forget };
+}
