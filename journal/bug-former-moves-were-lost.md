@@ -38,6 +38,9 @@ A finished record stays for five minutes, even below the floor. So while every l
 | List the moved messages in the note | Dead letters are scattered, so the list has no bound, and the old protocol cannot say when to trim it. |
 | **Date the moves in the note** (`HandoverTimes`) | Chosen. One checkpoint every 15 s, and 20 at most, so a move can look up to 15 s older than it is. 0.2.0 ignores them, and drops them if it writes the note, which is the safe direction. |
 
+A second reader, a model, found the third row sound, but only where no such young record exists. Where one does, the return of purged messages is a choice and no limit.
+This fix and the next also held on three real processes with a full survivor, in one run.
+
 There were two traps. A recovery can wait for its target's for hours, so the age is taken as of the recovery's first start, which is stored.
 And the repair itself retires the records of lost moves: if it was then cut short, it would take those messages for purged ones. So it releases first, then drops the dates, and only then retires.
 

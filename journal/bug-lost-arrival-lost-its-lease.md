@@ -68,8 +68,13 @@ That costs about 25 bytes in the row of each move but a message's first, and a n
 
 ## Open
 
-From reading, and with no test: a row names one earlier move, and that gives the trail of one more. So a message is still doubled if survivors missed its whole stay in three queues in a row,
+A row names one earlier move, and that gives the trail of one more. So a message is still doubled if survivors missed its whole stay in three queues in a row,
 or in two while its first source lost the move. The guarantees' row on "no record of its next move" describes this. But the last row's trail is a function of the first move, so a search could tell, and that row's proof does not reach this far.
+
+A second reader, a model, swept chains of moves over shards that were all lost, with each survivor behind in its stream, its state store or both, and the losses accepted in rising and in falling order.
+No message was lost. All 54 cases of two moves held. Of 162 with three moves 10 doubled, and so did 6 of 18 with four, whose middle queues were wholly missed.
+**One wholly missed stay is enough,** if the next queue's stream lost the arrival: the memo goes with its row. The guarantees' row does not cover that, so it is a known issue, with a marked test in `UndoneMovesTest`.
+To name one more move in each body would only raise the number of moves. Naming all has no bound, since a message can be redriven for ever. Neither was built.
 
 ## Cost
 

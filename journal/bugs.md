@@ -33,7 +33,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
-- [From reading: a message can be doubled if survivors missed its whole stay in several queues in a row](bug-lost-arrival-lost-its-lease.md#open)
+- [After `accept-loss`, a message that had moved three times can be in two queues](bug-lost-arrival-lost-its-lease.md#open)
 - [With a visibility timeout of 0 and no added key, a payload that was altered on disk can become a dead letter](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/cluster.md#old-calls); not traced.

@@ -14,6 +14,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1's streams miss moves before the upgrade is finalized. It then survives alone. */
 class UndoneFormerMovesTest extends LostShardScenario {
@@ -206,6 +207,31 @@ class UndoneFormerMovesTest extends LostShardScenario {
     assertThat(receive(source, 10, 30))
         .map(message -> message.payload().asUtf8())
         .containsExactly(jobs.getFirst());
+  }
+
+  /** A group remembers 32 of its messages. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 40, 100})
+  void fifoGroupStaysClosedHoweverManyReturnAheadOfItsLease(int count) {
+    var fifo = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);
+    var source = create(0, "source", fifo);
+    var target = create(0, "target", fifo);
+    var jobs = send(source, count + 1);
+    link(source, target);
+    starveStreams();
+    int failed = 0;
+    while (failed < count) failed += receive(source, Math.min(10, count - failed), 0).size();
+    var held = receive(source, 1, 3_600);
+    while (held.isEmpty()) held = receive(source, 1, 3_600);
+    awaitVisible(target, count);
+
+    loseTheOthersAndFinalize();
+
+    for (int i = 0; i < 3; i++) assertThat(receive(source, 10, 30)).isEmpty();
+    assertThat(delete(source, held.getFirst())).isEqualTo(Reply.Verdict.OK);
+    assertThat(receive(source, 10, 30))
+        .map(message -> message.payload().asUtf8())
+        .isEqualTo(jobs.subList(0, 10));
   }
 
   @Test

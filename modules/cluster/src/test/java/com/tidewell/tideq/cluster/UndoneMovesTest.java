@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.state.StateStore;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -689,6 +690,30 @@ class UndoneMovesTest extends LostShardScenario {
       cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
     }
     cluster.simulation.runFor(60_000);
+
+    assertThat(names.stream().flatMap(name -> drain(name).stream()))
+        .containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
+  @Test
+  @KnownBug("After accept-loss, a message that had moved three times can be in two queues")
+  void lossOfFourShardsLeavesAMessageThatMovedThreeTimesOnce() {
+    cluster = new TestCluster(72, 3, 4);
+    var names = cluster.queueOnEachShard(1).stream().map(each -> each.name()).toList();
+    var jobs = send(names.get(0), 20);
+    starveNodeOne(Groups.state(0), Groups.state(1), Groups.stream(1), Groups.stream(2));
+    for (int i = 1; i < 4; i++) move(names.get(i - 1), names.get(i), /* isRedrive= */ i > 1, 20);
+    cluster.simulation.runFor(500);
+
+    cluster.wipe(2);
+    cluster.wipe(3);
+    cluster.feedAll();
+    cluster.start(2, 3);
+    for (int shard : List.of(Groups.CATALOG_SHARD, 0, 1, 2, 3)) {
+      cluster.simulation.runFor(20_000);
+      cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
+    }
+    cluster.simulation.runFor(90_000);
 
     assertThat(names.stream().flatMap(name -> drain(name).stream()))
         .containsExactlyInAnyOrderElementsOf(jobs);
