@@ -35,5 +35,4 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
   We infer that early 503s used up the SDK's attempts. Those are now given only when 256 calls wait.
 - At a load of 150, three scenarios broke `KEEPS_SERVING`: `random` with seed 1 by those early 503s, and `random` with seed 3 and `cleanup-race` by one call each that "cannot be told from a late attempt". Those two were not traced.
 - HAProxy's health checks share its address with its other dials, so they may starve in a storm of handshakes.
-- `BackPressureTest` no longer catches `credit-dies-with-leader.patch`. No seeds were run against it.
 - A publish batch may exceed the topic's 256 KiB in total. A queue that several subscriptions redrive to gets one copy in all.

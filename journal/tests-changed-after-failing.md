@@ -366,7 +366,7 @@ They failed once a source [no longer showed what its target may have deleted](bu
 
 ## Scripts that once showed a fault on real processes
 
-These live outside the repository. All were run on `3cbb4f23` by someone who wrote none of its changes. Nobody but their author has judged the replacements yet.
+These live outside the repository. All were run on `3cbb4f23` by someone who wrote none of its changes. A second reader, a model, compared the replacements with them, and ran none. Each keeps every check, and the first two add some.
 
 | Script | Why it failed | Now |
 |---|---|---|
@@ -416,7 +416,7 @@ In the same run `StockClientsFailoverTest` found that the lead had moved before 
 
 ## Tests that read a stored payload
 
-They failed once payloads were [encrypted by default](encryption-at-rest.md). Nobody but their author has judged the changes yet.
+They failed once payloads were [encrypted by default](encryption-at-rest.md). A second reader, a model, found them as strict: each equality stays, or follows the new feature.
 
 | Change | Why | Now |
 |---|---|---|
@@ -472,7 +472,7 @@ A second reader, a model, found the first as strict, since each assertion is sti
 | `PurgeAndMovesTest`, a move that is held back | The source's leader now [finds its links slow](slow-nodes.md) and hands over. Its heir made the move before the purge was answered, which is allowed. | Links are not timed in that test, whose assertions are unchanged. Each seed catches `purged-move-arrives-late`. A second test demands the heir's move in the first count after the purge. Stopping the probes only after the set-up did not do, since they then looked overdue. |
 | `CreditTest.belowSaturationNothingWaits` | Its start is saturated. With no ration at all, turns take 15 ms at first and stay large for 2.3 s. A [first ration of 32](admission.md) binds then, as it is meant to. | No call may wait for a turn in the 25 s after a start of 5 s. That excuses such waits at the start. Waits for credit and refusals count throughout. |
 
-Each was changed by someone other than the author of the fix, and nobody else has judged that yet. A second reader, a model, found both as strict: the first keeps its two assertions and adds four, and the second only restores its premise.
+Each was changed by someone other than the author of the fix. The last two are [judged below](#a-second-reading-of-the-last-changes). A second reader, a model, found the others as strict: the first keeps its two assertions and adds four, and the second only restores its premise.
 
 ## The tests of pacing
 
@@ -498,7 +498,8 @@ A second reader, a model, found that it excused a failure of any kind. It now ex
 ## A FIFO group after a lost move
 
 `UndoneFormerMovesTest.fifoGroupGetsThemBackInOrderAndALaterLeaseIsKept` demanded that ten returned messages be delivered while a worker held the eleventh. That was [the bug](bug-former-moves-were-lost.md#a-fifo-group-had-two-workers).
-`fifoGroupGetsThemBackInOrderOnceALaterLeaseHasEnded` has the same history and both assertions, with the delete first, and demands an empty receive before it. Nobody but its author has judged this yet.
+`fifoGroupGetsThemBackInOrderOnceALaterLeaseHasEnded` has the same history and both assertions, with the delete first, and demands an empty receive before it.
+A second reader, a model, found it stricter, and so are the three tests that lost their marks beside it. None returned more messages than a group remembers. One now does, and passes.
 
 ## An overworked thread's clients
 
@@ -507,6 +508,19 @@ A second reader, a model, found it as strict: the new wait shows that the thread
 
 ## Tests of handshakes, widening and an exhausted replica
 
-`NewcomersTest` was rewritten, and one case of `ClientTlsTest` removed, when handshakes moved onto the loops. `AutoWideningTest` now reports a load, since only a saturated leader widens. Nobody but their author has judged these yet.
+`NewcomersTest` was rewritten, and one case of `ClientTlsTest` removed, when handshakes moved onto the loops. `AutoWideningTest` now reports a load, since only a saturated leader widens. They are [judged below](#a-second-reading-of-the-last-changes).
 
 `StreamWritesTest.anExhaustedReplicaSpendsNothingOnMoreThanItCanHold` only gained seeds. Three of twelve had shown an old bug: a new leader spent an exhausted follower's reserve.
+
+## A second reading of the last changes
+
+A model that wrote none of them compared old and new. Each tightened test passes on unchanged product code.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `CreditTest.belowSaturationNothingWaits` | **Weaker.** It excused any wait for a turn for 5 s, so a ration that began with no overload would have passed. Calls wait only in the first second, and only at 97% of capacity or more: none does at 95%. | The excuse is 1 s, in which 95% of capacity must be served. A second test makes the old demand, from the first call on, at 95%. At 99% the product no longer meets it. |
+| `NewcomersTest` | **Weaker** in one point. The old one held the limit of 4 s to within 100 ms, and the new one would have let clients be turned away seconds sooner. The rest demands more. | That bound is back, and later clients must still be served. |
+| `ClientTlsTest` | The case tested a line for a thread that is gone. `NewcomersTest` bounds the handshakes that are half done. | Unchanged. |
+| `AutoWideningTest` | As strict: every assertion stays. But all nodes report one load, so nothing showed that the leader's counts. | A case with an idle leader among saturated nodes. |
+| `PurgeAndMovesTest` | As strict. With `purged-move-arrives-late` planted again, all three seeds fail. | Unchanged. |
+| `BackPressureTest`, which nobody had changed | It no longer caught `credit-dies-with-leader`. The credit of 18 sends did leak, but the test ended before the route's next audit. | It runs one second more, and catches it. |

@@ -30,6 +30,9 @@ class AutoWideningTest {
   /** The sends a second that saturate a node. */
   private int capacity = HOT;
 
+  /** A node that has time to spare whatever the others do, or 0. */
+  private int idleNode;
+
   private Queue start(int nodes) {
     this.nodes = nodes;
     cluster = new TestCluster(91, nodes, 2 * nodes);
@@ -54,7 +57,8 @@ class AutoWideningTest {
   }
 
   private void reportLoad(double load) {
-    for (int id = 1; id <= nodes; id++) cluster.process(id).setLoad(Math.min(1, load));
+    for (int id = 1; id <= nodes; id++)
+      cluster.process(id).setLoad(id == idleNode ? 0 : Math.min(1, load));
   }
 
   private List<Object> send(Queue route, Call.Outgoing message) {
@@ -142,6 +146,14 @@ class AutoWideningTest {
   void aHighRateThatItsShardCarriesLeavesItNarrow() {
     capacity = 10 * HOT;
     assertThat(load(start(4), HOT, 45).parts()).hasSize(1);
+  }
+
+  @Test
+  void saturatedNodesThatDoNotLeadItLeaveItNarrow() {
+    var queue = start(4);
+    cluster.simulation.runFor(10_000);
+    idleNode = cluster.leader(TestCluster.shardOf(queue));
+    assertThat(load(queue, HOT, 45).parts()).hasSize(1);
   }
 
   @Test

@@ -72,6 +72,8 @@ class BackPressureTest {
 
     cluster.kill(leader);
     sends.forEach(cluster::finish);
+    // One call may go with no credit, so a leak shows only when the route audits, at its next tick.
+    cluster.simulation.runFor(1_000);
 
     assertThat(cluster.drain(GATEWAY, queue)).hasSize(1 + SENDS).doesNotHaveDuplicates();
     assertThat(cluster.node(GATEWAY).flow().waitingForCredit()).isZero();

@@ -20,12 +20,24 @@ class CreditTest {
   private final LoadModel model = new LoadModel();
 
   @Test
+  void withATwentiethToSpareNothingWaitsEvenAtTheStart() {
+    var busy = model.flow(1, Kind.SEND, CAPACITY * 95 / 100);
+    model.flow(2, Kind.PARKED, 900);
+
+    model.measure(25);
+
+    assertThat(model.waited()).isZero();
+    assertThat(busy.refused).isZero();
+  }
+
+  @Test
   void belowSaturationNothingWaits() {
     var busy = model.flow(1, Kind.SEND, CAPACITY * 99 / 100);
     model.flow(2, Kind.PARKED, 900);
-    // With 1% to spare, the calls that had to find the leader saturate it for seconds.
-    model.measure(5);
+    // With 1% to spare, the calls that had to find the leader saturate it at first.
+    model.measure(1);
     assertThat(busy.refused).isZero();
+    assertThat(busy.done()).isGreaterThan(CAPACITY * 95 / 100);
     long inLineAtFirst = model.millisInLine();
 
     model.measure(25);

@@ -103,11 +103,17 @@ class NewcomersTest {
     var late = dial(10);
     simulation.runFor(200);
     assertThat(served).containsAll(late);
-    assertThat(early).allMatch(Channel::isOpen);
 
-    simulation.runFor(Newcomers.MAX_WAIT_MILLIS);
+    simulation.runFor(Newcomers.MAX_WAIT_MILLIS - 2 * HandshakeLine.IN_ORDER_MILLIS - 300);
+    assertThat(early).allMatch(Channel::isOpen);
+    var last = dial(1_000);
+
+    simulation.runFor(200);
     assertThat(early).anyMatch(each -> !each.isOpen());
-    assertThat(early).filteredOn(Channel::isOpen).hasSize(served.size() - late.size());
+    assertThat(early).filteredOn(Channel::isOpen).isSubsetOf(served);
+
+    simulation.runFor(2_000);
+    assertThat(served).containsAll(last).allMatch(Channel::isOpen);
   }
 
   private void workInEveryTurn(long millis) {
