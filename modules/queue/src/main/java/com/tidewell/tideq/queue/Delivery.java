@@ -195,15 +195,16 @@ final class Delivery implements Encodable {
     if (--awaited > 0) return;
     boolean wanted = isStillWanted();
     for (var claim = first; claim != null; claim = claim.next) {
-      claim.included = wanted && claim.hasBody() && !isHeldBack(claim.record);
+      claim.included = wanted && claim.hasBody() && !isHeldBack(claim);
       if (wanted && !claim.included) setAside(claim.sequence());
     }
     var _ = dropThoseOutOfOrder();
     claimWhatFits();
   }
 
-  private boolean isHeldBack(MessageRecord record) {
-    return record.broughtBy() != null && shard().strandedLeases().holdsBack(view(), record);
+  private boolean isHeldBack(Candidate candidate) {
+    return candidate.record.broughtBy() != null
+        && shard().strandedLeases().holdsBack(view(), candidate.sequence(), candidate.record);
   }
 
   /** A cold body takes time to read, and much can change meanwhile. */

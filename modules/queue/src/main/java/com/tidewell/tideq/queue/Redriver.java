@@ -228,7 +228,7 @@ final class Redriver {
       }
       var envelope = Envelope.open(candidate.tag(), body);
       candidate.record.setBroughtBy(envelope.move());
-      isHeldBack = shard.strandedLeases().holdsBack(view, candidate.record);
+      isHeldBack = shard.strandedLeases().holdsBack(view, candidate.sequence(), candidate.record);
       if (isHeldBack) break;
       var target = target(job, envelope);
       if (target == null) {

@@ -81,7 +81,7 @@ final class Removal {
 
   private void remove(QueueView view, Stores.Entry entry, MessageRecord record, Envelope past) {
     record.setBroughtBy(past.move());
-    if (exchange.shard().strandedLeases().holdsBack(view, record)) {
+    if (exchange.shard().strandedLeases().holdsBack(view, entry.sequence(), record)) {
       exchange.retry();
       return;
     }

@@ -45,13 +45,14 @@ final class StrandedLeases {
   }
 
   /** Whether a candidate, whose body has been read, is about to get its lease back. */
-  boolean holdsBack(QueueView view, MessageRecord candidate) {
+  boolean holdsBack(QueueView view, long sequence, MessageRecord candidate) {
     var move = candidate.broughtBy();
     if (move == null || !candidate.isAbsent() || !serves()) return false;
     var note = StrandedLease.awaiting(stores, view.subject(), move);
     if (note == null) return false;
     note.lease().setBroughtBy(move);
-    carry(note, () -> {});
+    // The inbox may have forgotten the move before the note was made.
+    carryTo(sequence, note, () -> {});
     return true;
   }
 
@@ -138,12 +139,13 @@ final class StrandedLeases {
 
   /** One try, if the message has come. It may have been purged or deleted since. */
   private void carry(StrandedLease note, Runnable done) {
+    long to = note.move().arrivalIn(stores.stream(), note.subject());
+    if (to <= note.sequence()) done.run();
+    else carryTo(to, note, done);
+  }
+
+  private void carryTo(long to, StrandedLease note, Runnable done) {
     long subject = note.subject();
-    long to = note.move().arrivalIn(stores.stream(), subject);
-    if (to <= note.sequence()) {
-      done.run();
-      return;
-    }
     stores.state().beginTogether();
     if (to > stores.state().floor(Spaces.messages(subject)).key()
         && !stores.stream().isReleased(subject, to)
