@@ -56,6 +56,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   private static final Set<String> WITHOUT_SHARD =
       Set.of("ListQueues", "ListTopics", "ListSubscriptions", Identity.ACTION);
   private static final int NO_SHARD = -1;
+  private static final int MANY_SHARDS = -2;
 
   private final Context context;
   private final HttpCall http;
@@ -203,6 +204,10 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
    */
   public void writeLeaderHeaders(Encoder out) {
     if (calledShard == NO_SHARD) return;
+    if (calledShard == MANY_SHARDS) {
+      out.raw(LeaderHeaders.NO_ONE_LEADER);
+      return;
+    }
     var calls = context.backend().calls();
     var headers = context.workspace().leaderHeaders;
     int node = calls.forwardsToNode(calledShard);
@@ -570,8 +575,8 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     return null;
   }
 
-  void noteCall(int shard) {
-    calledShard = shard;
+  void noteCall(int width, int shard) {
+    calledShard = width == 1 ? shard : MANY_SHARDS;
   }
 
   /** Has a receive ended if its client goes, and one that waits also if its key stops working. */
@@ -592,7 +597,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     boolean waits = call instanceof Call.Receive poll && poll.waitMillis() > 0;
     var refusal = admitCall(queue.account(), call instanceof Call.Send, waits);
     if (refusal != null) return failedFuture(refusal);
-    noteCall(part.shard());
+    noteCall(queue.parts().size(), part.shard());
     var queues = context.backend().queues().signedBy(caller().keyId(), account);
     var reply =
         attempts.watch(queue, call, queues.call(queue, part, call, arrivedMillis(), pinnedBytes()));

@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** The headers that name each node's ID and endpoint, made once. It belongs to one loop. */
 final class LeaderHeaders {
+  /** Has a load balancer forget the leader of a queue that has been widened. */
+  static final Bytes NO_ONE_LEADER = nodeHeader(0);
+
   /** An operator names a node's endpoint freely, and this is what fits a header. */
   private static final int MAX_ENDPOINT_CHARS = 128;
 

@@ -128,7 +128,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
       stepFailed(refusal);
       return;
     }
-    request.noteCall(to.shard(part));
+    request.noteCall(to.width(), to.shard(part));
     request.attempts().writesTo(to.queue());
     var calls = request.context().backend().calls();
     ticket = calls.call(to.shard(part), to.subject(part), to.version(), this, this);
