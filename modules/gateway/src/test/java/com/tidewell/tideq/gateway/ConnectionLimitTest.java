@@ -74,6 +74,18 @@ class ConnectionLimitTest {
   }
 
   @Test
+  void connectionsInUseStayWhileOthersHaveLongBeenIdle() {
+    var inUse = many(4, () -> receive(FakeCatalog.TENANT));
+    many(MAX - 4, () -> receive(FakeCatalog.TENANT));
+    node.loop.runFor(2_000);
+    inUse.forEach(socket -> socket.write(node.request("ListQueues", "{}")));
+
+    many(4, () -> receive(FakeCatalog.TENANT));
+
+    assertThat(countOpen(inUse)).isEqualTo(4);
+  }
+
+  @Test
   void theLongCallsOfTheTenantWithMostConnectionsGiveWay() {
     node.shards.holding = true;
     var few = many(4, () -> receive(FakeCatalog.STRANGER));

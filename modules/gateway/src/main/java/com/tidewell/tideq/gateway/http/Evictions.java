@@ -65,16 +65,18 @@ final class Evictions {
     return found == null && few ? pickFrom(unsigned, nowMillis) : found;
   }
 
-  /** Of the long calls, that of the tenant with the most connections. */
+  /** Of the idle, one that has long been so, as its client is least likely to be using it just now. Of the long calls, that of the tenant with the most connections. */
   private static @Nullable Connection pickFrom(SequencedSet<Connection> line, long nowMillis) {
+    Connection idle = null;
     Connection best = null;
     for (int tries = Math.min(TRIES, line.size()); tries > 0; tries--) {
       var next = line.removeFirst();
       line.add(next);
-      if (next.isIdle()) return next;
+      if (next.isIdle() && next.isLingering(nowMillis)) return next;
+      if (next.isIdle() && idle == null) idle = next;
       if (next.isLingering(nowMillis)
           && (best == null || next.tenantsConnections() > best.tenantsConnections())) best = next;
     }
-    return best;
+    return idle != null ? idle : best;
   }
 }
