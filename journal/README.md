@@ -175,6 +175,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Rebuilding the data path](rebuilding-the-data-path.md)
 - [Timing faults](timing-faults.md)
 - [The peak on 27 nodes](the-peak-on-27-nodes.md)
+- [Where the other half goes, on 27 machines](where-the-other-half-goes.md)
 - [The load generator](load-generator.md)
 - [Tuning the peers](tuning-the-peers.md)
 - [The baseline](baseline.md)

@@ -524,3 +524,8 @@ A model that wrote none of them compared old and new. Each tightened test passes
 | `AutoWideningTest` | As strict: every assertion stays. But all nodes report one load, so nothing showed that the leader's counts. | A case with an idle leader among saturated nodes. |
 | `PurgeAndMovesTest` | As strict. With `purged-move-arrives-late` planted again, all three seeds fail. | Unchanged. |
 | `BackPressureTest`, which nobody had changed | It no longer caught `credit-dies-with-leader`. The credit of 18 sends did leak, but the test ended before the route's next audit. | It runs one second more, and catches it. |
+
+## Bursts that leave a queue narrow
+
+A saturated queue must now be served at its rate within 10 s, so it is widened after about 5 s and not 30. The bursts of `AutoWideningTest.burstsAndLoadsThatOneNodeCarriesLeaveItNarrow` went from 20 s to 4, and the first test's wait for a widening from 45 s to 9.
+That is a changed promise, and no mended test.

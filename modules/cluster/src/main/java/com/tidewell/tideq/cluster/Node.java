@@ -133,8 +133,7 @@ public final class Node {
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
     var control =
-        new Control(
-            home, peers.getFirst(), catalog, hosting, raft::isSlow, spec.cpuMillis(), storage);
+        new Control(home, peers.getFirst(), catalog, hosting, raft, spec.cpuMillis(), storage);
     home.execute(() -> {
       catalog.start(storage);
       hosting.start(storage);

@@ -79,7 +79,7 @@ class AutoWideningTest {
             .toList();
     var places = messages.stream().map(message -> send(narrow, message)).toList();
 
-    var wide = load(narrow, HOT, 45);
+    var wide = load(narrow, HOT, 9);
 
     assertThat(wide.parts()).hasSize(6).extracting(Part::shard).doesNotHaveDuplicates();
     assertThat(wide.settings()).isEqualTo(narrow.settings());
@@ -136,7 +136,7 @@ class AutoWideningTest {
   void burstsAndLoadsThatOneNodeCarriesLeaveItNarrow() {
     var queue = start(4);
     for (int burst = 0; burst < 3; burst++) {
-      assertThat(load(queue, HOT, 20).parts()).hasSize(1);
+      assertThat(load(queue, HOT, 4).parts()).hasSize(1);
       cluster.simulation.runFor(30_000);
     }
     assertThat(load(queue, HOT / 2, 45).parts()).hasSize(1);
@@ -160,6 +160,30 @@ class AutoWideningTest {
   void aLowRateThatIsAllItsShardCanServeWidensIt() {
     capacity = HOT / 2;
     assertThat(load(start(4), capacity, 45).parts()).hasSize(4);
+  }
+
+  @Test
+  void aQueueThatFillsTheLinksOfEachLeaderInTurnIsWidened() {
+    capacity = 10 * HOT;
+    var queue = start(6);
+
+    for (int second = 0; second < 15 && queue.parts().size() == 1; second++) {
+      int leader = cluster.leader(TestCluster.shardOf(queue));
+      for (int id = 1; id <= nodes; id++) cluster.network.delayBulkFrom(id, id == leader ? 100 : 0);
+      queue = load(queue, HOT, 1);
+    }
+
+    assertThat(queue.parts()).hasSize(6);
+  }
+
+  @Test
+  void aLeaderWithSlowLinksOfItsOwnLeavesItNarrow() {
+    capacity = 10 * HOT;
+    var queue = load(start(6), HOT, 5);
+
+    cluster.network.delayBulkFrom(cluster.leader(TestCluster.shardOf(queue)), 100);
+
+    assertThat(load(queue, HOT, 45).parts()).hasSize(1);
   }
 
   @Test

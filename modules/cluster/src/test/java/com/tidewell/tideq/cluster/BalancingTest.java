@@ -112,6 +112,36 @@ class BalancingTest {
   }
 
   @Test
+  void nodesWhoseLinksFillTakeFewerLeadsWithoutOverloadingTheRest() {
+    var cluster =
+        new TestCluster(
+            90,
+            36,
+            9,
+            IntStream.rangeClosed(1, 9).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
+    var queues = cluster.queueOnEachShard(1);
+    // The six stronger nodes cannot lead all 36 shards.
+    IntUnaryOperator capacity = id -> id % 3 == 0 ? 3 : 5;
+
+    int overloadedSeconds = 0;
+    for (int second = 0; second < 150; second++) {
+      var leads = HashMultiset.<Integer>create();
+      for (int shard = 0; shard < 36; shard++) leads.add(cluster.leader(shard));
+      var full =
+          cluster.running().stream()
+              .filter(id -> leads.count(id) > capacity.applyAsInt(id))
+              .toList();
+      for (int id : cluster.running())
+        cluster.network.delayBulkFrom(id, full.contains(id) ? 100 : 0);
+      if (second >= 90 && !full.isEmpty()) overloadedSeconds++;
+      load(cluster, queues, _ -> 11, 1);
+    }
+
+    assertThat(overloadedSeconds).isLessThan(15);
+    assertThat(cluster.running()).noneMatch(cluster::isSlow);
+  }
+
+  @Test
   void noReplicaIsTradedWhileANodeWarmsUp() {
     var cluster =
         new TestCluster(

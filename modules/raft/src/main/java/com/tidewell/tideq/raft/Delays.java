@@ -45,6 +45,11 @@ record Delays(
             || linkExceeds(link.lowMicros(), 3, other));
   }
 
+  /** The same, but for its links, which its own leads may have filled. */
+  boolean isFaultyBeside(Delays other) {
+    return withLink(RoundTrip.NONE).isFarAbove(other);
+  }
+
   /** Whether this node is often twice as slow as the other. */
   boolean isAbove(Delays other) {
     return loopExceeds(loopHighMicros, 2, other)
@@ -78,9 +83,13 @@ record Delays(
     return micros > factor * other.loopHighMicros + LOOP_MARGIN_MICROS;
   }
 
-  /** A record also waits for the end of its turn, which is not the disk's doing. */
+  /**
+   * A record also waits for the end of its turn, which is not the disk's doing. And a commit waits
+   * for a round trip anyway.
+   */
   private boolean diskExceeds(long micros, int factor, Delays other) {
-    return micros - 2 * loopHighMicros > factor * other.diskHighMicros + DISK_MARGIN_MICROS;
+    return micros - 2 * loopHighMicros
+        > factor * other.diskHighMicros + other.link.highMicros() + DISK_MARGIN_MICROS;
   }
 
   private static boolean linkExceeds(long micros, int factor, Delays other) {

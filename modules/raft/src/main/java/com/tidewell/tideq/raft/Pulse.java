@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.raft.LeadShare.Standing;
 import com.tidewell.tideq.storage.Storage;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,24 +23,15 @@ import org.slf4j.LoggerFactory;
  * Each echo carries its sender's {@link Delays}. An idle node sends nothing.
  *
  * <p>A commit needs the quicker of a group's other members, so this node's figure is the worst such
- * round trip of any group. One slow peer, or one slow zone, so never makes it look slow. The node
- * is <em>slow</em> from when it is far above most peers, until it has not been above them for a
- * probation. Silent peers count as no quicker, so trouble that half of them share marks nobody.
+ * round trip of any group. One slow peer, or one slow zone, so never makes it look slow. How it
+ * stands beside most peers decides its {@link LeadShare}. Silent peers count as no quicker, so
+ * trouble that half of them share marks nobody.
  */
 final class Pulse {
   private static final Logger LOG = LoggerFactory.getLogger(Pulse.class);
 
   /** A third of these must be long, which one stall of under a second does not cause. */
   private static final int SAMPLES = 30;
-
-  /**
-   * A node that only its leads make slow looks well without them, so each relapse costs it more.
-   */
-  private static final long LEAST_PROBATION_MILLIS = 2_000;
-
-  private static final long MOST_PROBATION_MILLIS = 300_000;
-  private static final int PROBATION_GROWTH = 8;
-  private static final long RELAPSE_MILLIS = 20_000;
 
   private static final long NONE_AWAITED = Long.MAX_VALUE;
   private static final long SILENT_MILLIS = 5_000;
@@ -49,6 +42,7 @@ final class Pulse {
     long heardMillis;
     long lastMillis;
     long lateMicros;
+    boolean isShort;
 
     /** When the oldest probe that is still out was sent. */
     long awaitedMillis = NONE_AWAITED;
@@ -71,12 +65,10 @@ final class Pulse {
   private final long periodMillis;
   private final Map<Integer, Peer> heard = new TreeMap<>();
   private final Map<Integer, RoundTrip> theirLinks = new ConcurrentHashMap<>();
+  private final LeadShare share = new LeadShare();
   private long syncedAddress;
   private long probedMillis;
-  private long probationMillis;
-  private long probationEndMillis = Long.MIN_VALUE;
   private volatile RoundTrip link = RoundTrip.NONE;
-  private volatile boolean slow;
 
   Pulse(Loop loop, Storage storage, RaftSettings settings) {
     this.loop = loop;
@@ -95,8 +87,8 @@ final class Pulse {
   }
 
   /** Safe for any thread, as are the two below. */
-  boolean isSlow() {
-    return slow;
+  LeadShare share() {
+    return share;
   }
 
   RoundTrip link() {
@@ -107,7 +99,7 @@ final class Pulse {
     return theirLinks.getOrDefault(node, RoundTrip.NONE);
   }
 
-  private static void echo(Peers peers, int node, long sentMillis, Ticker ticker) {
+  private void echo(Peers peers, int node, long sentMillis, Ticker ticker) {
     var own = ticker.nodeDelays();
     peers.send(
         node,
@@ -117,7 +109,8 @@ final class Pulse {
                 .fixed64(sentMillis)
                 .number(ticker.loopLateMicros())
                 .value(own)
-                .value(own.link()));
+                .value(own.link())
+                .bool(isShort()));
   }
 
   private void onEcho(int node, Decoder in) {
@@ -125,6 +118,7 @@ final class Pulse {
     long sentMillis = in.fixed64();
     peer.lateMicros = in.number();
     peer.delays = Delays.decode(in).withLink(RoundTrip.decode(in));
+    peer.isShort = in.bool();
     peer.heardMillis = loop.nowMillis();
     peer.lastMillis = peer.heardMillis - sentMillis;
     peer.awaitedMillis = sentMillis == probedMillis ? NONE_AWAITED : sentMillis + periodMillis;
@@ -134,7 +128,7 @@ final class Pulse {
   private void tick(Peers peers, Ticker ticker, Supplier<List<List<Integer>>> groups) {
     boolean probes = storage.syncedAddress() != syncedAddress && storage.version().isCurrent();
     syncedAddress = storage.syncedAddress();
-    if (!probes && heard.isEmpty() && !slow) return;
+    if (!probes && heard.isEmpty() && !isShort()) return;
     heard.values().removeIf(peer -> loop.nowMillis() - peer.heardMillis > SILENT_MILLIS);
     theirLinks.keySet().retainAll(heard.keySet());
     var partners = new TreeSet<Integer>();
@@ -147,6 +141,10 @@ final class Pulse {
     link = worst;
     if (probes) probe(peers, partners, ticker.loopLateMicros());
     judge(ticker.nodeDelays(), partners.size());
+  }
+
+  private boolean isShort() {
+    return share.percent() < 100;
   }
 
   private RoundTrip roundTripTo(int node) {
@@ -162,26 +160,25 @@ final class Pulse {
   }
 
   private void judge(Delays own, int partners) {
+    int before = share.percent();
+    boolean areShort =
+        heard.size() < partners || heard.values().stream().anyMatch(peer -> peer.isShort);
+    share.review(standing(own, partners), areShort, loop.nowMillis());
+    if (share.percent() < before)
+      LOG.warn(
+          "This node is far slower than its peers, and takes {}% of its share of leads: {}",
+          share.percent(), own);
+    else if (share.percent() > before)
+      LOG.info("This node takes {}% of its share of leads again: {}", share.percent(), own);
+  }
 
-    long quicker =
-        heard.values().stream()
-            .filter(peer -> slow ? own.isAbove(peer.delays) : own.isFarAbove(peer.delays))
-            .count();
-    long now = loop.nowMillis();
-    if (2 * quicker > partners) {
-      if (!slow) {
-        LOG.warn("This node is far slower than its peers: {}", own);
-        boolean relapse = now < probationEndMillis + RELAPSE_MILLIS;
-        probationMillis =
-            relapse
-                ? Math.min(PROBATION_GROWTH * probationMillis, MOST_PROBATION_MILLIS)
-                : LEAST_PROBATION_MILLIS;
-      }
-      slow = true;
-      probationEndMillis = now + probationMillis;
-    } else if (slow && now >= probationEndMillis) {
-      LOG.info("This node is no longer slow: {}", own);
-      slow = false;
-    }
+  private Standing standing(Delays own, int partners) {
+    if (holdsForMost(own::isFarAbove, partners))
+      return holdsForMost(own::isFaultyBeside, partners) ? Standing.FAULTY : Standing.FAR_SLOWER;
+    return holdsForMost(own::isAbove, partners) ? Standing.SLOWER : Standing.WELL;
+  }
+
+  private boolean holdsForMost(Predicate<Delays> test, int partners) {
+    return 2 * heard.values().stream().map(peer -> peer.delays).filter(test).count() > partners;
   }
 }

@@ -71,9 +71,22 @@ public final class RaftNode {
     pulse.start(peers, ticker(housekeepingLoop), groups);
   }
 
-  /** Whether this node has been far slower than most of its partners. Safe for any thread. */
+  /**
+   * How much of an even share of the leads it offers to take. Safe for any thread, as are the two
+   * below.
+   */
+  public int leadPercent() {
+    return pulse.share().percent();
+  }
+
+  /** Whether this node has been far slower than most of its partners, and is not yet well. */
+  public boolean isStrained() {
+    return pulse.share().isStrained();
+  }
+
+  /** Whether it is so slow that it should lead nothing, and be spared calls. */
   public boolean isSlow() {
-    return pulse.isSlow();
+    return leadPercent() == 0;
   }
 
   Pulse pulse() {

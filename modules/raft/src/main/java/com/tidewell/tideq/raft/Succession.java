@@ -76,16 +76,15 @@ public final class Succession {
     return reluctant ? Fitness.RELUCTANT : Fitness.FIT;
   }
 
-  /**
-   * Whether this replica leads, and its node is far slower than most of its peers, or than both
-   * here.
-   */
+  /** Whether this replica leads, and its node is ejected, or faulty beside both its peers here. */
   public boolean isSlow() {
     // Behind a full link one follower may never keep up.
     if (group.node.isSlow()) return core.leadership() != null;
     var own = ticker.nodeDelays();
-    return own.isFarAbove(Delays.NONE)
-        && core.log.membership().hasMajority(node -> keepsUp(node) && own.isFarAbove(delays(node)));
+    return own.isFaultyBeside(Delays.NONE)
+        && core.log
+            .membership()
+            .hasMajority(node -> keepsUp(node) && own.isFaultyBeside(delays(node)));
   }
 
   boolean isFarSlower(int node) {

@@ -24,10 +24,16 @@ public final class AutoWidener {
    */
   static final double SATURATED_LOAD = 0.8;
 
-  private static final long LASTING_MILLIS = 30_000;
+  /**
+   * A node that is to blame itself has passed the lead on by the second time that it is seen
+   * saturated.
+   */
+  private static final int SIGHTINGS = 3;
 
-  /** A shard has no reading for some seconds after its lead has moved. */
-  private static final long MOST_GAP_MILLIS = 12_000;
+  private static final long LEAST_GAP_MILLIS = 1_500;
+
+  /** It takes some seconds to saturate the next leader. */
+  private static final long MOST_GAP_MILLIS = 8_000;
 
   /**
    * Receives go to all parts alike, so the messages of a backlog would be overtaken by new ones,
@@ -35,7 +41,7 @@ public final class AutoWidener {
    */
   private static final long MOST_BACKLOG_SECONDS = 10;
 
-  private record Streak(long version, long sinceMillis, long seenMillis) {}
+  private record Streak(long version, int sightings, long seenMillis) {}
 
   private final Catalog catalog;
   private final BusyQueues busyQueues;
@@ -78,9 +84,11 @@ public final class AutoWidener {
 
   private boolean hasLasted(QueueName name, Queue queue, long now) {
     var earlier = streaks.get(name);
-    long since = earlier != null && earlier.version == queue.version() ? earlier.sinceMillis : now;
-    streaks.put(name, new Streak(queue.version(), since, now));
-    return now - since >= LASTING_MILLIS;
+    if (earlier != null && now - earlier.seenMillis < LEAST_GAP_MILLIS) return false;
+    int sightings =
+        earlier != null && earlier.version == queue.version() ? earlier.sightings + 1 : 1;
+    streaks.put(name, new Streak(queue.version(), sightings, now));
+    return sightings >= SIGHTINGS;
   }
 
   /**

@@ -16,6 +16,7 @@ import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.Terms;
 import com.tidewell.tideq.storage.Storage;
@@ -26,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -44,7 +44,7 @@ public final class Control {
   private final Exchange exchange;
   private final Catalog catalog;
   private final Hosting hosting;
-  private final BooleanSupplier isSlow;
+  private final RaftNode raft;
   private final Lookout lookout;
   private final Donors donors;
   private final LongSupplier cpuMillis;
@@ -58,7 +58,7 @@ public final class Control {
       Peers peers,
       Catalog catalog,
       Hosting hosting,
-      BooleanSupplier isSlow,
+      RaftNode raft,
       LongSupplier cpuMillis,
       Storage storage) {
     this.self = peers.self();
@@ -66,7 +66,7 @@ public final class Control {
     this.exchange = new Exchange(home, peers, Ports.CONTROL, catalog.topology());
     this.catalog = catalog;
     this.hosting = hosting;
-    this.isSlow = isSlow;
+    this.raft = raft;
     this.cpuMillis = cpuMillis;
     this.storage = storage;
     run = home.wallMillis();
@@ -173,9 +173,11 @@ public final class Control {
 
   SortedMap<String, Long> vitals() {
     var all = new TreeMap<>(vitals.get());
-    if (home.load() >= AutoWidener.SATURATED_LOAD) all.put(Report.SATURATED, 1L);
+    if (home.load() >= AutoWidener.SATURATED_LOAD || raft.isStrained())
+      all.put(Report.SATURATED, 1L);
     if (orphans > 0) all.put(Orphans.VITAL, (long) orphans);
     if (isSlow()) all.put(NodeStatus.SLOW, 1L);
+    if (raft.leadPercent() < 100) all.put(Report.LEAD_PERCENT, (long) raft.leadPercent());
     if (hosting.declinesLeads()) all.put(Report.DECLINES_LEADS, 1L);
     all.put(NodeStatus.VERSION, (long) storage.version().active());
     all.put(NodeStatus.BUILD_VERSION, (long) ClusterVersion.CURRENT);
@@ -198,7 +200,7 @@ public final class Control {
   }
 
   boolean isSlow() {
-    return isSlow.getAsBoolean();
+    return raft.isSlow();
   }
 
   boolean isReady() {

@@ -17,6 +17,9 @@ final class Gauge {
 
   private static final int LEAST_BAND = 5;
 
+  /** A node whose leads are off by half a shard each is soon overloaded. */
+  private static final int LARGE_DIFFERENCE = 50;
+
   /** In samples, as are {@code streak} and {@code unchanged}. */
   private int patience = LEAST_PATIENCE;
 
@@ -31,6 +34,9 @@ final class Gauge {
   /** Without the streak's first sample, which may span the change. */
   private long sum;
 
+  /** The streak's samples, of which those that differ by much count as several. */
+  private int evidence;
+
   /** What the value should be after this sample. */
   int next(int value, int sample) {
     int band = Math.max(LEAST_BAND, value * BAND_PERCENT / 100);
@@ -39,11 +45,14 @@ final class Gauge {
       side = sampleSide;
       streak = 1;
       sum = 0;
+      evidence = 0;
     } else {
       streak++;
       sum += sample;
     }
-    if (streak >= patience) return follow();
+    if (sampleSide != 0)
+      evidence += 1 + Math.abs(sample - value) / Math.max(2 * band, LARGE_DIFFERENCE);
+    if (streak >= LEAST_PATIENCE && evidence >= patience) return follow();
 
     if (++unchanged >= FORGIVE_AFTER * patience) {
       patience = Math.max(LEAST_PATIENCE, patience / 2);

@@ -50,6 +50,9 @@ public final class Steward {
 
   private static final long MOST_REST_MILLIS = 3_600_000;
 
+  /** A trade is more work for nodes that have too much. */
+  private static final long REST_AFTER_STRAIN_MILLIS = 60_000;
+
   /** Stand-ins outlast a change of the catalog's leader. */
   private static final int STAND_IN_SURVEYS = 6;
 
@@ -129,13 +132,16 @@ public final class Steward {
     if (findings == null || !trading || moving().isEmpty()) {
       stillMillis = now;
     } else {
-      exchangeDueMillis = now + Math.min(MOST_REST_MILLIS, REST_PER_TRADE * (now - stillMillis));
+      long restMillis = Math.min(MOST_REST_MILLIS, REST_PER_TRADE * (now - stillMillis));
+      exchangeDueMillis = Math.max(exchangeDueMillis, now + restMillis);
     }
   }
 
   private void review(Job<Boolean> round, Survey survey) {
     long now = home.nowMillis();
     var leaderless = findings == null ? Set.<Integer>of() : findings.health().leaderless();
+    if (findings != null && hasBackedOff(findings.survey(), survey))
+      exchangeDueMillis = Math.max(exchangeDueMillis, now + REST_AFTER_STRAIN_MILLIS);
     findings = new Findings(watch.assess(survey, topology, now), survey);
     long restMillis =
         Math.max(LEAST_SURVEY_MILLIS, SURVEY_MILLIS_PER_NODE * topology.members().size());
@@ -156,6 +162,12 @@ public final class Steward {
     }
   }
 
+  private static boolean hasBackedOff(Survey earlier, Survey later) {
+    var before = earlier.leadPercents();
+    return later.leadPercents().entrySet().stream()
+        .anyMatch(node -> node.getValue() < before.getOrDefault(node.getKey(), 100));
+  }
+
   private void nameStandIns(Job<?> round, Survey survey, long forMillis) {
     if (!scales.isBusy() || !control.version().isCurrent()) return;
     var active =
@@ -169,7 +181,7 @@ public final class Steward {
     var loads = new Loads(catalog.tables().weights.sorted(), Map.of(), Map.of(), false);
     var byNode = TreeBasedTable.<Integer, Integer, Integer>create();
     standIns
-        .plan(placements, loads, isFit, survey::leaderOf)
+        .plan(placements, loads, isFit, survey.leadPercents(), survey::leaderOf)
         .forEach((shard, standIn) -> {
           for (int node : topology.placement(shard).replicas()) byNode.put(node, shard, standIn);
         });

@@ -204,18 +204,26 @@ final class Survey {
         && !leader.status().hasMajority(voter -> left.contains(voter) && !isFull(voter));
   }
 
+  /** Of the nodes that take less than an even share of the leads. */
+  Map<Integer, Integer> leadPercents() {
+    var percents = new HashMap<Integer, Integer>();
+    byNode.forEach((node, report) -> {
+      var percent = report.vitals().get(Report.LEAD_PERCENT);
+      if (percent != null) percents.put(node, percent.intValue());
+    });
+    return percents;
+  }
+
+  /** Whether a node is saturated that has just served the shard. It may have passed the lead on. */
   boolean isSaturated(int shard) {
-    return leaderReports(shard, Report.SATURATED);
+    return usage().stream()
+        .anyMatch(each ->
+            each.shard() == shard && each.sends().all() > 0 && says(each.node(), Report.SATURATED));
   }
 
   private boolean isRecovering(int shard) {
-    return leaderReports(shard, Report.recovering(shard));
-  }
-
-  private boolean leaderReports(int shard, String vital) {
     var leader = leader(Groups.state(shard));
-    var report = leader == null ? null : byNode.get(leader.node());
-    return report != null && report.vitals().containsKey(vital);
+    return leader != null && says(leader.node(), Report.recovering(shard));
   }
 
   private boolean isFull(int node) {

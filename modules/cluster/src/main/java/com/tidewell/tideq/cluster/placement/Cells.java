@@ -14,7 +14,9 @@ public record Cells(Map<Integer, Integer> byNode) {
   /** The size that makes the whole cluster one cell. */
   public static final int UNBOUNDED = 0;
 
-  public static final int DEFAULT_SIZE = 9;
+  /** A lead cannot leave its cell, so in smaller ones a few busy queues overload a whole cell. */
+  public static final int DEFAULT_SIZE = 27;
+
   public static final Cells UNDIVIDED = new Cells(Map.of());
 
   boolean areSeveral() {

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.cluster.placement;
 
 import com.google.common.collect.HashMultiset;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -11,8 +13,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Who should lead in place of the preferred nodes, while some are unfit to. Elections scatter such
- * a node's leads by number, which can give one survivor far more traffic than it has room for.
+ * Who should lead in place of the preferred nodes, while some are unfit to, or take less than their
+ * share. Elections scatter such a node's leads by number, which can give one survivor far more
+ * traffic than it has room for.
  *
  * <p>They are not stored, so the placements stay balanced for the whole cluster, and hold again as
  * soon as it is whole.
@@ -21,22 +24,26 @@ public final class StandIns {
   /** The shards whose preferred node is unfit. */
   private Set<Integer> vacant = Set.of();
 
-  private NavigableMap<Integer, Integer> byShard = new TreeMap<>();
+  /** Every shard's leader by the last plan, so that a new preferred node does not upset it. */
+  private Map<Integer, Integer> planned = new HashMap<>();
 
   /**
    * Returns them by shard. It goes on from its last plan, and so comes to rest.
    *
    * @param isFit by shard and node
+   * @param percents of an even share, for the nodes that take less
    * @param leaderOf gives a shard's present leader, or 0
    */
   public NavigableMap<Integer, Integer> plan(
       NavigableMap<Integer, Placement> placements,
       Loads loads,
       BiPredicate<Integer, Integer> isFit,
+      Map<Integer, Integer> percents,
       IntUnaryOperator leaderOf) {
-    var earlier = byShard;
+    var earlier = planned;
     var wereVacant = vacant;
-    byShard = new TreeMap<>();
+    var byShard = new TreeMap<Integer, Integer>();
+    planned = new HashMap<>();
     vacant = new HashSet<>();
 
     var movable = new TreeMap<Integer, Placement>();
@@ -60,11 +67,15 @@ public final class StandIns {
           movable.put(shard, Placement.settled(fit, first));
           traffic.add(first, loads.weight(shard).traffic());
         });
-    if (vacant.isEmpty()) return byShard;
+    if (vacant.isEmpty() && percents.isEmpty()) return byShard;
+    // What a node does not take counts as traffic that it has already.
+    int even = traffic.size() / Math.max(1, nodes.size());
+    nodes.forEach(node -> traffic.add(node, even * (100 - percents.getOrDefault(node, 100)) / 100));
 
     new LeadBalancer(movable, traffic, loads, nodes::contains).balance(nodes);
     placements.forEach((shard, placement) -> {
       int node = movable.getOrDefault(shard, placement).preferred();
+      planned.put(shard, node);
       if (node != placement.preferred()) byShard.put(shard, node);
     });
     return byShard;

@@ -9,5 +9,5 @@ package com.tidewell.tideq.cluster.placement;
  */
 public record Weighing(
     long sampleMillis, long busyWorkPerSecond, long idleWorkPerSecond, long emptyBytes) {
-  public static final Weighing DEFAULT = new Weighing(4_000, 500, 20, 1L << 30);
+  public static final Weighing DEFAULT = new Weighing(2_000, 500, 20, 1L << 30);
 }

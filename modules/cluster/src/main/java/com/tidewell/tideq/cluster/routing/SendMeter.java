@@ -9,7 +9,10 @@ import com.tidewell.tideq.base.Encoder;
  * window elects that subject by majority vote, and the next counts it.
  */
 public final class SendMeter {
-  private static final long WINDOW_MILLIS = 2_000;
+  private static final long WINDOW_MILLIS = 1_000;
+
+  /** So that a survey still finds what a leader served just before it gave way. */
+  private static final long KEPT_MILLIS = 3_500;
 
   /** Sends a second. The subject is the busiest only if it has over half of them. */
   public record Reading(long all, long subject, long ofSubject) implements Encodable {
@@ -37,7 +40,7 @@ public final class SendMeter {
   /** Safe for any thread. */
   public Reading read(long nowMillis) {
     var window = last;
-    return nowMillis - window.endMillis > 2 * WINDOW_MILLIS ? Reading.IDLE : window.reading;
+    return nowMillis - window.endMillis > KEPT_MILLIS ? Reading.IDLE : window.reading;
   }
 
   void count(long subject, int messages, long nowMillis) {

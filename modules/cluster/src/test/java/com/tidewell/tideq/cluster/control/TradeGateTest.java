@@ -76,7 +76,7 @@ class TradeGateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {Cells.UNBOUNDED, Cells.DEFAULT_SIZE})
+  @ValueSource(ints = {Cells.UNBOUNDED, 9, Cells.DEFAULT_SIZE})
   void noisySamplesOfSteadyTrafficMoveNoReplicaOnceItIsBalanced(int cellSize) {
     assertThat(LongStream.range(0, 4).map(seed -> lateMoves(seed, cellSize, 0.08, false)).sum())
         .isPositive();

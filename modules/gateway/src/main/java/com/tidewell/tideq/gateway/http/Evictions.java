@@ -65,7 +65,10 @@ final class Evictions {
     return found == null && few ? pickFrom(unsigned, nowMillis) : found;
   }
 
-  /** Of the idle, one that has long been so, as its client is least likely to be using it just now. Of the long calls, that of the tenant with the most connections. */
+  /**
+   * Of the idle, one that has long been so, as its client is least likely to be using it just now.
+   * Of the long calls, that of the tenant with the most connections.
+   */
   private static @Nullable Connection pickFrom(SequencedSet<Connection> line, long nowMillis) {
     Connection idle = null;
     Connection best = null;

@@ -209,7 +209,7 @@ class InitCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 9", "'cellSize: 3', 3", "'cellSize: 0', 0"})
+  @CsvSource({"'', 27", "'cellSize: 3', 3", "'cellSize: 0', 0"})
   void aNewClusterHasCellsUnlessItIsToldOtherwise(String line, int size) throws IOException {
     assertThat(init(line + "\n" + HOSTS)).isZero();
     assertThat(NodeConfig.read(dir.resolve("out/node1")).cellSize()).isEqualTo(size);
@@ -220,7 +220,7 @@ class InitCommandTest {
     assertThat(init(HOSTS)).isZero();
     for (var name : List.of("out/founding.yaml", "out/node1/node.yaml")) {
       var file = dir.resolve(name);
-      Files.writeString(file, Files.readString(file).replace("cellSize: 9", ""));
+      Files.writeString(file, Files.readString(file).replace("cellSize: 27", ""));
     }
 
     assertThat(NodeConfig.read(dir.resolve("out/node1")).cellSize()).isZero();
