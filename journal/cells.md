@@ -1,6 +1,6 @@
 # Cells
 
-**Decision.** A new cluster keeps its replica sets within cells of nine nodes. The catalog records each node's cell, and the cells are formed anew only when the nodes change. Even numbers of replicas
+**Decision.** A new cluster keeps its replica sets within cells. They had nine nodes, and [now have 27](where-the-other-half-goes.md#a-lead-could-not-leave-its-cell). The catalog records each node's cell, and the cells are formed anew only when the nodes change. Even numbers of replicas
 come before whole cells. A cluster created without `cellSize` keeps its placement and has no cells.
 
 ## The problem

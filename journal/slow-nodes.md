@@ -30,7 +30,7 @@ One shard still stayed for 12 s: resigning needed both followers to keep up, and
 ## Flapping
 
 A node that only its leads make slow looks well without them, and only a try can tell. Each shard had its own back-off, so tries kept coming.
-The node now has one probation: 2 s, and then 16, 128 and 300 for each relapse within 20 s. So it is tried twice in the first minute. It leads all or nothing; a share by its speed was not built.
+The node now has one probation: 2 s, and then 16, 128 and 300 for each relapse within 20 s. So it is tried twice in the first minute. It led all or nothing, which [cascaded on 27 machines](where-the-other-half-goes.md#slow-nodes-made-slow-nodes), and now takes a share.
 
 ## Telling balancers
 

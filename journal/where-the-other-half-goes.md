@@ -14,3 +14,73 @@ The first run answered those, and left these for a second:
 
 5. Do shares of leads, in place of all or nothing, end the cascade of slow nodes? The simulator's links have no capacity, and loopback has no tunnel to fill.
 6. What do longer turns, routed wide queues and another congestion control each gain, where packets are what is short?
+
+## The machines' part
+
+39 four-core generators, TLS, and closed loops of 32,000 messages. Each figure is one run, on machines whose hosts stole from nothing to four of their eight cores.
+
+| | Messages a second | Against the row above |
+|---|--:|--:|
+| The bare network (`benchmarks/hosts/bare.c`), each generator calling three nodes | 618,000 | |
+| The same, each calling all 27 | 462,000 | 75% |
+| Nine triples, routed, on `89c4c314` | 364,000 | |
+| One cluster, routed | 220,000 | 60% |
+
+So calling many machines costs a quarter by itself here: the tunnel runs on one thread, and merges only packets for the same machine. If that quarter carries over, one cluster can reach about 272,000 on them, and the rest was ours.
+At both ceilings the tunnel's thread was the fullest on every machine: 82% in the median triple, and 77% with the worst at 96% in the cluster. No loop of a node passed 60%.
+
+## What was ours
+
+### Slow nodes made slow nodes
+
+With the three busiest queues widened by hand, that build did not hold 150,000 at all: the p99 was 1 to 7 s with no fault made, which is worse than 0.2.0.
+A node whose leads filled its link looked [slow](slow-nodes.md), and dropped them all. That filled its peers' links. Each relapse kept a node out eight times as long, and after a minute 14 of 27 declined leads.
+The nine-node benchmark could not show it, since only one of its links is ever narrow.
+
+| Option | Verdict |
+|---|---|
+| A limit on how many nodes may be out | Reasoned only. The one that is refused stays overloaded. |
+| Drop one lead at a time, locally | Reasoned only. The round trips take 2 s to show relief, by which time all four have gone. Nor does a node know which peer has room. |
+| Leave it all to the catalog's leader | Reasoned only. A faulty node must give way within 2 s, and also when the catalog has no leader. |
+| **The node states a share, and stand-ins are planned by it. Only a lone outlier, or one whose processor or disk is at fault, drops everything.** | Chosen. In the next runs no more than four nodes were out at once. |
+
+The planner needed no new rule: what a node does not take counts as traffic that it has already. So when all are short, all are equal again.
+
+### A lead could not leave its cell
+
+With shares alone, 150,000 still fell behind. One cell of nine led 34,000 a second, and another 65,000 with two starved machines in it. Only trades could mend that, and they made it worse:
+32 moves in ten seconds took the p99 from 58 to 713 ms, as their snapshots filled the links. Trades now rest for a minute after any node has cut its share.
+
+| Cell | Leaders' traffic at 150,000, but for starved nodes and wide parts |
+|---|---|
+| 9 | 3,300 to 13,100 |
+| **27** | 5,000 to 7,400, of which the largest is one shard |
+
+The second row also has weights that follow a change in 8 s and not 16, and turns of 1.5 ms. The price is that twice as many pairs of nodes share a shard.
+A lattice would give each node six partners and still connect all. It was not built, since the first placement is part of the stored format, and so needs a new setting.
+
+### The busiest queue was never widened
+
+Widening waited for a loop at 80% for 30 s. But the queue filled its leader's link first, so it went from one replica to the next for two minutes, with sends of 13 s. A strained link now counts too, and three sightings suffice.
+It was then widened 6 and 9 s after its cold start.
+
+### A slow network made the node spend more
+
+Turns followed the latency that was left of 10 ms. Here none ever is, so nodes took their shortest turns on all six threads. Forced settings, 12 s each on one cluster:
+
+| Turn, and how full threads may be | Routed: thousands a second | µs a message | Any node called | µs a message |
+|---|--:|--:|--:|--:|
+| 0.3 ms, 60% (as it was) | 223 | 271 | 152 | 329 |
+| 1.5 ms, 60% | 225, 243 | 238, 231 | | |
+| 3 ms, 60% | 232 | 219 | | |
+| 1.5 ms, 85% | 261 | 212 | 172 | 267 |
+| 3 ms, 85% | | | 176 | 236 |
+| The same, with calls' frames held up to 12 ms | | | 176 | 230 |
+
+At 5 ms the ration of calls, which steered for that very length, cut itself to nothing.
+
+## What gained nothing
+
+- **Routing a wide queue to its parts' leaders** (`d262e078`), so that its forwarded calls would share a few full links. The queue fell behind at 13,000 a second. Spread over all nodes again, it worked off 190,000 messages in 12 s.
+  Four nodes then take all its connections, just as they also take its parts.
+- **Another congestion control.** We suspected BBR's small windows, since a link's round trip leapt from 10 to 200 ms. Its windows were over 1 MB, with hardly anything unsent, so the queue is in the tunnel. It was not tried.
