@@ -29,7 +29,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [The cluster's tidying after a widening stopped a queue with one shard down](bug-tidying-stopped-a-wide-queue.md)
 - [Calls that reach no shard were not slowed](bug-unrouted-calls-took-no-turns.md)
 - [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
-- [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
@@ -54,6 +53,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
 - [A lost move from before the upgrade brought back a recent purge, or gave a FIFO group two workers](bug-former-moves-were-lost.md#a-recent-purge-returned)
 - [After `accept-loss`, a message that had moved twice was in two queues](bug-lost-arrival-lost-its-lease.md#a-message-that-had-moved-twice)
 - [Two lost moves through a deleted queue, or a loss on both sides of a move, cost a lease or the message](bug-lost-arrival-lost-its-lease.md#a-deleted-queue-and-a-loss-on-both-sides)

@@ -10,7 +10,6 @@ import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -109,7 +108,6 @@ class SlowShardTest {
   }
 
   @Test
-  @KnownBug("A quiet node takes a wide queue's part for down after it is back")
   void aShardThatIsBackIsNotDownForANodeThatHasNotCalledItSince() {
     var cluster = new TestCluster(3, 4, 1);
     var queue = cluster.create(4, "jobs");

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.routing;
 import static com.tidewell.tideq.cluster.routing.LeaderSearch.QUIET_MILLIS;
 import static com.tidewell.tideq.cluster.rpc.Lobby.STALL_MILLIS;
 
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.ReplyKind;
@@ -93,6 +94,9 @@ final class Route {
   private long stalledMillis = LeaderCache.NEVER;
   private long stallBeganMillis = LeaderCache.NEVER;
 
+  /** That of the last call to a queue that ended during a stall, or 0. */
+  private long stalledSubject;
+
   private boolean awaitsLink;
   private boolean isBackingOff;
 
@@ -146,6 +150,11 @@ final class Route {
 
   boolean hasStalled() {
     return stalledMillis > servedMillis;
+  }
+
+  /** One that can be asked whether the stall is over. Null if it is known to be. */
+  @Nullable Part stalledPart() {
+    return hasStalled() && stalledSubject != 0 ? new Part(shard, stalledSubject) : null;
   }
 
   /** For how long its latest stall was seen to last. */
@@ -541,6 +550,7 @@ final class Route {
   }
 
   private void release(PendingCall call) {
+    if (hasStalled() && call.subject != 0) stalledSubject = call.subject;
     call.isHeld = false;
     size--;
     call.dropBytes(transport.arrays());

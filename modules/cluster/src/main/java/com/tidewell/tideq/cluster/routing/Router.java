@@ -182,9 +182,12 @@ public final class Router implements Calls {
   public boolean isSilent(Part part) {
     var route = route(part.shard());
     boolean isSilent = route.isSilent();
-    if (isSilent && !route.awaitsAnAnswer())
-      call(part, Engine.ANY_VERSION, new Call.Count(), Job.PATIENCE_MILLIS, _ -> {});
+    if (isSilent && !route.awaitsAnAnswer()) awaitReturn(part);
     return isSilent;
+  }
+
+  private void awaitReturn(Part part) {
+    call(part, Engine.ANY_VERSION, new Call.Count(), Job.PATIENCE_MILLIS, _ -> {});
   }
 
   @Override
@@ -305,6 +308,9 @@ public final class Router implements Calls {
     for (var route : due) {
       route.ticking = route.tick(now);
       if (route.ticking) ticking.add(route);
+      // Only an answer ends a stall, so one is awaited even if no client calls.
+      var stalled = route.awaitsAnAnswer() ? null : route.stalledPart();
+      if (stalled != null) awaitReturn(stalled);
       isShort |= route.isShortOfCredit(now);
       if (route.unansweredMillis(now) > WARN_MILLIS) warn(route, now);
     }
