@@ -512,6 +512,11 @@ A second reader, a model, found it as strict: the new wait shows that the thread
 
 `StreamWritesTest.anExhaustedReplicaSpendsNothingOnMoreThanItCanHold` only gained seeds. Three of twelve had shown an old bug: a new leader spent an exhausted follower's reserve.
 
+## Handshakes in spare time
+
+The share for handshakes moved from `Newcomers` to the thread, and its size changed on purpose. So the two tests of that share are now cases of `BackgroundTest`.
+The test of a long line keeps every assertion, with turns that give it the old rate. Another host must now be among the first 8 served, where it was the first 19.
+
 ## A second reading of the last changes
 
 A model that wrote none of them compared old and new. Each tightened test passes on unchanged product code.

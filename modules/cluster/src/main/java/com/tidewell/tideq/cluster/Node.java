@@ -226,11 +226,6 @@ public final class Node {
     control.shareVitals(source);
   }
 
-  /** See {@link FlowControl#isOverloaded}. Safe for any thread. */
-  public boolean isOverloaded() {
-    return flow.isOverloaded(backend(0).loop().nowMillis());
-  }
-
   /** As its copy of the catalog has them, once that is loaded. */
   public int memberCount() {
     return catalog.topology().members().size();

@@ -215,7 +215,7 @@ public final class NodeServer implements AutoCloseable {
         address,
         loopGroup,
         new ConnectionLimit(files.forClientPort()),
-        tls.securing(this::serveClient, loops, node::isOverloaded));
+        tls.securing(this::serveClient, loops));
   }
 
   /** Ends the node as a crash would, and frees its threads, files and memory. */

@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's certificates, and which of its ports use them. */
@@ -58,11 +57,11 @@ public final class NodeTls {
 
   /** Puts TLS in front of that server of clients, if their port uses it. */
   Acceptor.Server securing(
-      Acceptor.Server server, List<? extends Loop> loops, BooleanSupplier overloaded) {
+      Acceptor.Server server, List<? extends Loop> loops) {
     var tls = clients;
     if (tls == null) return server;
     var newcomers =
-        loops.stream().map(loop -> new Newcomers(loop, System::nanoTime, overloaded)).toList();
+        loops.stream().map(Newcomers::new).toList();
     return (channel, lane) ->
         newcomers
             .get(lane)

@@ -1,35 +1,76 @@
 package com.tidewell.tideq.transport;
 
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Function;
+
 /**
- * How much of a thread's time goes to background tasks. They fill a short turn up to a millisecond,
- * so they get nearly all of an idle thread and delay no call by more. A thread that is busy has
- * longer turns, and then they get a fifth of it.
+ * One kind of a thread's background tasks, and its share of the time. The tasks fill a short turn
+ * up to a set length, so they get nearly all of an idle thread and delay no call by more. A thread
+ * that is busy has longer turns or leaves work over, and then they get a fixed part of it.
  */
-public final class Background {
-  private static final long SHORT_TURN_NANOS = 1_000_000;
-  private static final int FOREGROUND_PER_BACKGROUND = 4;
+final class Background {
+  private final List<MovableLoop> loops;
+  private final Function<MovableLoop, Queue<Runnable>> tasksOf;
+  private final long filledNanos;
+  private final int foregroundPerBackground;
+  private int turn;
 
   /** Below zero after a task that ran over, which later turns make up for. */
   private long creditNanos;
 
+  private Background(
+      List<MovableLoop> loops,
+      Function<MovableLoop, Queue<Runnable>> tasksOf,
+      long filledNanos,
+      int foregroundPerBackground) {
+    this.loops = loops;
+    this.tasksOf = tasksOf;
+    this.filledNanos = filledNanos;
+    this.foregroundPerBackground = foregroundPerBackground;
+  }
+
+  /** Catch-up and cleanup last for minutes, and must keep pace with any load. */
+  static Background chores(List<MovableLoop> loops) {
+    return new Background(loops, loop -> loop.backgroundTasks, 1_000_000, 4);
+  }
+
+  /**
+   * Clients wait for their handshakes. But each call that those hold up brings a further one, which
+   * costs more than the call: journal/handshakes.md.
+   */
+  static Background spareTime(List<MovableLoop> loops) {
+    return new Background(loops, loop -> loop.spareTimeTasks, 3_000_000, 16);
+  }
+
   /** Takes the time that a turn has spent on all else. What earlier turns left unused is gone. */
-  public void earn(long foregroundNanos) {
+  void earn(long spentNanos, boolean hasWorkLeftOver) {
+    long spareNanos = hasWorkLeftOver ? 0 : filledNanos - spentNanos;
     creditNanos =
-        Math.min(creditNanos, 0)
-            + Math.max(
-                SHORT_TURN_NANOS - foregroundNanos, foregroundNanos / FOREGROUND_PER_BACKGROUND);
+        Math.min(creditNanos, 0) + Math.max(spareNanos, spentNanos / foregroundPerBackground);
   }
 
-  /** As {@link #earn}, but no more than one part in that many, however short the turn. */
-  public void earnPart(long foregroundNanos, int divisor) {
-    creditNanos = Math.min(creditNanos, 0) + foregroundNanos / divisor;
-  }
-
-  public boolean hasCredit() {
+  boolean hasCredit() {
     return creditNanos > 0;
   }
 
-  public void spend(long nanos) {
+  void spend(long nanos) {
     creditNanos -= nanos;
+  }
+
+  boolean hasTasks() {
+    for (int i = 0; i < loops.size(); i++) {
+      if (!tasksOf.apply(loops.get(i)).isEmpty()) return true;
+    }
+    return false;
+  }
+
+  /** There must be one. The loops take turns. */
+  Runnable nextTask() {
+    while (true) {
+      turn = (turn + 1) % loops.size();
+      var task = tasksOf.apply(loops.get(turn)).poll();
+      if (task != null) return task;
+    }
   }
 }

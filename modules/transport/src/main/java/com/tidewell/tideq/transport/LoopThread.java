@@ -42,8 +42,9 @@ final class LoopThread implements Executor {
   private final ManualIoEventLoop events;
   private final Linger linger;
   private final StepClock clock = new StepClock();
-  private final Background background = new Background();
   private final List<MovableLoop> loops = new ArrayList<>();
+  private final Background chores = Background.chores(loops);
+  private final Background spareTime = Background.spareTime(loops);
   private final TaskQueue tasks = new TaskQueue();
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> output = new ArrayDeque<>();
@@ -51,7 +52,7 @@ final class LoopThread implements Executor {
   private final ClientWrites clientWrites = new ClientWrites();
   private @Nullable ClientCipher cipher;
   private @Nullable TimedIoHandler io;
-  private int backgroundTurn;
+  private boolean hasWorkLeftOver;
   private volatile long busyNanos;
   private volatile long backgroundNanos;
 
@@ -150,6 +151,11 @@ final class LoopThread implements Executor {
     output.add(task);
   }
 
+  /** Then this turn has no time to spare, however short it is. */
+  void noteWorkLeftOver() {
+    hasWorkLeftOver = true;
+  }
+
   void takeOn(MovableLoop loop) {
     loops.add(loop);
   }
@@ -225,6 +231,7 @@ final class LoopThread implements Executor {
   /** Returns whether it came to an end of its tasks. */
   private boolean work(long startNanos) {
     long deadlineNanos = System.nanoTime() + TASK_SLICE_NANOS;
+    hasWorkLeftOver = false;
     for (int round = 0; round < ROUNDS_PER_TURN; round++) {
       runTasks(deadlineNanos);
       if (round == 0) {
@@ -252,16 +259,19 @@ final class LoopThread implements Executor {
     clientReads.serve(nowNanos + Math.max(CLIENT_RATION_NANOS, nowNanos - turnStartNanos), clock);
   }
 
-  /** Returns whether it came to an end of them. The loops take turns. */
+  /** Returns whether it came to an end of them. */
   private boolean workInBackground(long turnStartNanos) {
+    giveShare(chores, turnStartNanos);
+    giveShare(spareTime, turnStartNanos);
+    return !hasBackgroundWork() && !hasWork();
+  }
+
+  private void giveShare(Background background, long turnStartNanos) {
     long sinceNanos = System.nanoTime();
-    background.earn(sinceNanos - turnStartNanos);
-    while (background.hasCredit() && hasBackgroundWork()) {
-      backgroundTurn = (backgroundTurn + 1) % loops.size();
-      var task = loops.get(backgroundTurn).backgroundTasks.poll();
-      if (task == null) continue;
+    background.earn(sinceNanos - turnStartNanos, hasWorkLeftOver);
+    while (background.hasCredit() && background.hasTasks()) {
       clock.nextStep();
-      task.run();
+      background.nextTask().run();
       // To encrypt and send what it wrote is part of its cost.
       sendOutput();
       long nowNanos = System.nanoTime();
@@ -269,14 +279,10 @@ final class LoopThread implements Executor {
       backgroundNanos = backgroundNanos() + nowNanos - sinceNanos;
       sinceNanos = nowNanos;
     }
-    return !hasBackgroundWork() && !hasWork();
   }
 
   private boolean hasBackgroundWork() {
-    for (int i = 0; i < loops.size(); i++) {
-      if (!loops.get(i).backgroundTasks.isEmpty()) return true;
-    }
-    return false;
+    return chores.hasTasks() || spareTime.hasTasks();
   }
 
   private void runTimers() {

@@ -26,6 +26,7 @@ final class MovableLoop implements Loop {
 
   final TaskQueue tasks = new TaskQueue();
   final ArrayDeque<Runnable> backgroundTasks = new ArrayDeque<>();
+  final ArrayDeque<Runnable> spareTimeTasks = new ArrayDeque<>();
   final Timers timers = new Timers(this);
 
   private final LoopGroup group;
@@ -91,6 +92,17 @@ final class MovableLoop implements Loop {
   public void inBackground(Runnable task) {
     if (isCurrent()) backgroundTasks.add(task);
     else execute(() -> inBackground(task));
+  }
+
+  @Override
+  public void inSpareTime(Runnable task) {
+    spareTimeTasks.add(task);
+  }
+
+  @Override
+  public void carryOver(Runnable task) {
+    host.noteWorkLeftOver();
+    Loop.super.carryOver(task);
   }
 
   @Override

@@ -30,15 +30,27 @@ class BackgroundTest {
   @ParameterizedTest
   @CsvSource({"10, 100, 0.99", "500, 100, 0.5", "5000, 100, 0.2", "5000, 20000, 0.2"})
   void shortTurnsAreFilledAndLongOnesKeepAFloor(long turnMicros, long taskMicros, double share) {
-    var background = new Background();
+    assertThat(shareOf(Background.chores(List.of()), turnMicros, taskMicros, false))
+        .isCloseTo(share, within(0.01));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false, 0.99", "1500, false, 0.5", "5000, false, 0.06", "500, true, 0.06"})
+  void spareTimeIsWhatTheCallsLeave(long turnMicros, boolean hasWorkLeftOver, double share) {
+    assertThat(shareOf(Background.spareTime(List.of()), turnMicros, 100, hasWorkLeftOver))
+        .isCloseTo(share, within(0.01));
+  }
+
+  private static double shareOf(
+      Background background, long turnMicros, long taskMicros, boolean hasWorkLeftOver) {
     long spentMicros = 0;
 
     for (int turn = 0; turn < 1_000; turn++) {
-      background.earn(1000 * turnMicros);
+      background.earn(1000 * turnMicros, hasWorkLeftOver);
       for (; background.hasCredit(); spentMicros += taskMicros) background.spend(1000 * taskMicros);
     }
 
-    assertThat(spentMicros / (spentMicros + 1000.0 * turnMicros)).isCloseTo(share, within(0.01));
+    return spentMicros / (spentMicros + 1000.0 * turnMicros);
   }
 
   @Test

@@ -13,19 +13,12 @@ import java.util.function.Consumer;
  * idle.
  */
 final class AdmissionQueue<T> {
-  /** A few turns. See {@link FlowControl#isOverloaded}. */
-  private static final long LONG_WAIT_MILLIS = 20;
-
-  /** An overload keeps new connections out, which would harm the quiet tenant too. */
-  private static final long LONG_WAIT_OF_FLOOD_MILLIS = 250;
-
   private final Loop loop;
   private final FlowControl flow;
   private final Consumer<T> start;
   private final FairQueue<T> waiting = new FairQueue<>();
   private final Runnable release = this::release;
   private final Runnable endTurn = this::endTurn;
-  private final Runnable releaseSoon = this::releaseSoon;
 
   private final Ration ration = new Ration();
 
@@ -66,10 +59,10 @@ final class AdmissionQueue<T> {
   void join(FairQueue.Place<T> place, long account, int weight, boolean isSend, boolean isPoll) {
     if (isStanding && !isPoll && !waiting.hasLineOf(account))
       ration.noteQuietTenant(turnEndedMillis);
-    place.sinceMillis = loop.nowMillis();
     place.sinceTurn = releases;
     waiting.add(place, account, weight, isSend);
-    if (!isReleaseDue) releaseSoon();
+    if (!isReleaseDue) loop.atEndOfTurn(release);
+    isReleaseDue = true;
   }
 
   boolean holds(FairQueue.Place<T> place) {
@@ -92,25 +85,18 @@ final class AdmissionQueue<T> {
 
   private void endTurn() {
     isInTurn = false;
-    ration.endTurn(spent, loop.nowMillis());
+    ration.endTurn(spent, loop.lingerMicros(), loop.nowMillis());
     spent = 0;
-  }
-
-  private void releaseSoon() {
-    isReleaseDue = true;
-    loop.atEndOfTurn(release);
   }
 
   private void release() {
     long now = loop.nowMillis();
     if (isStanding) ration.steer(now - turnEndedMillis, now);
     turnEndedMillis = now;
-    long longMillis = ration.shields(now) ? LONG_WAIT_OF_FLOOD_MILLIS : LONG_WAIT_MILLIS;
     boolean areFew = isStanding && backlogs <= Ration.FEW_TENANTS;
     while (!waiting.isEmpty() && ration.allowsMoreThan(spent)) {
       var place = waiting.take();
       ration.noteCall(areFew && place.sinceTurn != releases);
-      if (now - place.sinceMillis > longMillis) flow.noteLongWait(now);
       spend(place.weight());
       start.accept(place.call);
     }
@@ -120,7 +106,6 @@ final class AdmissionQueue<T> {
     reported = waiting.size();
     isStanding = !waiting.isEmpty();
     isReleaseDue = isStanding;
-    // A task could run in this very turn.
-    if (isStanding) loop.schedule(0, releaseSoon);
+    if (isStanding) loop.carryOver(release);
   }
 }

@@ -29,8 +29,6 @@ final class FairQueue<T> {
     final T call;
 
     /** For the queue's owner to keep. */
-    long sinceMillis;
-
     int sinceTurn;
 
     private int weight;

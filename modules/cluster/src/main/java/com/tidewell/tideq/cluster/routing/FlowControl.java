@@ -20,9 +20,6 @@ public final class FlowControl {
   /** If fewer clients than this all dialled again, that would cost a node under 0.1 s. */
   private static final int CROWD = 256;
 
-  /** Only some calls wait that long, so the sign must outlast the gaps between them. */
-  private static final long OVERLOADED_MILLIS = 1_000;
-
   final AtomicLong waitingForCredit = new AtomicLong();
   final AtomicLong waitingForTurn = new AtomicLong();
   final AtomicLong backlogBytes = new AtomicLong();
@@ -39,7 +36,6 @@ public final class FlowControl {
 
   private final long maxBacklogBytes;
   private final int roomBytes;
-  private volatile long longWaitMillis = LeaderCache.NEVER;
 
   /**
    * @param pendingBytes what one Raft group takes before it has applied it
@@ -61,17 +57,8 @@ public final class FlowControl {
         returned.get());
   }
 
-  /** Whether calls wait long for their turns, so that more could only wait too. */
-  public boolean isOverloaded(long nowMillis) {
-    return waitingForTurn.get() > 0 && nowMillis - longWaitMillis < OVERLOADED_MILLIS;
-  }
-
   boolean isCrowded() {
     return waitingForTurn.get() + waitingForCredit.get() >= CROWD;
-  }
-
-  void noteLongWait(long nowMillis) {
-    if (nowMillis > longWaitMillis) longWaitMillis = nowMillis;
   }
 
   /** One shard's, for sends and again for other calls. */

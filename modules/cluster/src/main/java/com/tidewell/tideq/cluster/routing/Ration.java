@@ -1,9 +1,11 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.tidewell.tideq.base.Loop;
+
 /**
  * How many calls, by weight, one turn of a loop may start.
  *
- * <p>There is no limit until turns have been large for a whole interval, so a burst waits for
+ * <p>There is no limit until turns have been large, and longer than the loop lingers, for a whole interval, so a burst waits for
  * nothing. Then the ration is steered by how long a turn takes, which is what every call waits at
  * each hop, until no call has been left waiting for a second.
  *
@@ -47,14 +49,16 @@ final class Ration {
     return spent < weight;
   }
 
-  /** Takes a turn that has started any calls. */
-  void endTurn(int spent, long now) {
+  /** Takes a turn that has started any calls. See {@link Loop#lingerMicros}. */
+  void endTurn(int spent, int lingerMicros, long now) {
     intervalWeight += spent;
     if (intervalTurns++ == 0) intervalMillis = now;
     if (now - intervalMillis < INTERVAL_MILLIS) return;
     if (now - usedMillis > MEMORY_MILLIS) {
-      long mean = intervalWeight / intervalTurns;
-      weight = mean > LARGE_TURN ? LARGE_TURN : Double.POSITIVE_INFINITY;
+      boolean areLarge = intervalWeight / intervalTurns > LARGE_TURN;
+      // Turns that the loop spaces out on purpose are large with time to spare.
+      boolean overrun = 1_000 * (now - intervalMillis) / intervalTurns > 3 * lingerMicros / 2;
+      weight = areLarge && overrun ? LARGE_TURN : Double.POSITIVE_INFINITY;
     }
     intervalWeight = 0;
     intervalTurns = 0;
@@ -69,7 +73,7 @@ final class Ration {
   }
 
   /** Whether a quiet tenant is calling beside a flood. */
-  boolean shields(long now) {
+  private boolean shields(long now) {
     return floodLead > 0 && now - quietMillis < MEMORY_MILLIS;
   }
 

@@ -38,14 +38,16 @@ final class HandshakeLine {
     byHost.computeIfAbsent(host, _ -> new ArrayDeque<>()).add(waiting);
   }
 
-  /** There must be one. If its client has gone, it is dropped. */
-  void beginNext(long nowMillis) {
+  /** There must be one. Returns false if it was dropped, since its client has gone. */
+  boolean beginNext(long nowMillis) {
     var line = byHost.pollFirstEntry().getValue();
     boolean isLong = nowMillis - line.element().sinceMillis > IN_ORDER_MILLIS;
     var next = isLong ? line.removeLast() : line.removeFirst();
     if (!line.isEmpty()) byHost.put(next.host, line);
     oldestFirst.remove(next);
-    if (next.channel.isOpen()) next.begin.run();
+    if (!next.channel.isOpen()) return false;
+    next.begin.run();
+    return true;
   }
 
   void closeOlderThan(long millis) {

@@ -22,12 +22,10 @@ class NewcomersTest {
   private final Simulation simulation = new Simulation(1);
   private final SimProcess process = new SimProcess(simulation);
   private final Loop loop = process.newLoop();
-  private boolean overloaded;
   private final Newcomers newcomers =
-      new Newcomers(loop, () -> 1_000 * process.freeAtMicros(), () -> overloaded);
+      new Newcomers(loop);
   private final List<Channel> served = new ArrayList<>();
   private int keyExchanges;
-  private long otherWorkMillis;
 
   @Test
   void aCrowdHasAllOfAnIdleLoopInTheOrderOfItsArrival() {
@@ -43,30 +41,18 @@ class NewcomersTest {
   }
 
   @Test
-  void aCrowdHasAFifthOfABusyLoop() {
+  void aBusyLoopBeginsNoMoreThanItSoonFinishes() {
     dial(5_000);
     workInEveryTurn(4);
 
     simulation.runFor(1_000);
 
-    assertThat(otherWorkMillis).isBetween(780L, 820L);
-    assertThat(served.size() - keyExchanges).isLessThan(100);
-  }
-
-  @Test
-  void aCrowdHasAFiftiethOfAnOverloadedLoopHoweverShortItsTurns() {
-    overloaded = true;
-    dial(5_000);
-    workInEveryTurn(1);
-
-    simulation.runFor(1_000);
-
-    assertThat(keyExchanges).isBetween(60, 80);
+    assertThat(keyExchanges).isPositive();
+    assertThat(served.size() - keyExchanges).isLessThanOrEqualTo(2 * Newcomers.BEGUN_PER_TURN);
   }
 
   @Test
   void oneHostsCrowdKeepsNoOtherHostOut() {
-    overloaded = true;
     dial(1_000);
     var other =
         new EmbeddedChannel() {
@@ -81,7 +67,7 @@ class NewcomersTest {
 
     simulation.runFor(100);
 
-    assertThat(served).hasSizeLessThan(20).contains(other);
+    assertThat(served.subList(0, Newcomers.BEGUN_PER_TURN)).contains(other);
   }
 
   @Test
@@ -97,7 +83,7 @@ class NewcomersTest {
   @Test
   void behindALongLineTheNewestGoFirstAndTheOldestAreTurnedAway() {
     var early = dial(5_000);
-    workInEveryTurn(4);
+    workInEveryTurn(1);
     simulation.runFor(2 * HandshakeLine.IN_ORDER_MILLIS);
 
     var late = dial(10);
@@ -121,7 +107,6 @@ class NewcomersTest {
         0,
         () -> {
           process.spend(1_000 * millis);
-          otherWorkMillis += millis;
           workInEveryTurn(millis);
         });
   }
