@@ -72,8 +72,8 @@ public interface Loop extends Executor {
   }
 
   /**
-   * As {@link #inBackground}, for work that is urgent but brings more calls. It takes more of a loop
-   * that has time to spare, and less of one that has none.
+   * As {@link #inBackground}, for work that is urgent but brings more calls. It takes more of a
+   * loop that has time to spare, and less of one that has none.
    */
   default void inSpareTime(Runnable task) {
     inBackground(task);

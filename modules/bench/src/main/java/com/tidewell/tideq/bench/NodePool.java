@@ -30,6 +30,9 @@ final class NodePool {
   /** For a node that is up, as in deploy/haproxy.cfg. */
   private static final long WATCH_EVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** As there too. A node that returns would otherwise get every call, and a dial for each. */
+  private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** The most connections that are opened at once to follow a leader, while others lie idle. */
   static final int MOST_OPENING = 4;
 
@@ -80,9 +83,17 @@ final class NodePool {
     boolean down;
     boolean beingChecked;
     long checkedNanos = System.nanoTime() - CHECK_EVERY_NANOS;
+    long returnedNanos = System.nanoTime() - SLOW_START_NANOS;
 
     Node(URI endpoint) {
       this.endpoint = endpoint;
+    }
+
+    /** Its calls under way, which count for more while it is starting slowly. */
+    long weighedCalls(long nowNanos) {
+      return busy
+          * SLOW_START_NANOS
+          / Math.clamp(nowNanos - returnedNanos, CHECK_EVERY_NANOS, SLOW_START_NANOS);
     }
   }
 
@@ -164,6 +175,7 @@ final class NodePool {
           connection.close();
           node.beingChecked = false;
           node.checkedNanos = System.nanoTime();
+          if (node.down) node.returnedNanos = node.checkedNanos;
           if (outcome instanceof Outcome.Answered answer) node.down = !answer.isSuccess();
         });
   }
@@ -171,12 +183,13 @@ final class NodePool {
   private int choose(int failedNode) {
     turn = (turn + 1) % nodes.size();
     int best = turn;
+    long nowNanos = System.nanoTime();
     long bestCost = Long.MAX_VALUE;
     for (int step = 0; step < nodes.size(); step++) {
       int index = (turn + step) % nodes.size();
       Node node = nodes.get(index);
       // Among equally busy nodes, one that needs no new connection wins.
-      long cost = 2L * node.busy + (node.idle.isEmpty() ? 1 : 0);
+      long cost = 2 * node.weighedCalls(nowNanos) + (node.idle.isEmpty() ? 1 : 0);
       cost += index == failedNode ? 1L << 32 : 0;
       cost += node.down ? 1L << 33 : 0;
       if (node.down) checkIfDue(node);

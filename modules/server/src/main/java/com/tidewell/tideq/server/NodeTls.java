@@ -56,12 +56,10 @@ public final class NodeTls {
   }
 
   /** Puts TLS in front of that server of clients, if their port uses it. */
-  Acceptor.Server securing(
-      Acceptor.Server server, List<? extends Loop> loops) {
+  Acceptor.Server securing(Acceptor.Server server, List<? extends Loop> loops) {
     var tls = clients;
     if (tls == null) return server;
-    var newcomers =
-        loops.stream().map(Newcomers::new).toList();
+    var newcomers = loops.stream().map(Newcomers::new).toList();
     return (channel, lane) ->
         newcomers
             .get(lane)

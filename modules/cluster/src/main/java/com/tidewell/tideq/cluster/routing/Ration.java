@@ -5,9 +5,9 @@ import com.tidewell.tideq.base.Loop;
 /**
  * How many calls, by weight, one turn of a loop may start.
  *
- * <p>There is no limit until turns have been large, and longer than the loop lingers, for a whole interval, so a burst waits for
- * nothing. Then the ration is steered by how long a turn takes, which is what every call waits at
- * each hop, until no call has been left waiting for a second.
+ * <p>There is no limit until turns have been large, and longer than the loop lingers, for a whole
+ * interval, so a burst waits for nothing. Then the ration is steered by how long a turn takes,
+ * which is what every call waits at each hop, until no call has been left waiting for a second.
  *
  * <p>Long turns spread their packets and syncs over more calls. So they are kept short only for a
  * quiet tenant beside a flood. journal/admission.md has the figures.

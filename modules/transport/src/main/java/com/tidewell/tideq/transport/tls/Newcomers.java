@@ -5,7 +5,8 @@ import io.netty.channel.Channel;
 
 /**
  * Runs one loop's TLS handshakes {@linkplain Loop#inSpareTime in its spare time}. Clients dial for
- * every call that is kept waiting, so handshakes that could slow the calls would keep a stall going.
+ * every call that is kept waiting, so handshakes that could slow the calls would keep a stall
+ * going.
  *
  * <p>A connection waits unread, then begins, and then waits for its key exchange. Beginnings queue
  * behind the key exchanges, so what is begun is soon finished.

@@ -22,8 +22,7 @@ class NewcomersTest {
   private final Simulation simulation = new Simulation(1);
   private final SimProcess process = new SimProcess(simulation);
   private final Loop loop = process.newLoop();
-  private final Newcomers newcomers =
-      new Newcomers(loop);
+  private final Newcomers newcomers = new Newcomers(loop);
   private final List<Channel> served = new ArrayList<>();
   private int keyExchanges;
 
