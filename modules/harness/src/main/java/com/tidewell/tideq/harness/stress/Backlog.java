@@ -14,8 +14,12 @@ abstract class Backlog implements Case {
   /** The options of {@code tideq bench} that say what the backlog holds. */
   abstract String contents();
 
+  int parts(Stage stage) {
+    return 1;
+  }
+
   Generators generate(Stage stage, String options) throws IOException {
-    return stage.generate(name, 1, "--batch=10 --threads=2 " + options);
+    return stage.generate(name, parts(stage), "--batch=10 --threads=2 " + options);
   }
 
   void fill(Stage stage) throws IOException {
@@ -101,12 +105,17 @@ abstract class Backlog implements Case {
     /** Records are retired this long after their deletes. */
     private static final int KEPT_MILLIS = 300_000;
 
-    @Option(names = "--messages", description = "Of 64 bytes each, on 100 queues.")
+    @Option(names = "--messages", description = "Of 64 bytes each, on 500 queues.")
     int messages = 50_000_000;
 
     @Override
     String contents() {
-      return "--queues=100 --size=64 --messages=" + messages;
+      return "--queues=500 --zipf=0 --size=64 --messages=" + messages;
+    }
+
+    @Override
+    int parts(Stage stage) {
+      return stage.trafficParts();
     }
 
     @Override

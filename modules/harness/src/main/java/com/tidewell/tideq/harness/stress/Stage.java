@@ -2,6 +2,7 @@ package com.tidewell.tideq.harness.stress;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Preconditions;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -30,6 +31,7 @@ final class Stage implements AutoCloseable {
   private static final int POLLS_A_PROCESS = 10_000;
 
   private static final int WARM_WINDOW = 100;
+  static final int SETTLING_SECONDS = 30;
 
   final Settings settings;
   final Report report;
@@ -104,10 +106,26 @@ final class Stage implements AutoCloseable {
   }
 
   Findings run(Case chosen) throws IOException {
+    // After a collapse, the last case's backlog would spoil this one.
+    if (!settles(SETTLING_SECONDS)) {
+      offer("--rate=100");
+      Preconditions.checkState(settles(2 * SETTLING_SECONDS), "the backlog does not go");
+    }
     admin.awaitHealth();
     var findings = new Findings();
     chosen.run(this, findings);
     return findings;
+  }
+
+  /** Waits until what is under way would be done within a quarter of a second, or gives up. */
+  boolean settles(int mostSeconds) throws IOException {
+    for (int seconds = 0; seconds < mostSeconds; seconds++) {
+      long fromMillis = System.currentTimeMillis();
+      Wait.seconds(1);
+      Timeline second = traffic().since(fromMillis);
+      if (second.backlog() < second.goodput() / 4) return true;
+    }
+    return false;
   }
 
   /** Ends all traffic, and says whether every message of every case arrived once and unchanged. */

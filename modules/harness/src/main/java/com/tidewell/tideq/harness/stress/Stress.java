@@ -2,7 +2,8 @@ package com.tidewell.tideq.harness.stress;
 
 import com.tidewell.tideq.harness.support.Report;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -61,7 +62,10 @@ public final class Stress {
       throw new ParameterException(parsed.commandSpec().commandLine(), "Name a case.");
     }
     var report = new Report(IO::println);
-    var results = new ArrayList<String>();
+    var results = new CopyOnWriteArrayList<String>();
+    var cutShort = new Thread(() -> print(results, "UNFINISHED: it was stopped."));
+    Runtime.getRuntime().addShutdownHook(cutShort);
+    String ending;
     try (var stage = new Stage(settings, report)) {
       stage.warmUp();
       for (var chosen : parsed.subcommands()) {
@@ -69,14 +73,20 @@ public final class Stress {
         results.add(title(chosen) + ": " + stage.run((Case) chosen.commandSpec().userObject()));
         report.say("%s", results.getLast());
       }
-      results.add(stage.check());
+      ending = stage.check();
     } catch (IOException | RuntimeException e) {
       report.fail(e);
-      results.add("UNFINISHED: " + report.failures().getFirst().lines().findFirst().orElse(""));
+      ending = "UNFINISHED: " + report.failures().getFirst().lines().findFirst().orElse("");
     }
+    Runtime.getRuntime().removeShutdownHook(cutShort);
+    print(results, ending);
+    return report.failures().isEmpty() ? 0 : 1;
+  }
+
+  private static void print(List<String> results, String ending) {
     IO.println("\nResults. Times are in ms, and of calls through healthy nodes, unless named.");
     results.forEach(IO::println);
-    return report.failures().isEmpty() ? 0 : 1;
+    IO.println(ending);
   }
 
   private static String title(CommandLine.ParseResult chosen) {

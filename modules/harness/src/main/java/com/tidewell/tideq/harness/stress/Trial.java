@@ -10,8 +10,6 @@ import java.util.stream.Collectors;
  * The steady load around one fault: it settles, runs calmly for a while, and then meets the fault.
  */
 final class Trial {
-  private static final int MOST_SETTLING_SECONDS = 30;
-
   final Observer observer;
 
   private final Stage stage;
@@ -45,15 +43,8 @@ final class Trial {
     faultMillis = System.currentTimeMillis();
   }
 
-  /** Waits until what is under way would be done within a quarter of a second. */
   private static void settle(Stage stage) throws IOException {
-    for (int seconds = 0; seconds < MOST_SETTLING_SECONDS; seconds++) {
-      long fromMillis = System.currentTimeMillis();
-      Wait.seconds(1);
-      Timeline second = stage.traffic().since(fromMillis);
-      if (second.backlog() < second.goodput() / 4) return;
-    }
-    stage.report.say("WARNING: the backlog has not gone");
+    if (!stage.settles(Stage.SETTLING_SECONDS)) stage.report.say("WARNING: the backlog has not gone");
   }
 
   /** Prints a row for each second. The load goes on. */
