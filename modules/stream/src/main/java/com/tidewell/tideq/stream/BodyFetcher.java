@@ -36,16 +36,26 @@ final class BodyFetcher {
   }
 
   void fetch(List<BodyRef> wanted, long timeoutMillis, Consumer<Result> done) {
-    fetch(wanted, helpfulNode, timeoutMillis, done);
+    fetch(wanted, helpfulNode, timeoutMillis, () -> {}, done);
   }
 
-  /** Asks one replica after another for what is still missing, starting with this node. */
-  void fetch(List<BodyRef> wanted, int firstNode, long timeoutMillis, Consumer<Result> done) {
-    new Round(wanted, context.otherReplicas(firstNode).iterator(), timeoutMillis, done).askNext();
+  /**
+   * Asks one replica after another for what is still missing, starting with this node.
+   *
+   * @param afterFirst runs once the first is no longer waited for
+   */
+  void fetch(
+      List<BodyRef> wanted,
+      int firstNode,
+      long timeoutMillis,
+      Runnable afterFirst,
+      Consumer<Result> done) {
+    var nodes = context.otherReplicas(firstNode).iterator();
+    new Round(wanted, nodes, timeoutMillis, afterFirst, done).askNext();
   }
 
   void fetchOnlyFrom(int node, List<BodyRef> wanted, long timeoutMillis, Consumer<Result> done) {
-    new Round(wanted, List.of(node).iterator(), timeoutMillis, done).askNext();
+    new Round(wanted, List.of(node).iterator(), timeoutMillis, () -> {}, done).askNext();
   }
 
   /** Stores a true copy, unless another has come meanwhile. Returns whether it is still live. */
@@ -83,23 +93,33 @@ final class BodyFetcher {
   private final class Round {
     private final Iterator<Integer> nodes;
     private final long timeoutMillis;
+    private final Runnable afterFirst;
     private final Consumer<Result> done;
     private final boolean wantsOne;
     private final List<Integer> lackingNodes = new ArrayList<>();
     private List<BodyRef> missing;
     private @Nullable Bytes onlyBody;
+    private int asked;
 
     Round(
-        List<BodyRef> wanted, Iterator<Integer> nodes, long timeoutMillis, Consumer<Result> done) {
+        List<BodyRef> wanted,
+        Iterator<Integer> nodes,
+        long timeoutMillis,
+        Runnable afterFirst,
+        Consumer<Result> done) {
       this.missing = wanted;
       this.wantsOne = wanted.size() == 1;
       this.nodes = nodes;
       this.timeoutMillis = timeoutMillis;
+      this.afterFirst = afterFirst;
       this.done = done;
     }
 
     void askNext() {
-      if (missing.isEmpty() || !nodes.hasNext() || context.isClosed()) {
+      boolean ends = missing.isEmpty() || !nodes.hasNext() || context.isClosed();
+      if (asked == 1 || (asked == 0 && ends)) afterFirst.run();
+      asked++;
+      if (ends) {
         done.accept(new Result(onlyBody, missing, lackingNodes));
         return;
       }

@@ -4,8 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Another replica from which a snapshot's bodies are fetched, while its donor has all the batches
- * that it will read at a time. A replica gets batches only after it has given a body, so that no
+ * Another replica from which a snapshot's bodies are fetched, while its donor's window is full. A replica gets batches only after it has given a body, so that no
  * snapshot waits for one that is down or behind.
  */
 final class SecondDonor {
@@ -15,27 +14,28 @@ final class SecondDonor {
   private final StreamContext context;
   private final BodyFetcher fetcher;
   private final int firstDonor;
+  private final FetchWindow window;
 
   /** 0 while there is none. */
   private int node;
 
-  private long inFlightBytes;
   private long probeDueMillis;
 
   SecondDonor(StreamContext context, BodyFetcher fetcher, int firstDonor) {
     this.context = context;
     this.fetcher = fetcher;
     this.firstDonor = firstDonor;
+    window = new FetchWindow(context.settings());
   }
 
   boolean isFree() {
     return node != 0
-        && inFlightBytes < context.settings().servingBytes()
+        && window.hasRoom()
         && !context.peers().isCongested(node);
   }
 
   boolean isIdle() {
-    return inFlightBytes == 0;
+    return window.isEmpty();
   }
 
   /** Looks for one, unless there is one, with a body that the first donor is asked for too. */
@@ -59,14 +59,14 @@ final class SecondDonor {
 
   /** Passes on the bodies that it did not get. */
   void fetch(List<BodyRef> batch, Consumer<List<BodyRef>> done) {
-    long bytes = context.settings().chargeFor(batch);
-    inFlightBytes += bytes;
+    long beganMillis = context.loop().nowMillis();
+    window.begin(batch);
     fetcher.fetchOnlyFrom(
         node,
         batch,
         TIMEOUT_MILLIS,
         result -> {
-          inFlightBytes -= bytes;
+          window.end(batch, context.loop().nowMillis() - beganMillis);
           if (!result.missing().isEmpty()) {
             node = 0;
             probeDueMillis = context.loop().nowMillis() + PROBE_EVERY_MILLIS;

@@ -27,10 +27,14 @@ final class SnapshotBodies {
   private final PageReader snapshot;
   private final int donorNode;
   private final SecondDonor second;
+  private final FetchWindow window;
   private final Runnable done;
   private final BacklogCursor cursor = BacklogCursor.atStart();
   private @Nullable Bytes prunePosition = RowKind.LOCATIONS.key();
+
+  /** Also those that the donor did not give at once, which have left its window. */
   private long inFlightBytes;
+
   private boolean stepScheduled;
   private boolean ended;
 
@@ -49,6 +53,7 @@ final class SnapshotBodies {
     this.snapshot = snapshot;
     this.donorNode = donorNode;
     second = new SecondDonor(context, fetcher, donorNode);
+    window = new FetchWindow(context.settings());
     this.done = done;
   }
 
@@ -115,7 +120,7 @@ final class SnapshotBodies {
   }
 
   private boolean isDonorBusy() {
-    return inFlightBytes >= context.settings().servingBytes();
+    return !window.hasRoom() || inFlightBytes >= context.settings().servingBytes();
   }
 
   private void resume() {
@@ -135,10 +140,16 @@ final class SnapshotBodies {
       context.later(PAUSE_MILLIS, () -> fetch(batch, chargedBytes, timeoutMillis, earlierDenials));
       return;
     }
+    long beganMillis = context.loop().nowMillis();
+    window.begin(batch);
     fetcher.fetch(
         batch,
         donorNode,
         timeoutMillis,
+        () -> {
+          window.end(batch, context.loop().nowMillis() - beganMillis);
+          resume();
+        },
         result -> {
           if (ended || context.isClosed()) return;
           var missing = result.missing();
