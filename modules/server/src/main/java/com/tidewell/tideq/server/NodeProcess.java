@@ -110,6 +110,7 @@ public final class NodeProcess {
     if (stopping || dismissed.isDone()) return;
     clientListener = server.serveClients();
     HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
+    ThreadPriorities.manage(NodeServer::cpuMillis);
     server.tls().followRenewals();
   }
 

@@ -261,7 +261,7 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private static long cpuMillis() {
+  static long cpuMillis() {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
   }
 }
