@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The JVM starts further compilers and markers from those that it has, so they inherit this.
  */
-final class ThreadPriorities {
+public final class ThreadPriorities {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriorities.class);
 
   /** The niceness that leaves a thread that share of a core beside one loop. */
@@ -49,6 +49,7 @@ final class ThreadPriorities {
   private static final double WARM_COMPILER_SHARE = 0.15;
 
   private static final Path THREADS = Path.of("/proc/self/task");
+  private static final Path OWN_THREAD = Path.of("/proc/thread-self");
 
   private final MethodHandle setPriority = linkSetPriority();
 
@@ -69,6 +70,12 @@ final class ThreadPriorities {
     Thread.ofPlatform().name("priorities").daemon().start(steps);
   }
 
+  /** For the calling thread, and all that it starts from now on. */
+  public static void yieldToAll() throws IOException {
+    if (!Files.exists(OWN_THREAD)) return;
+    new ThreadPriorities().setNiceness(OWN_THREAD.toRealPath(), A_TENTH);
+  }
+
   /** Returns after a period in which the process was busy, and yet had little to compile. */
   static void awaitWarmth(LongSupplier cpuMillis, LongSupplier compilerMillis, Runnable period) {
     while (true) {
@@ -86,8 +93,7 @@ final class ThreadPriorities {
       for (Path thread : threads) {
         String name = nameOf(thread);
         nicenessByName.forEach((start, niceness) -> {
-          if (name.startsWith(start))
-            setNiceness(Integer.parseInt(thread.getFileName().toString()), niceness);
+          if (name.startsWith(start)) setNiceness(thread, niceness);
         });
       }
     } catch (IOException e) {
@@ -104,9 +110,10 @@ final class ThreadPriorities {
   }
 
   /** The kernel refuses if the thread is nicer than that already. */
-  private void setNiceness(int thread, int niceness) {
+  private void setNiceness(Path thread, int niceness) {
+    int id = Integer.parseInt(thread.getFileName().toString());
     try {
-      var _ = (int) setPriority.invokeExact(/* PRIO_PROCESS */ 0, thread, niceness);
+      var _ = (int) setPriority.invokeExact(/* PRIO_PROCESS */ 0, id, niceness);
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.ThreadPriorities;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -63,6 +64,8 @@ final class Rehearsal {
     Runnable run =
         () -> {
           try {
+            // Its many threads would leave little for the compiler, and for the real replicas.
+            ThreadPriorities.yieldToAll();
             play();
             ended.complete(over.getNow(true));
           } catch (IOException | RuntimeException e) {
