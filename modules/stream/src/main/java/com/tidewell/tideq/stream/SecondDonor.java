@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Another replica from which a snapshot's bodies are fetched, while its donor's window is full. A replica gets batches only after it has given a body, so that no
- * snapshot waits for one that is down or behind.
+ * Another replica from which a snapshot's bodies are fetched, while its donor's window is full. A
+ * replica gets batches only after it has given a body, so that no snapshot waits for one that is
+ * down or behind.
  */
 final class SecondDonor {
   private static final long TIMEOUT_MILLIS = 1_000;
@@ -29,9 +30,7 @@ final class SecondDonor {
   }
 
   boolean isFree() {
-    return node != 0
-        && window.hasRoom()
-        && !context.peers().isCongested(node);
+    return node != 0 && window.hasRoom() && !context.peers().isCongested(node);
   }
 
   boolean isIdle() {

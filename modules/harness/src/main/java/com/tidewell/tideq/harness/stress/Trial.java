@@ -44,7 +44,8 @@ final class Trial {
   }
 
   private static void settle(Stage stage) throws IOException {
-    if (!stage.settles(Stage.SETTLING_SECONDS)) stage.report.say("WARNING: the backlog has not gone");
+    if (!stage.settles(Stage.SETTLING_SECONDS))
+      stage.report.say("WARNING: the backlog has not gone");
   }
 
   /** Prints a row for each second. The load goes on. */
