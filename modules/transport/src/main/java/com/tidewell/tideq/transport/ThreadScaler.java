@@ -28,8 +28,8 @@ final class ThreadScaler {
   /** A pause of the process looks like a long calm, and ends in a backlog. */
   private static final long LONGEST_STEP_MILLIS = 200;
 
-  /** Longer than a collection or a checkpoint holds a thread up. */
-  private static final long BURST_MILLIS = 100;
+  /** Longer than a full thread needs to work off the backlog of a collection. */
+  private static final long BURST_MILLIS = 200;
 
   private static final long SHORTEST_CALM_MILLIS = 2_000;
   private static final long LONGEST_CALM_MILLIS = 16_000;
@@ -146,7 +146,8 @@ final class ThreadScaler {
     }
     shrankLast = count < inUse;
     inUse = count;
-    saturatedMillis = 0;
+    // A burst that outlasts its first help is no collection.
+    saturatedMillis /= 2;
     calmMillis = 0;
     sinceChangeMillis = 0;
   }

@@ -18,11 +18,25 @@ class LingerTest {
   @Test
   void aBusyNodeSpendsOnlyTheLatencyThatIsLeft() {
     assertThat(settle(2, 1, _ -> 10)).isBetween(7.0, 9.0);
+    assertThat(settle(2, 6, _ -> 10)).isBetween(7.0, 9.0);
+  }
+
+  @Test
+  void aNodeWithMuchWorkKeepsSlackForItsPauses() {
+    double millis = settle(2, 1, _ -> 10);
     double fullLoad = linger.fullLoad();
 
-    assertThat(settle(2, 6, _ -> 10)).isBetween(7.0, 9.0);
-    assertThat(settle(2, 20, _ -> 10)).isLessThan(22.5);
+    assertThat(settle(4, 1, _ -> 30)).isLessThan(millis - 1.5);
     assertThat(linger.fullLoad()).isLessThan(fullLoad);
+  }
+
+  @Test
+  void callsThatAreSlowAnywayGetLongTurnsOnFullThreads() {
+    assertThat(settle(4, 20, _ -> 10)).isLessThan(32);
+    assertThat(linger.turnMicros()).isGreaterThan(1_400);
+    assertThat(linger.fullLoad()).isGreaterThan(0.85);
+
+    assertThat(settle(4, 1_000, _ -> 10)).isLessThan(1_025);
   }
 
   @Test
@@ -35,7 +49,7 @@ class LingerTest {
     double millis = ownMillis;
     for (int step = 0; step < 200; step++) {
       long calls = Math.round(50 * callsPerMilli.applyAsDouble(millis));
-      linger.review(cores, calls, Math.round(calls * millis), /* haste= */ false, 50);
+      linger.review(cores, calls, Math.round(calls * Math.min(millis, Linger.counted(Long.MAX_VALUE))), /* haste= */ false, 50);
       millis = ownMillis + TURNS_PER_CALL * linger.turnMicros() / 1000.0;
     }
     return millis;
