@@ -54,7 +54,7 @@ public final class LoopGroup {
    * @param onFailure takes whatever a task throws, and should stop the process
    */
   public LoopGroup(int size, Consumer<Throwable> onFailure) {
-    this(size, Math.ceilDiv(size, 2), onFailure);
+    this(size, shardLoopsAmong(size), onFailure);
   }
 
   /** If all are for shards, each keeps its thread and has clients too. */
@@ -74,6 +74,11 @@ public final class LoopGroup {
     loops.forEach(loop -> loop.host().takeOn(loop));
     threadsInUse = threads;
     threads.forEach(LoopThread::start);
+  }
+
+  /** Clients are two thirds of the work. Of three loops two take shards, since one may be hot. */
+  private static int shardLoopsAmong(int size) {
+    return size == 3 ? 2 : Math.ceilDiv(size, 3);
   }
 
   public List<Loop> loops() {
