@@ -88,7 +88,8 @@ final class Linger {
     callsUnderWay += weight * ((double) callMillis / sinceMillis - callsUnderWay);
     // Slack cannot save the p99 of calls whose mean is beyond it.
     double slack =
-        ramp(cores, RARE_PAUSES, COMMON_PAUSES) * ramp(latencyMillis, 2 * SPENT_MILLIS, SPENT_MILLIS);
+        ramp(cores, RARE_PAUSES, COMMON_PAUSES)
+            * ramp(latencyMillis, 2 * SPENT_MILLIS, SPENT_MILLIS);
     turnNanos = haste ? 0 : (long) (1e6 * ramp(cores, CALM, STEADY) * turnMillis(slack));
     fullLoad = haste ? FULL_IN_HASTE : FULLEST - slack * SLACK_LOAD;
   }

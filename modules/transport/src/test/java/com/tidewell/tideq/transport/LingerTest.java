@@ -49,7 +49,12 @@ class LingerTest {
     double millis = ownMillis;
     for (int step = 0; step < 200; step++) {
       long calls = Math.round(50 * callsPerMilli.applyAsDouble(millis));
-      linger.review(cores, calls, Math.round(calls * Math.min(millis, Linger.counted(Long.MAX_VALUE))), /* haste= */ false, 50);
+      linger.review(
+          cores,
+          calls,
+          Math.round(calls * Math.min(millis, Linger.counted(Long.MAX_VALUE))),
+          /* haste= */ false,
+          50);
       millis = ownMillis + TURNS_PER_CALL * linger.turnMicros() / 1000.0;
     }
     return millis;
