@@ -52,7 +52,7 @@ class LingerTest {
       linger.review(
           cores,
           calls,
-          Math.round(calls * Math.min(millis, Linger.counted(Long.MAX_VALUE))),
+          Math.round(calls * Math.min(millis, (double) Linger.counted(Long.MAX_VALUE))),
           /* haste= */ false,
           50);
       millis = ownMillis + TURNS_PER_CALL * linger.turnMicros() / 1000.0;
