@@ -2,6 +2,8 @@ package com.tidewell.tideq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.base.Bytes;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,33 @@ class CrashTest {
       workload.start();
       workload.verifyBodies();
     }
+  }
+
+  /** On so uneven a disk, the pages could often be flushed sooner than the log is synced. */
+  @Test
+  void pagesNeverShowARecordThatAPowerCutTook() {
+    int shown = 0;
+    for (long seed = 0; seed < 200; seed++) {
+      var node = TestNode.started(seed);
+      node.disk.setLatency(30, 30_000);
+      var group = node.group(0);
+      var written = new AtomicReference<Location>();
+      group.beforeCheckpoint(() -> {
+        written.set(group.append(Bytes.utf8("last"), Bytes.EMPTY));
+        group.retain(written.get());
+        group.pages(0).put(Bytes.EMPTY, Bytes.utf8("last"));
+      });
+
+      node.disk.crashInCheckpoint(seed % 4, /* cutPower= */ true);
+      group.checkpoint(() -> {});
+      node.simulation.runUntil(() -> !node.process.isAlive());
+      node.start();
+
+      if (node.group(0).pages(0).get(Bytes.EMPTY) == null) continue;
+      shown++;
+      assertThat(node.read(0, written.get())).as("seed %d", seed).isNotNull();
+    }
+    assertThat(shown).isPositive();
   }
 
   /** More seeds: {@code -Dtideq.seeds=100000}. */
