@@ -61,7 +61,7 @@ final class Sweeper {
 
   /** What is in a view's window takes no memory, and can wait for a promotion. */
   static boolean followerShouldVisit(QueueView view) {
-    return view.overflow() != null || view.isDropped();
+    return view.overflow() != null || view.isCharged() || view.isDropped();
   }
 
   void notice(QueueView view) {

@@ -106,6 +106,22 @@ class FairQueueTest {
     assertThat(shards.chargedBytes()).isZero();
   }
 
+  @Test
+  void aFormerLeaderGivesUpItsOrderOfGroups() {
+    queue.sendToGroup(NOISY, numbered("noisy", 100));
+    work(5);
+    assertThat(shards.chargedBytes()).isPositive();
+    shards.simulation.runFor(10_000);
+
+    int next = shards.leader(0) % 3 + 1;
+    shards.steer(SimulatedShards.streamGroup(0), next);
+    shards.steer(SimulatedShards.stateGroup(0), next);
+    queue.purge();
+    shards.simulation.runFor(10_000);
+
+    assertThat(shards.chargedBytes()).isZero();
+  }
+
   private void send(int count, IntToLongFunction groupOf) {
     queue.sendAll(
         IntStream.range(0, count)
