@@ -534,3 +534,11 @@ A model that wrote none of them compared old and new. Each tightened test passes
 
 A saturated queue must now be served at its rate within 10 s, so it is widened after about 5 s and not 30. The bursts of `AutoWideningTest.burstsAndLoadsThatOneNodeCarriesLeaveItNarrow` went from 20 s to 4, and the first test's wait for a widening from 45 s to 9.
 That is a changed promise, and no mended test.
+
+## A quiet message that the leader did not have
+
+Seed 2710266 failed `fairness`. After a cut, a node led the state store for 94 ms while its stream lacked the quiet message, and it answered all three receives.
+That is by design: receives go on while the stream has no leader, so a receive with messages to give waits for no barrier.
+
+`QuietGroups` now leaves out a receive if the state leader's stream lacks the message as the call begins or ends. Any three others must still take it.
+The new planted bug `no-group-is-noisy` shows that the check still fires.

@@ -1,8 +1,10 @@
 package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -16,6 +18,7 @@ final class QuietGroups {
   private static final int RECEIVES = 3;
 
   private final Client client;
+  private final Part part;
   private long lastGroup = NOISY;
   private boolean busy;
 
@@ -24,7 +27,7 @@ final class QuietGroups {
 
   QuietGroups(Client client, Tenant tenant) {
     this.client = client;
-    tenant.create(QUEUE, Tenant.rules(false, null));
+    part = tenant.create(QUEUE, Tenant.rules(false, null));
     for (int batch = 0; batch < NOISY_BATCHES; batch++) {
       var messages = IntStream.range(0, BATCH).mapToObj(_ -> message(NOISY)).toList();
       var _ = client.wire().insist(QUEUE, new Call.Send(messages));
@@ -41,19 +44,31 @@ final class QuietGroups {
 
   private void sendQuiet() {
     var send = new Call.Send(List.of(message(++lastGroup)));
-    step = () -> call(send, sent -> receive(RECEIVES, sent.sequences().getFirst()));
+    step = () -> call(send, sent -> expectWithin(RECEIVES, sent.sequences().getFirst()));
+  }
+
+  private void expectWithin(int receives, long serial) {
+    step =
+        receives == 0
+            ? () -> call(new Call.Get(serial), this::demandReceived)
+            : () -> receive(receives, serial);
   }
 
   /** Nothing is deleted, so the backlog lasts. */
   private void receive(int left, long serial) {
-    step =
-        left == 0
-            ? () -> call(new Call.Get(serial), this::demandReceived)
-            : () ->
-                call(
-                    new Call.Receive(
-                        BATCH, 1, 0, client.world().simulation.random().nextLong(), false),
-                    _ -> receive(left - 1, serial));
+    boolean wasBehind = leaderLacksTheMessage();
+    call(
+        new Call.Receive(BATCH, 1, 0, client.world().simulation.random().nextLong(), false),
+        _ -> expectWithin(wasBehind || leaderLacksTheMessage() ? left : left - 1, serial));
+  }
+
+  /** Receives go on while the leader's stream is behind, and choose among what it has. */
+  private boolean leaderLacksTheMessage() {
+    long sent = NOISY_BATCHES * BATCH + lastGroup - NOISY;
+    return client.world().leader(Groups.state(part.shard())).stream()
+        .flatMap(machine -> machine.boot().node().shards().stream())
+        .anyMatch(
+            local -> local.shard() == part.shard() && local.stream().last(part.subject()) < sent);
   }
 
   private void demandReceived(Reply.Messages found) {
