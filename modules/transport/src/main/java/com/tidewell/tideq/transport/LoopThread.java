@@ -241,7 +241,7 @@ final class LoopThread implements Executor {
         runTasks(deadlineNanos);
       }
       drain(endOfTurn);
-      if (!hasWork()) return clientReads.isEmpty();
+      if (!hasWork()) return clientReads.isEmpty() && !hasWorkLeftOver;
       if (System.nanoTime() - deadlineNanos >= 0) break;
     }
     return false;
