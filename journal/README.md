@@ -42,6 +42,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [The sweeper](sweeper.md)
 - [Moving messages between queues](moving-messages.md)
 - [Moves across an accepted loss](moves-across-losses.md)
+- [Any number of moves across a loss](chains-of-moves.md)
 - [One record for a move task](one-record-for-a-move-task.md)
 - [A dead-letter queue that is created again](dead-letter-queues-by-name.md)
 - [Markers of deleted queues](markers-of-deleted-queues.md)

@@ -66,7 +66,9 @@ Four orderings had to hold:
 
 That costs about 25 bytes in the row of each move but a message's first, and a note for each such move that a survivor missed. A body that has moved on now passes through B once more. Of 17 test cases, 11 failed before.
 
-## Open
+## Longer chains
+
+[Since fixed](chains-of-moves.md). This is how it stood before.
 
 A row names one earlier move, and that gives the trail of one more. So a message is still doubled if survivors missed its whole stay in three queues in a row,
 or in two while its first source lost the move. The guarantees' row on "no record of its next move" describes this. But the last row's trail is a function of the first move, so a search could tell, and that row's proof does not reach this far.

@@ -32,7 +32,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
-- [After `accept-loss`, a message that had moved three times can be in two queues](bug-lost-arrival-lost-its-lease.md#open)
 - [With a visibility timeout of 0 and no added key, a payload that was altered on disk can become a dead letter](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 - When all nodes slow down a quarter of a second apart, the first can pass its leads on for nothing. `SlowNodeTest.overloadOfAllNodesMovesNoLeadAsItBeginsOrEnds` passes with its own seed, and fails with 10 of the first 100.
@@ -55,6 +54,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 - [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
 - [A lost move from before the upgrade brought back a recent purge, or gave a FIFO group two workers](bug-former-moves-were-lost.md#a-recent-purge-returned)
+- [After `accept-loss`, a message that had moved three times was in two queues](chains-of-moves.md)
 - [After `accept-loss`, a message that had moved twice was in two queues](bug-lost-arrival-lost-its-lease.md#a-message-that-had-moved-twice)
 - [Two lost moves through a deleted queue, or a loss on both sides of a move, cost a lease or the message](bug-lost-arrival-lost-its-lease.md#a-deleted-queue-and-a-loss-on-both-sides)
 - [A source with a new leader refused counts for moves that it had never sent](bug-deleted-letter-shown-by-source.md)

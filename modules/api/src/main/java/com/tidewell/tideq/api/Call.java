@@ -375,12 +375,29 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /**
    * Asks a shard, under any subject, for the next moves that it has taken from another.
    *
-   * @param areLost asks for those that only its state store still knows. They come by target and
-   *     sequence number there, which takes the place of the move's number.
+   * @param afterNumber a held move's number. The others come by target and sequence number there.
    */
   record ListMoves(
-      int sourceShard, boolean areLost, long afterSource, long afterTarget, long afterNumber)
-      implements Call<Reply.TakenMoves> {}
+      int sourceShard, Which which, long afterSource, long afterTarget, long afterNumber)
+      implements Call<Reply.TakenMoves> {
+    public enum Which {
+      /** Those that its stream has. */
+      HELD,
+      /** Those that only its state store still knows. */
+      LOST,
+      /** Lost ones whose source it cannot tell, so that they may be any shard's. */
+      GAPS;
+
+      static final Which[] ALL = values();
+    }
+  }
+
+  /**
+   * Asks a shard, under any subject, whether it is level: it has made good its own losses, has no
+   * backlog of moves, and every replica has all that it has now. If not, it is refused as
+   * OVERLOADED.
+   */
+  record CheckLevel() implements Call<Reply.Done> {}
 
   /**
    * Has a shard, under any subject, make the moves again that another's loss has undone. It is

@@ -119,10 +119,11 @@ final class CallCodec {
       case Call.ListMoves list ->
           CallHead.write(out, CallKind.LIST_MOVES)
               .number(list.sourceShard())
-              .bool(list.areLost())
+              .choice(list.which())
               .number(list.afterSource())
               .number(list.afterTarget())
               .number(list.afterNumber());
+      case Call.CheckLevel _ -> CallHead.write(out, CallKind.CHECK_LEVEL);
       case Call.RepeatMoves repeat ->
           CallHead.write(out, CallKind.REPEAT_MOVES)
               .number(repeat.targetShard())
@@ -214,7 +215,13 @@ final class CallCodec {
               in.number(),
               in.list(from -> new Call.Sought(from.number(), from.number())));
       case LIST_MOVES ->
-          new Call.ListMoves(in.smallNumber(), in.bool(), in.number(), in.number(), in.number());
+          new Call.ListMoves(
+              in.smallNumber(),
+              in.choice(Call.ListMoves.Which.ALL),
+              in.number(),
+              in.number(),
+              in.number());
+      case CHECK_LEVEL -> new Call.CheckLevel();
       case REPEAT_MOVES -> new Call.RepeatMoves(in.smallNumber(), in.number());
       case FIND_MOVE_FLOOR -> new Call.FindMoveFloor();
     };

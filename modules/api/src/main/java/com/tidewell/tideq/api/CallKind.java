@@ -38,7 +38,8 @@ public enum CallKind {
   REPEAT_MOVES,
   LIST_BACKLOGS,
   SEARCH,
-  REMOVE;
+  REMOVE,
+  CHECK_LEVEL;
 
   static final CallKind[] ALL = values();
 

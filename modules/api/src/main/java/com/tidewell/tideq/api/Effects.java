@@ -23,6 +23,7 @@ public final class Effects {
           FIND_CLAIM,
           FIND_MOVES,
           LIST_MOVES,
+          CHECK_LEVEL,
           FIND_MOVE_FLOOR,
           CHECK,
           MEASURE,

@@ -89,6 +89,23 @@ abstract class LostShardScenario {
     call(name, new Call.StartTask(++lastTask, part, perSecond));
   }
 
+  /** Moves all of the source's messages, and returns once the target shows that many. */
+  final void move(String source, String target, boolean isRedrive, int count) {
+    if (isRedrive) {
+      startRedrive(source, target, 0);
+    } else {
+      link(source, target);
+      failAll(source);
+    }
+    awaitVisible(target, count);
+    cluster.simulation.runFor(300);
+  }
+
+  final List<String> drain(String name) {
+    awaitRecovery(name);
+    return cluster.drain(2, queue(name));
+  }
+
   final void awaitVisible(String name, int count) {
     cluster.eventually(60_000, () -> call(name, new Call.Count()).visible() == count);
   }

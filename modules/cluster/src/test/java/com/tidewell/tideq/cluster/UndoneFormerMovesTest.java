@@ -308,8 +308,4 @@ class UndoneFormerMovesTest extends LostShardScenario {
     var listed = call(name, new Call.ListMessages(0, 1_000)).messages();
     return listed.stream().map(Reply.Listed::serial).toList();
   }
-
-  private List<String> drain(String name) {
-    return cluster.drain(2, queue(name));
-  }
 }

@@ -11,7 +11,6 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.state.StateStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -695,30 +694,6 @@ class UndoneMovesTest extends LostShardScenario {
         .containsExactlyInAnyOrderElementsOf(jobs);
   }
 
-  @Test
-  @KnownBug("After accept-loss, a message that had moved three times can be in two queues")
-  void lossOfFourShardsLeavesAMessageThatMovedThreeTimesOnce() {
-    cluster = new TestCluster(72, 3, 4);
-    var names = cluster.queueOnEachShard(1).stream().map(each -> each.name()).toList();
-    var jobs = send(names.get(0), 20);
-    starveNodeOne(Groups.state(0), Groups.state(1), Groups.stream(1), Groups.stream(2));
-    for (int i = 1; i < 4; i++) move(names.get(i - 1), names.get(i), /* isRedrive= */ i > 1, 20);
-    cluster.simulation.runFor(500);
-
-    cluster.wipe(2);
-    cluster.wipe(3);
-    cluster.feedAll();
-    cluster.start(2, 3);
-    for (int shard : List.of(Groups.CATALOG_SHARD, 0, 1, 2, 3)) {
-      cluster.simulation.runFor(20_000);
-      cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
-    }
-    cluster.simulation.runFor(90_000);
-
-    assertThat(names.stream().flatMap(name -> drain(name).stream()))
-        .containsExactlyInAnyOrderElementsOf(jobs);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void messagesThatWereDeletedAfterSeveralLostMovesStayDeleted(int trips) {
@@ -905,22 +880,5 @@ class UndoneMovesTest extends LostShardScenario {
         () -> shards.stream().anyMatch(each -> each.stream().last(subject) > 0));
     stopTheHealthyShard();
     cluster.simulation.runFor(5_000);
-  }
-
-  /** Moves all of the source's messages, and returns once the target shows that many. */
-  private void move(String source, String target, boolean isRedrive, int count) {
-    if (isRedrive) {
-      startRedrive(source, target, 0);
-    } else {
-      link(source, target);
-      failAll(source);
-    }
-    awaitVisible(target, count);
-    cluster.simulation.runFor(300);
-  }
-
-  private List<String> drain(String name) {
-    awaitRecovery(name);
-    return cluster.drain(2, queue(name));
   }
 }

@@ -27,7 +27,10 @@ record Envelope(
   private static final int HAS_ORIGIN = 1;
   private static final int HAS_NAME = 2;
 
-  /** Its source is the origin's. The rest follows the header, or has the place of an unused ID. */
+  /**
+   * Its source is the origin's. The rest follows a dead letter's header. In a redriven message's it
+   * has the places of the ID and the first receive, which are unused.
+   */
   private static final int HAS_MOVE = 4;
 
   private static final Message.Origin NO_ORIGIN = new Message.Origin(0, 0, new Part(0, 0));
@@ -45,11 +48,12 @@ record Envelope(
     long firstReceiveMillis = in.fixed64();
     long redrivenMillis = in.fixed64();
     MoveId move = null;
-    if ((flags & HAS_MOVE) != 0)
-      move =
-          hasOrigin
-              ? new MoveId(origin.source(), in.fixed64(), in.fixed64())
-              : new MoveId(origin.source(), origin.idSubject(), origin.idSequence());
+    if ((flags & HAS_MOVE) != 0 && hasOrigin) {
+      move = move(origin.source(), in.fixed64(), in.fixed64(), in.number());
+    } else if ((flags & HAS_MOVE) != 0) {
+      move = move(origin.source(), origin.idSubject(), origin.idSequence(), firstReceiveMillis);
+      firstReceiveMillis = 0;
+    }
     return new Envelope(
         hasOrigin ? origin : null,
         firstReceiveMillis,
@@ -57,6 +61,14 @@ record Envelope(
         move,
         (flags & HAS_NAME) != 0 ? in.text() : "",
         in.rest());
+  }
+
+  private static MoveId move(Part source, long number, long message, long counts) {
+    return new MoveId(source, number, message, (int) counts, (int) (counts >>> Integer.SIZE));
+  }
+
+  private static long counts(MoveId move) {
+    return (long) move.skipped() << Integer.SIZE | move.count();
   }
 
   /** Too high for a dead letter, by its move and its source's name. */
@@ -90,17 +102,19 @@ record Envelope(
   Bytes toBody() {
     var past = origin == null ? NO_ORIGIN : origin;
     if (origin == null && move != null)
-      past = new Message.Origin(move.number(), move.trail(), move.source());
+      past = new Message.Origin(move.number(), move.message(), move.source());
     var out =
-        new Encoder(HEADER_BYTES + 2 * Long.BYTES + 1 + sourceName.length() + payload.length());
+        new Encoder(HEADER_BYTES + 3 * Long.BYTES + 1 + sourceName.length() + payload.length());
     out.u8(
         (origin == null ? 0 : HAS_ORIGIN)
             | (move == null ? 0 : HAS_MOVE)
             | (sourceName.isEmpty() ? 0 : HAS_NAME));
     out.fixed64(past.idSubject()).fixed64(past.idSequence());
     out.fixed32(past.source().shard()).fixed64(past.source().subject());
-    out.fixed64(firstReceiveWallMillis).fixed64(redrivenWallMillis);
-    if (origin != null && move != null) out.fixed64(move.number()).fixed64(move.trail());
+    out.fixed64(origin == null && move != null ? counts(move) : firstReceiveWallMillis);
+    out.fixed64(redrivenWallMillis);
+    if (origin != null && move != null)
+      out.fixed64(move.number()).fixed64(move.message()).number(counts(move));
     if (!sourceName.isEmpty()) out.text(sourceName);
     return out.raw(payload).toBytes();
   }

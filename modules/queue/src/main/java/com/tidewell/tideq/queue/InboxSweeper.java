@@ -13,8 +13,6 @@ import com.tidewell.tideq.stream.StreamOutcome;
  */
 final class InboxSweeper {
   private static final long PASS_PAUSE_MILLIS = 60_000;
-  private static final long HELD_POLL_MILLIS = 100;
-  private static final int HELD_POLLS = 10;
 
   private final Shard shard;
   private final Stores stores;
@@ -47,26 +45,21 @@ final class InboxSweeper {
    * The source's side. Under its floor only pinned records can change, so once every replica has
    * that floor, no loss can bring back a message before the first of those. But {@link
    * StrandedLeases} resume moves under old numbers, so there is no floor while there may be any.
+   *
+   * <p>A row also stands in for the one before it, as the proof that an earlier queue's copy is
+   * stale. So it stays while this shard's stream could lose that, or has and a copy may turn up.
    */
   void findFloor(Exchange exchange) {
     if (!exchange.isLoaded()) return;
     var view = shard.views().get(exchange.subject());
     boolean mayResume =
-        !shard.recall().hasHeardAll() || StrandedLease.isAnyIn(stores, exchange.subject());
+        !shard.recall().hasEnded() || StrandedLease.isAnyIn(stores, exchange.subject());
     long last = view == null || mayResume ? 0 : Math.min(view.floor(), view.nextKeptBody(1) - 1);
     long number = last == 0 ? 0 : stores.stream().serial(exchange.subject(), last);
-    var floor = new Reply.MoveFloor(number, stores.stream().replica().lossesAccepted());
-    answerOnceHeld(exchange, floor, stores.state().replica().appliedIndex(), HELD_POLLS);
-  }
-
-  private void answerOnceHeld(Exchange exchange, Reply.MoveFloor floor, long index, int pollsLeft) {
-    if (floor.number() == 0 || stores.state().replica().heldByAll() >= index)
-      exchange.answer(floor);
-    else if (pollsLeft == 0) exchange.answer(new Reply.MoveFloor(0, floor.losses()));
+    long losses = stores.stream().replica().lossesAccepted();
+    if (number == 0) exchange.answer(new Reply.MoveFloor(0, losses));
     else
-      stores
-          .loop()
-          .schedule(HELD_POLL_MILLIS, () -> answerOnceHeld(exchange, floor, index, pollsLeft - 1));
+      stores.awaitLevel(level -> exchange.answer(new Reply.MoveFloor(level ? number : 0, losses)));
   }
 
   private void visitAfter(Channel previous) {

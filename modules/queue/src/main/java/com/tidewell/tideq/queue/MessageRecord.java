@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *           | 5 | 0 | finished | target | number | sequence number there, or 0 |
  * </pre>
  *
- * <p>If the first byte has gained 64, the {@link MoveId} that brought the message follows it. Each
- * ends with the message's {@link LeaseChanges}, if it has any.
+ * <p>If the first byte has gained 64, the {@link MoveId} that brought the message follows it. If it
+ * has gained 32, {@link #skipped} is next. Each ends with the message's {@link LeaseChanges}, if it
+ * has any.
  */
 final class MessageRecord implements Encodable {
   private static final int LEASED = 0;
@@ -36,6 +37,7 @@ final class MessageRecord implements Encodable {
   private static final int MOVED = 4;
   private static final int FORWARDED = 5;
   private static final int ABSENT = -1;
+  private static final int SKIPS = 32;
   private static final int NAMES_A_MOVE = 64;
   private static final long MAX_HIDDEN_MILLIS = 43_200_000;
 
@@ -67,6 +69,7 @@ final class MessageRecord implements Encodable {
   private @Nullable Part target;
   private Cause cause = Cause.DEAD_LETTER;
   private long number;
+  private int skipped;
   private long targetSequence;
   private long targetLosses;
 
@@ -83,8 +86,9 @@ final class MessageRecord implements Encodable {
   MessageRecord decode(long storedRevision, Decoder in) {
     revision = storedRevision;
     int first = in.u8();
-    kind = first & ~NAMES_A_MOVE;
-    broughtBy = first == kind ? null : MoveId.decode(in);
+    kind = first & ~(NAMES_A_MOVE | SKIPS);
+    broughtBy = (first & NAMES_A_MOVE) == 0 ? null : MoveId.decode(in);
+    skipped = (first & SKIPS) == 0 ? 0 : in.smallNumber();
     if (isFinished()) {
       claim = in.number();
       sinceMillis = in.number();
@@ -127,8 +131,10 @@ final class MessageRecord implements Encodable {
   @Override
   public void encode(Encoder out) {
     Invariant.check(kind != ABSENT, "an absent record cannot be written");
-    if (broughtBy == null) out.u8(kind);
-    else out.u8(kind | NAMES_A_MOVE).value(broughtBy);
+    boolean skips = skipped != 0 && (kind == MOVING || kind == MOVED);
+    out.u8(kind | (broughtBy == null ? 0 : NAMES_A_MOVE) | (skips ? SKIPS : 0));
+    if (broughtBy != null) out.value(broughtBy);
+    if (skips) out.number(skipped);
     if (isFinished()) out.number(claim).number(sinceMillis);
     else encodeLive(out);
     if (kind == FORWARDED) out.value(target()).number(number).number(targetSequence);
@@ -220,13 +226,26 @@ final class MessageRecord implements Encodable {
     kind = MOVING;
     target = newTarget;
     cause = isRedrive ? Cause.TASK : Cause.DEAD_LETTER;
-    return numbered(0);
+    return numbered(0).skipping(0);
+  }
+
+  @CanIgnoreReturnValue
+  MessageRecord skipping(int moves) {
+    skipped = moves;
+    return this;
   }
 
   @CanIgnoreReturnValue
   MessageRecord numbered(long moveNumber) {
     number = moveNumber;
     return this;
+  }
+
+  /** Begins that move again. */
+  void moveAs(MessageRecord pinned) {
+    long sameNumber = pinned.number;
+    int sameSkipped = pinned.skipped;
+    move(pinned.target(), pinned.isRedrive()).numbered(sameNumber).skipping(sameSkipped);
   }
 
   /** A redrive that is part of no task. */
@@ -383,6 +402,11 @@ final class MessageRecord implements Encodable {
   /** Its move's, which no loss changes. It is 0 until the move is first written. */
   long number() {
     return number;
+  }
+
+  /** See {@link MoveId#skipped}. */
+  int skipped() {
+    return skipped;
   }
 
   boolean isRedrive() {

@@ -138,7 +138,10 @@ final class MoveCalls {
             : Tag.ofDeadLetter(oldTag, origin, record.allReceives());
     long number = record.number();
     if (!record.isFormerMove())
-      next = next.movedBy(MoveId.after(envelope.move(), new Part(shard, subject), number));
-    return new Call.Moved(number, tag, next.toBody(), MoveMemo.encode(oldTag, envelope.move()));
+      next =
+          next.movedBy(
+              MoveId.after(envelope.move(), new Part(shard, subject), number, record.skipped()));
+    var memo = new MoveMemo(oldTag, envelope.move(), record.skipped());
+    return new Call.Moved(number, tag, next.toBody(), memo.toBytes());
   }
 }

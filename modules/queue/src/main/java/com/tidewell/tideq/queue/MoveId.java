@@ -12,41 +12,49 @@ import org.jspecify.annotations.Nullable;
 /**
  * Names one move, however often it is sent.
  *
- * @param trail a hash of the message's first move, and of how many have followed. A queue knows by
- *     it a message that comes again, even if that has to make an earlier move under a new number.
+ * @param message the same in all of a message's moves, redrives too. See {@link #identity}.
+ * @param count how many moves the message has made, with this one. Of two copies, the one with the
+ *     lower count is stale.
+ * @param skipped how many of those a stale copy passed over by this move. See {@link Gaps}.
  */
-record MoveId(Part source, long number, long trail) implements Encodable {
+record MoveId(Part source, long number, long message, int count, int skipped) implements Encodable {
   private static final long TRAIL_STEP = 0x9E3779B97F4A7C15L;
 
-  /** Neighbours get neighbouring trails, so that keys which are made of them share pages. */
-  static MoveId after(@Nullable MoveId last, Part source, long number) {
-    return new MoveId(
-        source, number, last == null ? firstTrail(source, number) : last.trail + TRAIL_STEP);
+  static MoveId after(@Nullable MoveId last, Part source, long number, int skipped) {
+    return last == null
+        ? new MoveId(source, number, identity(source, number), 1 + skipped, skipped)
+        : new MoveId(source, number, last.message, last.count + 1 + skipped, skipped);
   }
 
-  private static long firstTrail(Part source, long number) {
-    return HashCommon.murmurHash3(source.subject()) + number;
+  /** A hash of where it was sent. Neighbours stay neighbours, so that their keys share pages. */
+  static long identity(Part first, long serial) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(first.subject()) + first.shard()) + serial;
   }
 
-  /** The move before this one, if there was any. Only its trail can be told. */
+  /** Names the stay that this move began, by whichever move the message comes again. */
+  long trail() {
+    return message + count * TRAIL_STEP;
+  }
+
+  /** The move before this one, if there was any. Its source and number cannot be told. */
   @Nullable MoveId before() {
-    return trail == firstTrail(source, number)
-        ? null
-        : new MoveId(Part.NOWHERE, 0, trail - TRAIL_STEP);
+    int earlier = count - skipped - 1;
+    return earlier == 0 ? null : new MoveId(Part.NOWHERE, 0, message, earlier, 0);
   }
 
-  /** False if it is only a trail. */
+  /** Whether it has its source and number. */
   boolean isKnown() {
     return number != 0;
   }
 
   static MoveId decode(Decoder in) {
-    return new MoveId(Part.decode(in), in.number(), in.fixed64());
+    return new MoveId(
+        Part.decode(in), in.number(), in.fixed64(), in.smallNumber(), in.smallNumber());
   }
 
   @Override
   public void encode(Encoder out) {
-    out.value(source).number(number).fixed64(trail);
+    out.value(source).number(number).fixed64(message).number(count).number(skipped);
   }
 
   /** The sequence number that it got in that subject, or 0 if the inbox has no row of it. */

@@ -59,6 +59,7 @@ final class Mover {
     final long subject;
     final Part target;
     final MoveMemory.Hold memory;
+    final long beganMillis;
     final BatchLimit limit = new BatchLimit();
 
     /** When an attempt last left, or may have left another leader before {@link #term}. */
@@ -78,7 +79,8 @@ final class Mover {
     /** The target's first answer since this leader last sent anything, or null. */
     @Nullable Asked asked;
 
-    Lane(Way way, MoveMemory.Hold memory) {
+    Lane(Way way, MoveMemory.Hold memory, long beganMillis) {
+      this.beganMillis = beganMillis;
       this.memory = memory;
       subject = way.subject;
       target = way.target;
@@ -157,12 +159,18 @@ final class Mover {
         .anyMatch(lane -> lane.failing || lane.isInherited);
   }
 
+  /** Whether some queue's moves to one target have been waiting or going on for that long. */
+  boolean hasBeenBusyFor(long millis) {
+    long sinceMillis = stores.loop().nowMillis() - millis;
+    return lanes.values().stream().anyMatch(lane -> lane.beganMillis <= sinceMillis);
+  }
+
   @CanIgnoreReturnValue
   private Lane laneTo(QueueView view, Part target) {
     var way = new Way(view.subject(), target);
     var known = lanes.get(way);
     if (known != null) return known;
-    var lane = new Lane(way, memory.newHold());
+    var lane = new Lane(way, memory.newHold(), stores.loop().nowMillis());
     lanes.put(way, lane);
     stores.loop().execute(() -> step(lane));
     return lane;

@@ -163,6 +163,7 @@ public final class QueueEngine implements Engine {
       case Call.FindMoves call -> standings.find(exchange, call);
       case Call.ListMoves call -> standings.list(exchange, call);
       case Call.RepeatMoves call -> shard.settler().repeat(exchange, call);
+      case Call.CheckLevel _ -> shard.recall().checkLevel(exchange);
       case Call.FindMoveFloor _ -> shard.inboxSweeper().findFloor(exchange);
       case Call.FindSends call -> lookUps.findSends(exchange, call);
       case Call.FindArrivals call -> lookUps.findArrivals(exchange, call);

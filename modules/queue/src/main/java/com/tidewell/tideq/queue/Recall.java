@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Call.ListMoves.Which;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
@@ -15,19 +16,23 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Completes the moves that a loss has undone at this shard, in two steps.
+ * Completes the moves that a loss has undone at this shard. The rule: <b>a copy of a message moves
+ * on to the nearest later stay that any shard remembers.</b>
  *
  * <ol>
  *   <li>Every shard lists the moves that it has taken from this one, and then those of which it has
  *       only {@link StrandedLeases}. Those whose messages the survivor has as live are marked as
  *       moved again. Those whose messages had come by a lost move get a stranded lease.
+ *   <li>Every shard lists its {@link Gaps}, and a {@link StaleSearch} sends them their messages.
  *   <li>Every shard repeats its moves to this one.
+ *   <li>It ends once every shard is level and has no gap, so that no stale copy is left to come.
  * </ol>
  *
  * <p>Clients wait until each shard has been asked once, and for a while longer if one has moves to
@@ -38,18 +43,20 @@ final class Recall {
   private static final Logger LOG = LoggerFactory.getLogger(Recall.class);
   private static final long POLL_MILLIS = 20;
   private static final long RETRY_MILLIS = 1_000;
+  private static final long WATCH_MILLIS = 10_000;
 
   /** No move is taken until a second replica votes, and that may never be. */
   private static final long LONGEST_HOLD_MILLIS = 30_000;
 
-  // How far it has come. The stored number is the count of losses times three, plus one of these.
+  // How far it has come. The stored number is the count of losses times four, plus one of these.
   private static final int ASKED_ALL = 1;
   private static final int HEARD_ALL = 2;
+  private static final int ENDED = 3;
 
   private final Shard shard;
   private final Stores stores;
 
-  /** Null unless this replica has a recall to make, or has just made one. */
+  /** Null unless this replica has a recall to make. */
   private @Nullable Run running;
 
   /** In the state store's time, or 0 until this leader first needs it. */
@@ -72,10 +79,11 @@ final class Recall {
     return kind.isMove()
         || kind == CallKind.FIND_MOVES
         || kind == CallKind.LIST_MOVES
+        || kind == CallKind.CHECK_LEVEL
         || kind == CallKind.REPEAT_MOVES;
   }
 
-  /** Until the first step has been tried, it is too early to take a move or to call it lost. */
+  /** Until the lists have been tried, it is too early to take a move or to call it lost. */
   boolean isListing() {
     return running != null && running.isListing;
   }
@@ -94,8 +102,37 @@ final class Recall {
     return running != null && running.unlisted.contains(other);
   }
 
-  boolean awaitsAnyList() {
-    return running != null && !running.unlisted.isEmpty();
+  /** Each of this shard's lists can grow until it has heard the others' earlier ones. */
+  boolean mayAddTo(Which list) {
+    return running != null
+        && switch (list) {
+          case HELD -> false;
+          case LOST -> !running.unlisted.isEmpty();
+          case GAPS -> !running.lostUnlisted.isEmpty();
+        };
+  }
+
+  Gaps gaps() {
+    return running == null ? Gaps.NONE : running.gaps;
+  }
+
+  /** Whether every shard passed the last {@link #checkLevel}. */
+  boolean areAllLevel() {
+    return running == null ? hasEnded() : running.areAllLevel;
+  }
+
+  boolean hasEnded() {
+    return hasReached(ENDED);
+  }
+
+  void checkLevel(Exchange exchange) {
+    Consumer<Boolean> answer =
+        isLevel -> {
+          if (isLevel) exchange.answer(new Reply.Done());
+          else exchange.refuse(Refusal.OVERLOADED);
+        };
+    if (hasHeardAll() && !shard.mover().hasBeenBusyFor(WATCH_MILLIS)) stores.awaitLevel(answer);
+    else answer.accept(false);
   }
 
   /** A source still waits for a move that only a forwarded record leads to. */
@@ -116,7 +153,7 @@ final class Recall {
   void restart() {
     running = null;
     followedMillis = 0;
-    if (!shard.leads() || shard.views().areSuspended() || hasReached(HEARD_ALL)) return;
+    if (!shard.leads() || shard.views().areSuspended() || hasEnded()) return;
     running = new Run(!hasReached(ASKED_ALL));
     stores.loop().execute(running::askOnceLoaded);
   }
@@ -126,7 +163,7 @@ final class Recall {
   }
 
   private long mark(int stage) {
-    return losses() * 3 + stage;
+    return losses() * 4 + stage;
   }
 
   private boolean hasReached(int stage) {
@@ -137,11 +174,15 @@ final class Recall {
   }
 
   private final class Run {
-    // The shards that have yet to list the moves that they hold, to list those that they have
-    // lost, and to repeat their own.
+    // The shards that have yet to list the moves that they hold, those that they have lost and
+    // their gaps, and to repeat their own moves.
     private final Set<Integer> unlisted = new TreeSet<>();
     private final Set<Integer> lostUnlisted = new TreeSet<>();
+    private final Set<Integer> gapsUnlisted = new TreeSet<>();
     private final Set<Integer> owing = new TreeSet<>();
+    private final Gaps gaps = new Gaps();
+    private int gapsSearched;
+    private boolean areAllLevel;
     private boolean isListingHeld = true;
     private boolean isListing = true;
     private boolean holdsClients;
@@ -154,6 +195,7 @@ final class Recall {
       this.holdsClients = holdsClients;
       IntStream.range(0, shard.names().shards()).forEach(unlisted::add);
       lostUnlisted.addAll(unlisted);
+      gapsUnlisted.addAll(unlisted);
       owing.addAll(unlisted);
     }
 
@@ -171,7 +213,7 @@ final class Recall {
       areMovesComing = false;
       askEach(
           unlisted,
-          (other, heard) -> list(other, firstPage(/* areLost= */ false), heard),
+          (other, heard) -> list(other, firstPage(Which.HELD), heard),
           () -> {
             isListingHeld = false;
             askForLost();
@@ -183,12 +225,35 @@ final class Recall {
           lostUnlisted,
           (other, heard) -> {
             if (unlisted.contains(other)) heard.accept(false);
-            else list(other, firstPage(/* areLost= */ true), heard);
+            else list(other, firstPage(Which.LOST), heard);
+          },
+          this::askForGaps);
+    }
+
+    private void askForGaps() {
+      askEach(
+          gapsUnlisted,
+          (other, heard) -> {
+            if (unlisted.contains(other)) heard.accept(false);
+            else list(other, firstPage(Which.GAPS), heard);
           },
           () -> {
             isListing = false;
-            askEach(owing, this::askToRepeat, this::endRound);
+            search(() -> askEach(owing, this::askToRepeat, this::endRound));
           });
+    }
+
+    private void search(Runnable next) {
+      if (gapsSearched == gaps.size()) {
+        next.run();
+        return;
+      }
+      Consumer<Boolean> searched =
+          isWhole -> {
+            if (isWhole) gapsSearched = gaps.size();
+            next.run();
+          };
+      new StaleSearch(shard, gaps, this::isOver, searched).start();
     }
 
     /** Removes the shards that are heard. */
@@ -229,8 +294,9 @@ final class Recall {
     }
 
     private void endRound() {
+      boolean areListsComing = unlisted.isEmpty() && !gapsUnlisted.isEmpty();
       if (holdsClients
-          && areMovesComing
+          && (areMovesComing || areListsComing)
           && stores.loop().nowMillis() - beganMillis < LONGEST_HOLD_MILLIS) {
         stores.loop().schedule(POLL_MILLIS, this::ask);
         return;
@@ -241,23 +307,62 @@ final class Recall {
             .addKeyValue("awaited", unlisted.isEmpty() ? owing : unlisted)
             .log("Messages that moved to or from those shards may be doubled or missing for now");
       holdsClients = false;
-      int stage = owing.isEmpty() ? HEARD_ALL : ASKED_ALL;
-      if (!hasReached(stage)) {
-        long mark = mark(stage);
-        long revision = stores.state().read(Spaces.SHARD, Spaces.RECALLED_KEY, new Decoder());
-        stores.putNote(
-            0, Spaces.RECALLED_KEY, revision, out -> out.number(mark), WriteListener.of(_ -> {}));
+      boolean isDone = owing.isEmpty() && gapsUnlisted.isEmpty() && gapsSearched == gaps.size();
+      reach(isDone ? HEARD_ALL : ASKED_ALL);
+      stores.loop().schedule(RETRY_MILLIS, isDone && hasHeardAll() ? this::watch : this::ask);
+    }
+
+    private void watch() {
+      if (isOver()) return;
+      if (hasEnded()) {
+        running = null;
+        return;
       }
-      if (!hasHeardAll()) stores.loop().schedule(RETRY_MILLIS, this::ask);
+      askAll(
+          new Call.CheckLevel(),
+          Reply.Done.class::isInstance,
+          level -> {
+            areAllLevel = level;
+            if (level) endIfNoGapIsLeft();
+            else stores.loop().schedule(WATCH_MILLIS, this::watch);
+          });
     }
 
-    private Call.ListMoves firstPage(boolean areLost) {
-      return new Call.ListMoves(ownShard(), areLost, 0, 0, 0);
+    private void endIfNoGapIsLeft() {
+      askAll(
+          firstPage(Which.GAPS),
+          reply -> reply instanceof Reply.TakenMoves page && page.moves().isEmpty(),
+          areFilled -> {
+            if (areFilled) reach(ENDED);
+            stores.loop().schedule(WATCH_MILLIS, this::watch);
+          });
     }
 
-    private Call.ListMoves pageAfter(Reply.TakenMove last, boolean areLost) {
-      long number = areLost ? last.arrival().sequence() : last.number();
-      return new Call.ListMoves(ownShard(), areLost, last.source(), last.target(), number);
+    private void askAll(Call<?> call, Predicate<Reply> isGood, Consumer<Boolean> next) {
+      Gather.<Integer, Reply>all(
+          IntStream.range(0, shard.names().shards()).boxed().toList(),
+          (other, answered) -> shard.courier().call(new Part(other, 0), call, answered),
+          replies -> {
+            if (!isOver()) next.accept(replies.stream().allMatch(isGood));
+          });
+    }
+
+    /** One try. */
+    private void reach(int stage) {
+      if (hasReached(stage)) return;
+      long mark = mark(stage);
+      long revision = stores.state().read(Spaces.SHARD, Spaces.RECALLED_KEY, new Decoder());
+      stores.putNote(
+          0, Spaces.RECALLED_KEY, revision, out -> out.number(mark), WriteListener.of(_ -> {}));
+    }
+
+    private Call.ListMoves firstPage(Which which) {
+      return new Call.ListMoves(ownShard(), which, 0, 0, 0);
+    }
+
+    private Call.ListMoves pageAfter(Reply.TakenMove last, Which which) {
+      long number = which == Which.HELD ? last.number() : last.arrival().sequence();
+      return new Call.ListMoves(ownShard(), which, last.source(), last.target(), number);
     }
 
     private void list(int other, Call.ListMoves call, Consumer<Boolean> heard) {
@@ -268,20 +373,26 @@ final class Recall {
               call,
               reply -> {
                 if (isOver() || !(reply instanceof Reply.TakenMoves page)) heard.accept(false);
-                else if (!page.moves().isEmpty()) take(other, call.areLost(), page, heard);
+                else if (!page.moves().isEmpty()) take(other, call.which(), page, heard);
                 else heard.accept(true);
               });
     }
 
-    private void take(int other, boolean areLost, Reply.TakenMoves page, Consumer<Boolean> heard) {
-      long lossesSurvived = areLost ? 0 : page.losses();
+    private void take(int other, Which which, Reply.TakenMoves page, Consumer<Boolean> heard) {
+      if (which == Which.GAPS) {
+        for (var gap : page.moves())
+          gaps.add(new Part(other, gap.target()), MoveId.decode(new Decoder(gap.memo())));
+        list(other, pageAfter(page.moves().getLast(), which), heard);
+        return;
+      }
+      long lossesSurvived = which == Which.LOST ? 0 : page.losses();
       Gather.<Reply.TakenMove, Boolean>all(
           page.moves(),
           (move, marked) -> markMoved(other, move, lossesSurvived, marked),
           marked -> {
             if (isOver()) heard.accept(false);
             else if (!marked.contains(false))
-              list(other, pageAfter(page.moves().getLast(), areLost), heard);
+              list(other, pageAfter(page.moves().getLast(), which), heard);
             else
               stores
                   .loop()
@@ -289,7 +400,7 @@ final class Recall {
                       POLL_MILLIS,
                       () -> {
                         if (isOver()) heard.accept(false);
-                        else take(other, areLost, page, heard);
+                        else take(other, which, page, heard);
                       });
           });
     }
@@ -298,20 +409,22 @@ final class Recall {
       long subject = move.source();
       var stream = stores.stream();
       var memo = MoveMemo.decode(move.memo());
+      var broughtBy = memo.broughtBy();
       Consumer<MessageRecord> change =
           record -> {
-            if (memo != null && record.broughtBy() == null) record.setBroughtBy(memo.broughtBy());
+            if (record.broughtBy() == null) record.setBroughtBy(broughtBy);
             // Never as settled: a view learns of a finished message only from the record before.
             record
                 .move(new Part(other, move.target()), !Tag.isDeadLetter(move.tag()))
                 .numbered(move.number())
+                .skipping(memo.skipped())
                 .arrive(
                     Reply.Arrival.taken(move.arrival().sequence()), losses, stores.stateMillis());
           };
       long sequence = stream.sequenceOf(subject, move.number());
-      if (memo == null
+      if (broughtBy == null
           || stores.entry(subject, sequence) != null
-          || memo.broughtBy().arrivedAs(stream, subject, move.number())) {
+          || broughtBy.arrivedAs(stream, subject, move.number())) {
         changeIfLive(subject, sequence, change, marked);
         return;
       }
@@ -321,9 +434,9 @@ final class Recall {
       Consumer<Boolean> noted =
           sure -> {
             if (!sure || isOver()) marked.accept(false);
-            else changeIfLive(subject, memo.broughtBy().arrivalIn(stream, subject), change, marked);
+            else changeIfLive(subject, broughtBy.arrivalIn(stream, subject), change, marked);
           };
-      shard.strandedLeases().movedOn(subject, memo.broughtBy(), moved, noted);
+      shard.strandedLeases().movedOn(subject, broughtBy, moved, noted);
     }
 
     private void changeIfLive(

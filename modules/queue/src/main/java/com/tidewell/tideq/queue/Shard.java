@@ -21,6 +21,7 @@ final class Shard implements Views.Observer {
   private final Sweeper sweeper;
   private final Waker waker;
   private final DeadLetters deadLetters;
+  private final MoveMemory moveMemory;
   private final Mover mover;
   private final Settler settler;
   private final Departed departed;
@@ -62,7 +63,7 @@ final class Shard implements Views.Observer {
             () -> recall().followedMillis());
     waker = new Waker(stores, views, this::leads);
     deadLetters = new DeadLetters(this);
-    var moveMemory = limits.bodyBytes().moves;
+    moveMemory = limits.bodyBytes().moves;
     var moveCalls = new MoveCalls(id, stores, courier, names, moveMemory);
     mover = new Mover(stores, views, moveCalls, moveMemory, other -> recall().awaitsListOf(other));
     settler = new Settler(stores, views, mover, moveMemory);
@@ -172,6 +173,10 @@ final class Shard implements Views.Observer {
 
   Fanouts fanouts() {
     return fanouts;
+  }
+
+  MoveMemory moveMemory() {
+    return moveMemory;
   }
 
   Mover mover() {

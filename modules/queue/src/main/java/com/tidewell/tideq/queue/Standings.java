@@ -3,10 +3,13 @@ package com.tidewell.tideq.queue;
 import static java.util.stream.Stream.iterate;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Call.ListMoves.Which;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Arrival;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.stream.Inbox;
@@ -153,18 +156,33 @@ final class Standings {
   }
 
   private void answerPage(Exchange exchange, Call.ListMoves call) {
-    boolean needsViews = call.areLost() && stream.replica().lossesAccepted() > 0;
+    boolean isOfNotes = call.which() != Which.HELD;
+    boolean needsViews = isOfNotes && stream.replica().lossesAccepted() > 0;
     if (!shard.leads()
         || (needsViews && !shard.views().areAllLoaded())
-        || (call.areLost() && shard.recall().isListingHeld())) {
+        || (isOfNotes && shard.recall().isListingHeld())) {
       exchange.retry();
       return;
     }
-    var moves = call.areLost() ? lostMoves(call) : heldMoves(call);
-    // A shard that has yet to list its moves may tell this one of more lost arrivals.
-    if (call.areLost() && moves.isEmpty() && shard.recall().awaitsAnyList())
+    var moves = isOfNotes ? lostMoves(call) : heldMoves(call);
+    if (moves.isEmpty() && shard.recall().mayAddTo(call.which()))
       exchange.refuse(Refusal.OVERLOADED);
     else exchange.answer(new Reply.TakenMoves(moves, stream.replica().lossesAccepted()));
+  }
+
+  private static boolean isListed(StrandedLease note, Call.ListMoves call) {
+    if (call.which() == Which.GAPS) return note.isGap();
+    return note.isWaiting()
+        && note.move().isKnown()
+        && note.move().source().shard() == call.sourceShard();
+  }
+
+  /** A gap has no source to keep a memo for, and gives its own move in that place. */
+  private static Bytes memo(StrandedLease note, Which which) {
+    var move = note.move();
+    if (which == Which.GAPS) return new Encoder(40).value(move).toBytes();
+    return new MoveMemo(Tag.ofRedriven(note.lease().tag()), move.before(), move.skipped())
+        .toBytes();
   }
 
   private List<Reply.TakenMove> lostMoves(Call.ListMoves call) {
@@ -180,8 +198,7 @@ final class Standings {
                 first,
                 Objects::nonNull,
                 note -> StrandedLease.after(stores, note.subject(), note.sequence())))
-        .filter(note -> note.isWaiting() && note.move().isKnown())
-        .filter(note -> note.move().source().shard() == call.sourceShard())
+        .filter(note -> isListed(note, call))
         .limit(LISTED_MOVES)
         .map(note ->
             new Reply.TakenMove(
@@ -190,7 +207,7 @@ final class Standings {
                 note.move().number(),
                 Arrival.taken(note.sequence()),
                 note.lease().tag(),
-                MoveMemo.encode(Tag.ofRedriven(note.lease().tag()), note.move().before())))
+                memo(note, call.which())))
         .toList();
   }
 

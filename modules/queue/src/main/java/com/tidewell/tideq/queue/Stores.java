@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * to one names how much of the other it relies on.
  */
 record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
+  private static final long LEVEL_POLL_MILLIS = 100;
+  private static final int LEVEL_POLLS = 10;
+
   /** What the stream knows of a message without reading its body. */
   record Entry(long sequence, long timeMillis, long tag, int bodyBytes) {}
 
@@ -233,6 +236,19 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
           subject,
           LookUps.BELOW_EVERY_FENCE,
           outcome -> done.accept(!(outcome instanceof StreamOutcome.Failed)));
+  }
+
+  /** Gives whether, within a second, every replica has all that both stores have applied now. */
+  void awaitLevel(Consumer<Boolean> done) {
+    awaitLevel(stream.replica().appliedIndex(), state.replica().appliedIndex(), LEVEL_POLLS, done);
+  }
+
+  private void awaitLevel(long streamIndex, long stateIndex, int polls, Consumer<Boolean> done) {
+    boolean isLevel =
+        stream.replica().heldByAll() >= streamIndex && state.replica().heldByAll() >= stateIndex;
+    if (isLevel || polls == 0) done.accept(isLevel);
+    else
+      loop.schedule(LEVEL_POLL_MILLIS, () -> awaitLevel(streamIndex, stateIndex, polls - 1, done));
   }
 
   /** Passes a barrier on both groups. */

@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param sequence that of the lost arrival, or a stand-in if neither store saw it
  * @param revision the note's, or 0 before it is written
  * @param carriedTo the message's next sequence number, or 0 while that is awaited
+ * @param isGap whether it is one of the {@link Gaps}, and so stays open once it is carried
  * @param lease the record as it was at the loss, or the move that had followed it
  */
 record StrandedLease(
-    long subject, long sequence, long revision, long carriedTo, MessageRecord lease)
+    long subject, long sequence, long revision, long carriedTo, boolean isGap, MessageRecord lease)
     implements Encodable {
   private static final WriteListener UNHEARD = WriteListener.of(_ -> {});
 
@@ -30,7 +31,7 @@ record StrandedLease(
     long revision = stores.state().read(Spaces.profile(subject), Spaces.strandedKey(sequence), in);
     if (revision == 0) return null;
     return new StrandedLease(
-        subject, sequence, revision, in.number(), new MessageRecord().decode(0, in));
+        subject, sequence, revision, in.number(), in.bool(), new MessageRecord().decode(0, in));
   }
 
   static @Nullable StrandedLease after(Stores stores, long subject, long sequence) {
@@ -43,12 +44,14 @@ record StrandedLease(
   }
 
   static @Nullable StrandedLease awaiting(Stores stores, long subject, MoveId move) {
-    for (long losses = 0; losses < stores.stream().losses(); losses++) {
+    for (long losses = stores.stream().losses() - 1; losses >= 0; losses--) {
       var in = new Decoder();
       long key = Spaces.strandedIndexKey(move, losses);
       if (stores.state().read(Spaces.profile(subject), key, in) == 0) continue;
       var found = read(stores, subject, in.number());
-      if (found != null && found.isWaiting() && found.move().trail() == move.trail()) return found;
+      if (found != null
+          && (found.isWaiting() || found.isGap)
+          && found.move().trail() == move.trail()) return found;
     }
     return null;
   }
@@ -62,20 +65,23 @@ record StrandedLease(
         || lossesBefore(sequence) >= stores.stream().losses()
         || move.arrivalIn(stores.stream(), subject) == sequence) return null;
     // One that had left comes again only if its next queue has lost it too. A lease may wait there.
-    if (lease.isPinned()) {
-      long number = lease.number();
-      lease.move(lease.target(), lease.isRedrive()).numbered(number);
-    }
-    return new StrandedLease(subject, sequence, 0, 0, lease).ifKeysAreFree(stores);
+    if (lease.isPinned()) lease.moveAs(lease);
+    return new StrandedLease(subject, sequence, 0, 0, /* isGap= */ false, lease)
+        .ifKeysAreFree(stores);
   }
 
   /** For a move that only its target knew of. Null if it has had a note. */
   static @Nullable StrandedLease recalled(Stores stores, long subject, MessageRecord moved) {
     if (stores.stream().losses() == 0) return null;
-    // No message reaches the upper half of the numbers that the loss has leapt over.
+    long standIn = standIn(stores, moved.number());
+    boolean isGap = !Invariant.present(moved.broughtBy(), "a lost arrival").isKnown();
+    return new StrandedLease(subject, standIn, 0, 0, isGap, moved).ifKeysAreFree(stores);
+  }
+
+  /** No message reaches the upper half of the numbers that the last loss has leapt over. */
+  static long standIn(Stores stores, long seed) {
     long leapt = stores.stream().losses() << StateMachine.LEAP_BITS;
-    long standIn = leapt - 1 - moved.number() % (1L << (StateMachine.LEAP_BITS - 1));
-    return new StrandedLease(subject, standIn, 0, 0, moved).ifKeysAreFree(stores);
+    return leapt - 1 - Math.floorMod(seed, 1L << (StateMachine.LEAP_BITS - 1));
   }
 
   /** A double of the message, left by an earlier loss, may have used up the index's key. */
@@ -103,7 +109,7 @@ record StrandedLease(
 
   /** The caller has it win or lose together with the message's new record. */
   void markCarried(Stores stores, long to, WriteListener listener) {
-    new StrandedLease(subject, sequence, revision, to, lease).put(stores, listener);
+    new StrandedLease(subject, sequence, revision, to, isGap, lease).put(stores, listener);
   }
 
   void expect(Stores stores, MoveId next, WriteListener listener) {
@@ -112,7 +118,7 @@ record StrandedLease(
   }
 
   void replace(Stores stores, MessageRecord later, WriteListener listener) {
-    new StrandedLease(subject, sequence, revision, carriedTo, later).put(stores, listener);
+    new StrandedLease(subject, sequence, revision, carriedTo, isGap, later).put(stores, listener);
   }
 
   void remove(Stores stores, WriteListener listener) {
@@ -123,7 +129,7 @@ record StrandedLease(
 
   @Override
   public void encode(Encoder out) {
-    out.number(carriedTo).value(lease);
+    out.number(carriedTo).bool(isGap).value(lease);
   }
 
   private void put(Stores stores, WriteListener listener) {

@@ -57,22 +57,51 @@ final class StrandedLeases {
   }
 
   /**
-   * Before an append: tells the leases that wait for these messages which moves will bring them.
-   * False means "not known".
+   * Before an append: gives each stale message a lease that moves it on, and tells the leases which
+   * moves will bring their messages. False means "not known".
    */
   void expect(long subject, List<Call.Moved> messages, Consumer<Boolean> done) {
-    Gather.<MoveId, Boolean>all(
-        movesOf(messages),
-        (move, told) -> {
-          var note = StrandedLease.awaiting(stores, subject, move);
-          if (note == null || note.move().equals(move)) told.accept(true);
-          else
-            note.expect(
-                stores,
-                move,
-                WriteListener.of(outcome -> told.accept(outcome instanceof WriteOutcome.Written)));
-        },
-        all -> done.accept(!all.contains(false)));
+    var gaps = shard.recall().gaps();
+    int known = gaps.size();
+    Gather.<Call.Moved, Boolean>all(
+        serves() && stores.stream().losses() > 0 ? messages : List.of(),
+        (message, told) -> expect(subject, message, gaps, told),
+        // A search that has begun meanwhile would miss these messages.
+        all -> done.accept(!all.contains(false) && shard.recall().gaps().size() == known));
+  }
+
+  private void expect(long subject, Call.Moved message, Gaps gaps, Consumer<Boolean> told) {
+    var move = Envelope.open(message.tag(), message.body()).move();
+    if (move == null) {
+      told.accept(true);
+      return;
+    }
+    var gap = gaps.after(move.message(), move.count());
+    if (gap == null) {
+      tell(subject, move, told);
+      return;
+    }
+    var onward = gap.lead(new MessageRecord().clear(message.tag()), move.count());
+    // It needs a number now, since a deleted queue gives it none.
+    onward.numbered(StrandedLease.standIn(stores, move.trail())).setBroughtBy(move);
+    movedOn(
+        subject,
+        move,
+        onward,
+        sure -> {
+          if (sure && serves()) tell(subject, move, told);
+          else told.accept(false);
+        });
+  }
+
+  private void tell(long subject, MoveId move, Consumer<Boolean> told) {
+    var note = StrandedLease.awaiting(stores, subject, move);
+    if (note == null || note.move().equals(move)) told.accept(true);
+    else
+      note.expect(
+          stores,
+          move,
+          WriteListener.of(outcome -> told.accept(outcome instanceof WriteOutcome.Written)));
   }
 
   /** After that append: carries those leases. */
@@ -81,8 +110,12 @@ final class StrandedLeases {
         movesOf(messages),
         (move, ended) -> {
           var note = StrandedLease.awaiting(stores, subject, move);
-          if (note == null) ended.accept(true);
-          else carry(note, () -> ended.accept(true));
+          if (note == null) {
+            ended.accept(true);
+            return;
+          }
+          note.lease().setBroughtBy(move);
+          carry(note, () -> ended.accept(true));
         },
         _ -> done.run());
   }
@@ -96,9 +129,7 @@ final class StrandedLeases {
     return SequenceSet.NONE;
   }
 
-  /**
-   * The {@link Recall} has learned of a move that followed a lost arrival. False means "not known".
-   */
+  /** Notes a move that follows a lost arrival. False means "not known". */
   void movedOn(long subject, MoveId arrival, MessageRecord moved, Consumer<Boolean> done) {
     var written =
         WriteListener.of(outcome -> {
@@ -160,8 +191,8 @@ final class StrandedLeases {
     private final long subject;
     private long after;
 
-    /** Since when it has known that every shard has repeated its moves. */
-    private long heardAllMillis = Long.MAX_VALUE;
+    /** Since when every shard has been level. Until then a copy may yet come. */
+    private long allLevelMillis = Long.MAX_VALUE;
 
     Sweep(long subject) {
       this.subject = subject;
@@ -172,14 +203,14 @@ final class StrandedLeases {
         swept.remove(subject);
         return;
       }
-      if (shard.recall().hasHeardAll())
-        heardAllMillis = Math.min(heardAllMillis, stores.stateMillis());
-      else heardAllMillis = Long.MAX_VALUE;
+      if (shard.recall().areAllLevel())
+        allLevelMillis = Math.min(allLevelMillis, stores.stateMillis());
+      else allLevelMillis = Long.MAX_VALUE;
       boolean isDropped = stores.profile(subject).dropped();
       Gather.<StrandedLease, Boolean>all(
           nextNotes(),
           (note, ended) -> {
-            boolean mayBeRelayed = note.isWaiting() && note.lease().isPinned();
+            boolean mayBeRelayed = note.isGap() || (note.isWaiting() && note.lease().isPinned());
             if ((isDropped && !mayBeRelayed) || hasServed(note))
               note.remove(stores, WriteListener.of(_ -> ended.accept(true)));
             else if (note.isWaiting()) carry(note, () -> ended.accept(true));
@@ -206,11 +237,12 @@ final class StrandedLeases {
     private boolean hasServed(StrandedLease note) {
       var lease = note.lease();
       var record = new MessageRecord();
+      long expiredMillis = stores.stateMillis() - Chores.KEEP_FINISHED_MILLIS;
+      if (note.isGap() && allLevelMillis >= expiredMillis) return false;
       if (note.isWaiting())
         return !(stores.read(subject, note.sequence(), record) && record.isForwarded())
             && note.move().arrivalIn(stores.stream(), subject) <= note.sequence()
-            && Math.max(heardAllMillis, lease.untilMillis())
-                < stores.stateMillis() - Chores.KEEP_FINISHED_MILLIS;
+            && Math.max(allLevelMillis, lease.untilMillis()) < expiredMillis;
       if (lease.isPinned())
         return !(stores.read(subject, note.carriedTo(), record) && record.isPinned());
       long now = follow(subject, note.carriedTo(), lease.claim());

@@ -5,6 +5,9 @@ import static com.tidewell.tideq.queue.TestQueue.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.stream.Inbox;
 import java.util.Collections;
@@ -70,6 +73,23 @@ class SettlingTest {
     assertThat(source.heldBytes()).isZero();
     shards.simulation.runFor(UNTIL_FORGOTTEN_MILLIS);
     assertThat(rows()).isEmpty();
+  }
+
+  @Test
+  void shardIsNotLevelWhileItsMovesWaitOrAReplicaIsAway() {
+    var notLevel = new Reply.Refused(Refusal.OVERLOADED);
+    assertThat(source.reply(new Call.CheckLevel())).isEqualTo(new Reply.Done());
+
+    source.deadLetterTo(new Part(1, 999), 1);
+    source.send(List.of("x"));
+    source.receive(10, 0);
+    source.receive(10, 0);
+    shards.simulation.runFor(11_000);
+    assertThat(source.reply(new Call.CheckLevel())).isEqualTo(notLevel);
+
+    shards.nodes.powerCut(AWAY);
+    dead.send(List.of("y"));
+    assertThat(dead.reply(new Call.CheckLevel())).isEqualTo(notLevel);
   }
 
   @Test

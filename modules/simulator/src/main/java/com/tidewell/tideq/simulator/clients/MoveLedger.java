@@ -127,9 +127,7 @@ public final class MoveLedger {
   }
 
   private void countOut(long key, String queue, Set<Long> mayReturn) {
-    // Nothing ties a copy to its original if the survivor missed the one in between.
-    boolean mayBeDoubled = mayHaveMissedAll && rounds > 1;
-    require(live.remove(key) || mayReturn.remove(key) || mayBeDoubled, "comes once", key, queue);
+    require(live.remove(key) || mayReturn.remove(key), "comes once", key, queue);
   }
 
   private static void require(boolean holds, String promise, long key, String queue) {
