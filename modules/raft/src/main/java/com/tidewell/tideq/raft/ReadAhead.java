@@ -17,6 +17,9 @@ final class ReadAhead {
   /** Bounds how long a piece keeps one of the node's readers. */
   private static final int PIECE_ENTRIES = 128;
 
+  /** Small entries are a read each, so a whole batch of them would undo the sender's rest. */
+  private static final int MOST_PIECES_WHILE_RESTING = 3;
+
   private static final class Piece {
     final long first;
     final long end;
@@ -69,6 +72,7 @@ final class ReadAhead {
     while (!pieces.isEmpty() && pieces.getFirst().end <= index) dropFirst();
     if (find(index) == null) {
       long most = group.settings.inFlightBytes() / 2 / pieceBytes();
+      if (group.catchUpRestMillis() > 0) most = Math.min(most, MOST_PIECES_WHILE_RESTING);
       depth = (int) Math.min(depth + 1, most);
     }
     while (pieces.size() < depth && next <= log.appliedIndex()) {

@@ -184,7 +184,7 @@ final class Replication {
   }
 
   private void feedInBackground(Progress follower) {
-    if (follower.inLine || !(follower.floor.isDue(log.lastIndex()) || hasWindow(follower))) return;
+    if (follower.inLine || !(isOwed(follower) || hasWindow(follower))) return;
     follower.inLine = true;
     group.loop.inBackground(
         group.whileOpen(() -> {
@@ -199,7 +199,7 @@ final class Replication {
 
   private void catchUp(Progress follower) {
     long previous = follower.nextIndex - 1;
-    if (follower.floor.isDue(log.lastIndex())) {
+    if (isOwed(follower)) {
       sendBatch(follower);
       follower.floor.take(follower.nextIndex - 1 - previous);
     } else if (hasWindow(follower)) {
@@ -208,6 +208,11 @@ final class Replication {
       long bytes = log.window().bytesBetween(previous, follower.nextIndex - 1);
       group.scratch.catchUpWindow.add(follower, bytes, group.loop.nowMillis());
     }
+  }
+
+  private boolean isOwed(Progress follower) {
+    return follower.floor.isDue(
+        log.lastIndex(), group.loop.nowMillis(), group.catchUpRestMillis() > 0);
   }
 
   private boolean hasWindow(Progress follower) {

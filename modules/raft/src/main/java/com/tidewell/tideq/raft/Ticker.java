@@ -70,8 +70,11 @@ final class Ticker {
    * that do the peer's work meanwhile, and may not have even the background's share to spare.
    */
   long catchUpRestMillis() {
-    return Math.clamp(
-        REST_PER_LATENESS * (meter.lastLateMillis() - USUAL_LATE_MILLIS), 0, periodMillis);
+    // Even a loop that is nearly full is often on time.
+    long lateMillis = Math.max(meter.lastLateMillis(), loopLateMicros() / 1000);
+    // It must be over by the next tick, which may be all that wakes the sender.
+    long mostMillis = periodMillis * 3 / 4;
+    return Math.clamp(REST_PER_LATENESS * (lateMillis - USUAL_LATE_MILLIS), 0, mostMillis);
   }
 
   private void schedule() {

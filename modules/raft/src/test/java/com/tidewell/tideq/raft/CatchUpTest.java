@@ -66,6 +66,34 @@ class CatchUpTest {
   }
 
   @Story
+  void lateLeaderIsSparedAtFirstAndThenFeedsTheFollowerAllTheSame(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1 << 20, 1 << 10, 1 << 20), 0);
+    int follower = trio.follower(0);
+    stealTime(trio, trio.leader());
+    missWrites(trio, follower, 5);
+    long missed = lag(trio, follower);
+
+    offer(trio, 5, (int) CatchUpFloor.RESPITE_MILLIS);
+    assertThat(lag(trio, follower)).isGreaterThan(missed);
+
+    offer(trio, 5, 40_000);
+    assertThat(lag(trio, follower)).isLessThan(100);
+  }
+
+  private static void stealTime(Trio trio, int node) {
+    var process = trio.nodes.process(node);
+    var loop = process.newLoop();
+    loop.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            loop.onNextBeat(17, this);
+            process.spend(14_000);
+          }
+        });
+  }
+
+  @Story
   void followerGainsOnWritesThatSaturateEveryLink(long seed) {
     var trio = overThinLinks(seed);
     int follower = trio.follower(0);
