@@ -121,7 +121,9 @@ final class Survey {
   boolean isCatchingUp() {
     return ledVoters()
         .anyMatch(voter ->
-            voter.active() && (isBehind(voter) || says(voter.node(), Report.DECLINES_LEADS)));
+            voter.active()
+                ? isBehind(voter) || says(voter.node(), Report.DECLINES_LEADS)
+                : isUp(voter.node()));
   }
 
   private Stream<ReplicaStatus.Member> ledVoters() {
