@@ -31,6 +31,7 @@ public final class ThreadPriorities {
   private static final int A_TENTH = 10;
 
   private static final int A_QUARTER = 5;
+  private static final int A_THIRTIETH = 15;
 
   /** By the start of their names. Marking must end before the heap is full. */
   private static final ImmutableMap<String, Integer> ALWAYS =
@@ -42,7 +43,7 @@ public final class ThreadPriorities {
 
   /** Until then, nothing relieves a busy node as much as the compiler does. */
   private static final ImmutableMap<String, Integer> ONCE_WARM =
-      ImmutableMap.of("C2 Compiler", A_TENTH);
+      ImmutableMap.of("C2 Compiler", A_THIRTIETH);
 
   static final Duration PERIOD = Duration.ofSeconds(5);
   private static final double BUSY_CORES = 0.5;
