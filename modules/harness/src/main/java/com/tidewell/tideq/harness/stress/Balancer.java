@@ -40,6 +40,8 @@ final class Balancer implements AutoCloseable {
     String settings =
         Files.readString(Build.ROOT.resolve("deploy/haproxy.cfg"))
             .replace("[::]:443 v4v6", "127.0.0.1:" + PORT)
+            // As the file advises, for the two thirds of these cores that it comes to use.
+            .replace("maxsslrate 300", "maxsslrate " + 100 * cores.count() * 2 / 3)
             .replace("/etc/haproxy/queues.pem", identity.toString())
             .replace("/etc/haproxy/tideq-ca.pem", tls.resolve("ca.pem").toString())
             .replaceAll("(    server node.*\n)+", servers);

@@ -43,7 +43,7 @@ public final class ClientTls {
   public void secure(Channel channel, Executor keyExchanges) {
     channel
         .pipeline()
-        .addLast(context.current().newHandler(channel.alloc(), keyExchanges), new Failures());
+        .addLast(new PlainHealthCheck(), context.current().newHandler(channel.alloc(), keyExchanges), new Failures());
   }
 
   /**

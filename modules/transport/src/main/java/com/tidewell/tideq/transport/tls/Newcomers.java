@@ -18,6 +18,9 @@ public final class Newcomers {
   /** Their key exchanges about fill the spare time of the next turn. */
   static final int BEGUN_PER_TURN = 8;
 
+  /** A client's first bytes have come by then. */
+  private static final long LOOK_AFTER_MILLIS = 300;
+
   private final Loop loop;
   private final HandshakeLine line = new HandshakeLine();
 
@@ -29,7 +32,9 @@ public final class Newcomers {
   public void add(Channel channel, Runnable serve) {
     channel.config().setAutoRead(false);
     if (line.isEmpty()) loop.inSpareTime(this::beginSome);
-    line.add(channel, serve, loop.nowMillis());
+    var arrival = new Arrival(channel, serve);
+    line.add(channel, arrival::begin, loop.nowMillis());
+    loop.schedule(LOOK_AFTER_MILLIS, arrival::beginIfPlain);
   }
 
   /** Runs a handshake's arithmetic. Safe for any thread, since a connection may have moved. */

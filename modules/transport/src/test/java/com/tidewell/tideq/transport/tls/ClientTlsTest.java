@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import com.tidewell.tideq.base.Loop;
+import java.lang.reflect.InvocationHandler;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import com.tidewell.tideq.transport.Acceptor;
 import com.tidewell.tideq.transport.ConnectionLimit;
 import com.tidewell.tideq.transport.LoopGroup;
@@ -40,6 +45,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class ClientTlsTest {
+  private static final String CHECK = "GET /health/ready?spare=slow HTTP/1.";
+
   @TempDir private Path dir;
 
   private final LoopGroup group = TestLoops.onOwnThreads(2, Throwable::printStackTrace);
@@ -201,6 +208,70 @@ class ClientTlsTest {
           .contains("https://")
           .doesNotContain("GET");
     }
+  }
+
+  @Test
+  void aBalancersCheckNeedsNoTlsAndTakesNothingAlong() throws IOException {
+    try (var plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      plain.getOutputStream().write((CHECK + "1\r\n\r\nPOST / HTTP/1.1\r\n").getBytes(UTF_8));
+      assertEchoesCheck(plain);
+
+      plain.getOutputStream().write("POST / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      plain.shutdownOutput();
+      assertThat(plain.getInputStream().readAllBytes()).isEmpty();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aBalancersCheckPassesTheHandshakesThatWait() throws Exception {
+    // The first handshake of a process is slow to begin.
+    connect().close();
+    var loop = group.loops().getFirst();
+    var spareTime = new CompletableFuture<Boolean>();
+    InvocationHandler withheld =
+        (_, method, arguments) ->
+            method.getName().equals("inSpareTime")
+                ? spareTime.thenRunAsync((Runnable) arguments[0], loop)
+                : method.invoke(loop, arguments);
+    var newcomers = new Newcomers(Reflection.newProxy(Loop.class, withheld));
+    Acceptor.Server inLine =
+        (channel, _) ->
+            newcomers.add(
+                channel,
+                () -> {
+                  tls.secure(channel, handshakes);
+                  channel.pipeline().addLast(new Echo());
+                  channel.config().setAutoRead(true);
+                });
+    var listener =
+        Acceptor.listen(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            group,
+            new ConnectionLimit(1_000),
+            (channel, index) -> {
+              channel.config().setAutoRead(false);
+              if (index == 0) inLine.serve(channel, 0);
+              else TestLoops.moveClient(group, channel, index, 0, inLine);
+            });
+    port = ((InetSocketAddress) listener.localAddress()).getPort();
+    var newcomer = new FutureTask<>(this::connect);
+    Thread.startVirtualThread(newcomer);
+    assertThat(newcomer).failsWithin(Duration.ofMillis(500));
+
+    try (var plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      plain.getOutputStream().write((CHECK + "0\r\n\r\n").getBytes(UTF_8));
+      assertEchoesCheck(plain);
+    }
+
+    assertThat(newcomer).isNotDone();
+    spareTime.complete(true);
+    newcomer.get().close();
+  }
+
+  private static void assertEchoesCheck(Socket plain) throws IOException {
+    String request = CHECK + "0\r\n\r\n";
+    assertThat(plain.getInputStream().readNBytes(request.length())).asString().isEqualTo(request);
   }
 
   private void assertShows(Identity expected) throws Exception {
