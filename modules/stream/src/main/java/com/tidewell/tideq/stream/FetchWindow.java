@@ -13,13 +13,16 @@ import java.util.List;
 final class FetchWindow {
   private static final double QUEUED_REQUESTS = 1;
 
+  /** Most snapshots are small, and should not take a round trip for each request. */
+  private static final int FIRST_REQUESTS = 4;
+
   /** Requests differ in size and in luck, and that must not pass for a queue. */
   private static final int SMOOTHED_OVER = 8;
 
   private final StreamSettings settings;
   private final long mostRequests;
 
-  private double requests = 1;
+  private double requests = FIRST_REQUESTS;
   private long inFlightBytes;
   private long samples;
   private double tripMillis;
@@ -45,7 +48,6 @@ final class FetchWindow {
   void end(List<BodyRef> request, long tookMillis) {
     inFlightBytes -= settings.chargeFor(request);
     tripMillis += (Math.max(1, tookMillis) - tripMillis) / Math.min(++samples, SMOOTHED_OVER);
-    if (samples < SMOOTHED_OVER / 2) return;
     shortestTripMillis = Math.min(shortestTripMillis, tripMillis);
     double queued = requests * (1 - shortestTripMillis / tripMillis);
     // A round trip has that many answers, which make the whole correction between them.

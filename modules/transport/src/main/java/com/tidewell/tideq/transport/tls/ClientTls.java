@@ -43,7 +43,10 @@ public final class ClientTls {
   public void secure(Channel channel, Executor keyExchanges) {
     channel
         .pipeline()
-        .addLast(new PlainHealthCheck(), context.current().newHandler(channel.alloc(), keyExchanges), new Failures());
+        .addLast(
+            new PlainHealthCheck(),
+            context.current().newHandler(channel.alloc(), keyExchanges),
+            new Failures());
   }
 
   /**
