@@ -84,3 +84,7 @@ At 5 ms the ration of calls, which steered for that very length, cut itself to n
 - **Routing a wide queue to its parts' leaders** (`d262e078`), so that its forwarded calls would share a few full links. The queue fell behind at 13,000 a second. Spread over all nodes again, it worked off 190,000 messages in 12 s.
   Four nodes then take all its connections, just as they also take its parts.
 - **Another congestion control.** We suspected BBR's small windows, since a link's round trip leapt from 10 to 200 ms. Its windows were over 1 MB, with hardly anything unsent, so the queue is in the tunnel. It was not tried.
+
+## The next question for separate machines
+
+With those mended, does the peak hold through a starved machine, a power cut, a lost zone and a rolling restart? And on top of full disks, while a machine is replaced? Nine nodes of one core each carry a tenth of that load.
