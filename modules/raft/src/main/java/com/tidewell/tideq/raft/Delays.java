@@ -50,6 +50,13 @@ record Delays(
     return withLink(RoundTrip.NONE).isFarAbove(other);
   }
 
+  /** Whether this node's round trips are mostly twice as long as those of one with time to spare. */
+  boolean isCongestedBeside(Delays other) {
+    return !other.busy
+        && other.loopHighMicros <= CALM_MICROS
+        && link.lowMicros() > 2 * other.link.lowMicros() + LINK_MARGIN_MICROS;
+  }
+
   /** Whether this node is often twice as slow as the other. */
   boolean isAbove(Delays other) {
     return loopExceeds(loopHighMicros, 2, other)

@@ -17,6 +17,8 @@ final class LeadShare {
   enum Standing {
     WELL,
     SLOWER,
+    /** Enough to back off, but never to be ejected at once. */
+    CONGESTED,
     FAR_SLOWER,
     /** Far slower, for a cause that its own leads cannot explain. */
     FAULTY
@@ -65,7 +67,7 @@ final class LeadShare {
     if (standing == Standing.WELL || standing == Standing.SLOWER) notFarMillis = now;
     if (now - notFarMillis > SURE_MILLIS) {
       backOff(now);
-      ejected |= standing == Standing.FAULTY || !partnersAreShort;
+      ejected |= standing == Standing.FAULTY || (standing == Standing.FAR_SLOWER && !partnersAreShort);
     }
     if (strained && standing != Standing.WELL) slowerMillis = now;
     if (now - slowerMillis >= WELL_MILLIS) recover(partnersAreShort, now);

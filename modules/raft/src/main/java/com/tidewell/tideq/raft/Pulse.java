@@ -132,7 +132,8 @@ final class Pulse {
     heard.values().removeIf(peer -> loop.nowMillis() - peer.heardMillis > SILENT_MILLIS);
     theirLinks.keySet().retainAll(heard.keySet());
     var partners = new TreeSet<Integer>();
-    var worst = RoundTrip.NONE;
+    // While a zone is away every group has a silent member, and so says nothing.
+    var worst = heard.values().stream().map(peer -> peer.roundTrip).reduce(RoundTrip::min).orElse(RoundTrip.NONE);
     for (var others : groups.get()) {
       partners.addAll(others);
       worst =
@@ -173,9 +174,10 @@ final class Pulse {
   }
 
   private Standing standing(Delays own, int partners) {
-    if (holdsForMost(own::isFarAbove, partners))
-      return holdsForMost(own::isFaultyBeside, partners) ? Standing.FAULTY : Standing.FAR_SLOWER;
-    return holdsForMost(own::isAbove, partners) ? Standing.SLOWER : Standing.WELL;
+    if (holdsForMost(own::isFaultyBeside, partners)) return Standing.FAULTY;
+    if (holdsForMost(own::isFarAbove, heard.size())) return Standing.FAR_SLOWER;
+    if (holdsForMost(own::isCongestedBeside, heard.size())) return Standing.CONGESTED;
+    return holdsForMost(own::isAbove, heard.size()) ? Standing.SLOWER : Standing.WELL;
   }
 
   private boolean holdsForMost(Predicate<Delays> test, int partners) {
