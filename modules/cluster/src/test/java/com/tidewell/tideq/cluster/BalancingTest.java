@@ -142,6 +142,25 @@ class BalancingTest {
   }
 
   @Test
+  void aSurvivorWithFullLinksLeadsLessWhileAZoneIsAway() {
+    var cluster =
+        new TestCluster(
+            91,
+            36,
+            9,
+            IntStream.rangeClosed(1, 9).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
+    var queues = cluster.queueOnEachShard(1);
+    IntStream.of(2, 5, 8).forEach(cluster::kill);
+    load(cluster, queues, _ -> 11, 12);
+    assertThat(IntStream.range(0, 36).filter(shard -> cluster.leader(shard) == 4)).hasSize(6);
+
+    cluster.network.delayBulkFrom(4, 100);
+    load(cluster, queues, _ -> 11, 10);
+
+    assertThat(IntStream.range(0, 36).filter(shard -> cluster.leader(shard) == 4)).hasSizeLessThan(5);
+  }
+
+  @Test
   void noReplicaIsTradedWhileANodeWarmsUp() {
     var cluster =
         new TestCluster(

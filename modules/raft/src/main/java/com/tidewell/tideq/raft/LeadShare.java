@@ -44,7 +44,6 @@ final class LeadShare {
   private static final long RELAPSE_MILLIS = 20_000;
 
   private int quarters = FULL;
-  private int nextCut;
   private long probationMillis;
   private long notFarMillis;
   private long slowerMillis = Long.MIN_VALUE / 2;
@@ -82,13 +81,11 @@ final class LeadShare {
           relapse
               ? Math.min(PROBATION_GROWTH * probationMillis, MOST_PROBATION_MILLIS)
               : WELL_MILLIS;
-      nextCut = relapse && quarters < FULL ? 2 : 1;
     } else if (now - stepMillis < STEP_MILLIS) {
       return;
     }
     strained = true;
-    quarters = Math.max(0, quarters - nextCut);
-    nextCut = 2;
+    quarters = Math.max(0, quarters - 1);
     stepMillis = now;
   }
 

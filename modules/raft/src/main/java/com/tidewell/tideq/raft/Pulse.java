@@ -24,8 +24,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A commit needs the quicker of a group's other members, so this node's figure is the worst such
  * round trip of any group. One slow peer, or one slow zone, so never makes it look slow. How it
- * stands beside most peers decides its {@link LeadShare}. Silent peers count as no quicker, so
- * trouble that half of them share marks nobody.
+ * stands beside most peers decides its {@link LeadShare}. Trouble that half of them share marks nobody.
  */
 final class Pulse {
   private static final Logger LOG = LoggerFactory.getLogger(Pulse.class);

@@ -31,9 +31,14 @@ class LeadShareTest {
   void besideShortPartnersItGivesUpEverMoreUntilItIsWell() {
     partnersAreShort = true;
     assertThat(percentAfter(FAR_SLOWER, 3_000)).isEqualTo(75);
-    assertThat(percentAfter(FAR_SLOWER, 3_000)).isEqualTo(25);
-    assertThat(percentAfter(FAR_SLOWER, 3_000)).isZero();
+    assertThat(percentAfter(FAR_SLOWER, 3_000)).isEqualTo(50);
+    assertThat(percentAfter(FAR_SLOWER, 7_000)).isZero();
     assertThat(percentAfter(WELL, 15_000)).isEqualTo(100);
+  }
+
+  @Test
+  void congestionAloneOnlyCutsItsShare() {
+    assertThat(percentAfter(LeadShare.Standing.CONGESTED, 500)).isEqualTo(75);
   }
 
   @Test
@@ -44,7 +49,7 @@ class LeadShareTest {
 
   @Test
   void relapsesKeepItOutForMinutesUnlessItIsNeeded() {
-    for (int spell = 0; spell < 3; spell++) {
+    for (int spell = 0; spell < 4; spell++) {
       assertThat(percentAfter(FAR_SLOWER, 500)).isZero();
       var _ = percentAfter(WELL, 3_000);
     }
