@@ -154,6 +154,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Rolling upgrades: a version that spreads by greeting](rolling-upgrades.md)
 - [A hung node behind a load balancer](a-hung-node-behind-a-load-balancer.md)
 - [Metrics that cost the data path nothing](metrics-without-cost.md)
+- [Tenants watch their own queues](tenants-watch-their-queues.md)
 - [A console without sessions](a-console-without-sessions.md)
 - [Following the manual](following-the-manual.md)
 - [Saying what is so, on call and in the console](saying-what-is-so.md)

@@ -11,8 +11,8 @@ lost were reasoned about, not built.
 | A front-end framework | A Node build inside the Maven build, for three views. |
 | **Static modules that sign SigV4 with WebCrypto** | Chosen. The server's part is one class that serves files. |
 
-The costs: a reload signs you out, since the secret is kept only in memory; the page needs `https` or `localhost`; and search is by prefix,
-because that is what `ListQueues` has. A tenant signs in through `ListQueues`, which needs the catalog's majority. An operator does not.
+The costs: a reload signs you out, since the secret is kept only in memory; the page needs `https` or `localhost`; and a search within names must list them all,
+because `ListQueues` has only a prefix. A tenant signs in through `ListQueues`, which needs the catalog's majority. An operator does not.
 
 Text stays text twice over: one function builds all elements from text nodes, and the policy allows no trusted types, so the browser would refuse a
 later `innerHTML`. The test sends an `<img onerror>` body and a group ID with markup, and fails on any policy violation, any request
@@ -27,7 +27,7 @@ differences per node, so a restart makes no spike. There is no history before th
 ## At 60,000 queues
 
 Only the 25 queues in view are listed and counted. With one tenant owning 60,000, on three nodes of a busy shared machine, timed through
-Playwright until every count showed: Next took 76 to 104 ms (8 tries), and a search 184 to 200 ms (4 tries), of which 150 are the wait for
+Playwright until every count showed: Next took 76 to 104 ms (8 tries), and a search, then by prefix, 184 to 200 ms (4 tries), of which 150 are the wait for
 more typing. The operator's page was tried with four nodes at most. It polls less often when `Status` is slow, and shows 200 shards at most.
 
 ## The same care in a terminal

@@ -1,4 +1,4 @@
-"""A throw-away cluster of three nodes and one shard, for the benchmarks in Python."""
+"""A throw-away cluster of three nodes, for the benchmarks in Python."""
 
 import asyncio
 import json
@@ -26,10 +26,13 @@ CONNECTIONS = 128
 
 
 class Cluster:
+    def __init__(self, shards=1):
+        self.shards = str(shards)
+
     def __enter__(self):
         self.dir = tempfile.TemporaryDirectory(prefix="tideq-bench.")
         port = os.environ.get("TIDEQ_PORT", "19324")
-        command = [TIDEQ, "dev", "--dir", self.dir.name, "--port", port, "--shards", "1"]
+        command = [TIDEQ, "dev", "--dir", self.dir.name, "--port", port, "--shards", self.shards]
         self.processes = [subprocess.Popen(command, stdout=subprocess.PIPE, text=True)]
         assert any(line.startswith("ready") for line in self.processes[0].stdout)
         self.file = json.loads(Path(self.dir.name, "cluster.json").read_text())

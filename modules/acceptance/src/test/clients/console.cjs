@@ -224,6 +224,32 @@ const stories = {
     await sees(page, "No messages.");
   },
 
+  async history(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "jobs" }).click();
+    const depth = page.getByRole("figure", { name: "Depth" });
+    await depth.getByText("● Visible 2").waitFor();
+    await depth.getByText("● In flight 1").waitFor();
+
+    // Eight more hours, with an outage in the last but one.
+    await intercept(page, /GetQueueHistory/, async (route) => {
+      const open = (await (await route.fetch()).json()).Samples.at(-1);
+      const minutes = Array.from({ length: 480 }, (_, i) => 480 - i).filter((ago) => ago < 90 || ago > 110);
+      const earlier = minutes.map((ago) => {
+        const StartTimestamp = open.StartTimestamp - ago * 60_000;
+        const period = { StartTimestamp, EndTimestamp: StartTimestamp + 60_000, ObservedMillis: 60_000 };
+        return { ...open, ...period, Visible: ago * 900, Sent: 600, Deleted: 1_500, OldestAgeSeconds: ago * 30 };
+      });
+      await route.fulfill({ json: { Samples: [...earlier, open] } });
+    });
+    await depth.getByText(/^(5h 59m|6h) ago/).waitFor();
+    assert.equal(await depth.locator("polyline.series-0").count(), 2);
+    await picture(page, "history");
+    await button(page, "1 h").click();
+    await depth.getByText(/^(59m.*|1h) ago/).waitFor();
+    assert.equal(await depth.locator("polyline.series-0").count(), 1);
+  },
+
   async sendTwice(page) {
     await signIn(page, SECRET_KEY);
     await page.getByRole("link", { name: "jobs.fifo" }).click();

@@ -4,6 +4,7 @@ import { Repeated } from "./api.js";
 import { confirmDialog, sendDialog } from "./dialogs.js";
 import { announce, field, h, queueLink, retract, tile, update } from "./dom.js";
 import { DEPTH_LABELS, age, count, depth } from "./format.js";
+import { historyCharts } from "./history.js";
 import { live } from "./live.js";
 import { messageList } from "./messages.js";
 
@@ -124,6 +125,7 @@ function sections(queue, signal) {
     sources,
     reading.element,
     figures,
+    historyCharts(queue, signal),
     messages.element,
   ];
 }

@@ -79,6 +79,14 @@ class ConsoleTest {
   }
 
   @Test
+  void aQueuesPastIsPlottedWithABreakForAnOutage(Tenant tenant) throws Exception {
+    String url = tenant.createQueue("jobs", "Width", "3");
+    for (int i = 0; i < 3; i++) tenant.send(url, "load " + i);
+    tenant.hide(url, tenant.take(url), 3_600);
+    play("history", tenant);
+  }
+
+  @Test
   void aRunningRedriveIsCancelled(Tenant tenant) throws Exception {
     String failed = tenant.createQueue("failed");
     tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("failed", 1));

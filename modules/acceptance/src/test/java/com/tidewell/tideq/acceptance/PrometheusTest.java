@@ -74,6 +74,33 @@ class PrometheusTest {
     }
   }
 
+  @Test
+  void aTenantsPrometheusAnswersTheQueriesOfTheManual(Tenant tenant) throws Exception {
+    String manual = Files.readString(DevCluster.ROOT.resolve("docs/watching-queues.md"));
+    var empty = new ArrayList<>(MetricsTest.found("(?<=\\| `)(sum|max|min) by [^`]+", manual));
+    assertThat(empty).hasSize(4);
+    String url = tenant.createQueue("careless");
+    Files.writeString(dir.resolve("tideq-token"), TenantMetricsTest.tokenOf(tenant));
+    var prometheus =
+        startPrometheus(
+            MetricsTest.found("(?<=```yaml\n)[^`]+", manual)
+                .getFirst()
+                .replace("60s", "2s")
+                .replace("127.0.0.1:9324", tenant.endpoints().getFirst().getAuthority()));
+
+    try (var http = HttpClient.newHttpClient()) {
+      DevCluster.await(
+          "every query is above zero",
+          () -> {
+            workCarelessly(tenant, url);
+            empty.removeIf(query -> ask(http, query).at("/0/value/1").asDouble(0) > 0);
+            return empty.isEmpty();
+          });
+    } finally {
+      prometheus.destroyForcibly().waitFor();
+    }
+  }
+
   /** Lets a lease lapse, has a receipt refused, and leaves a message waiting. */
   private static void workCarelessly(Tenant tenant, String url) {
     tenant.send(url, "finished late");
@@ -92,9 +119,13 @@ class PrometheusTest {
     for (int node : cluster.ids())
       settings =
           settings.replace("127.0.0.1:" + (9323 + node), cluster.endpoint(node).getAuthority());
-    Files.writeString(dir.resolve("prometheus.yaml"), settings);
     Files.copy(DEPLOY.resolve("alerts.yaml"), dir.resolve("alerts.yaml"));
     Files.writeString(dir.resolve("metrics-token"), cluster.run("metrics-token").succeeds());
+    return startPrometheus(settings);
+  }
+
+  private Process startPrometheus(String settings) throws IOException {
+    Files.writeString(dir.resolve("prometheus.yaml"), settings);
     return new ProcessBuilder(
             List.of(
                 programs.resolve("prometheus").toString(),

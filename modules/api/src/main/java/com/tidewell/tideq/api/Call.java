@@ -413,6 +413,15 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** Asks a topic what waits for each of its queues. */
   record ListBacklogs() implements Call<Reply.Backlogs> {}
 
+  /** Asks a shard about many of its parts. It needs no route. */
+  record ReadFigures(List<Identified> parts) implements Call<Reply.PartFigures> {}
+
+  /** A subject, and the ID of the queue that is taken to have it. */
+  record Identified(long subject, long queueId) {}
+
+  /** Asks for a part's last day. */
+  record ReadHistory() implements Call<Reply.Samples> {}
+
   /**
    * A message in the engine's own format.
    *

@@ -88,6 +88,10 @@ final class CallCodec {
               .bool(cancel.barsStart());
       // Version 6 reads a task's ID here.
       case Call.ListRedrives _ -> CallHead.write(out, CallKind.LIST_REDRIVES).fixed64(0);
+      case Call.ReadFigures read ->
+          CallHead.write(out, CallKind.READ_FIGURES)
+              .list(read.parts(), (to, part) -> to.number(part.subject()).fixed64(part.queueId()));
+      case Call.ReadHistory _ -> CallHead.write(out, CallKind.READ_HISTORY);
       case Call.Measure _ -> CallHead.write(out, CallKind.MEASURE);
       case Call.StartTask start -> {
         CallHead.write(out, CallKind.START_TASK).value(start.request());
@@ -183,6 +187,9 @@ final class CallCodec {
         in.skip(Long.BYTES);
         yield new Call.ListRedrives();
       }
+      case READ_FIGURES ->
+          new Call.ReadFigures(in.list(from -> new Call.Identified(from.number(), from.fixed64())));
+      case READ_HISTORY -> new Call.ReadHistory();
       case MEASURE -> new Call.Measure();
       case START_TASK ->
           new Call.StartTask(

@@ -39,7 +39,9 @@ public enum CallKind {
   LIST_BACKLOGS,
   SEARCH,
   REMOVE,
-  CHECK_LEVEL;
+  CHECK_LEVEL,
+  READ_FIGURES,
+  READ_HISTORY;
 
   static final CallKind[] ALL = values();
 

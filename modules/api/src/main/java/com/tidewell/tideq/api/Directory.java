@@ -54,6 +54,9 @@ public interface Directory {
   /** The queue that has this subject, as far as this node's copy knows. */
   @Nullable Queue queueOf(long subject);
 
+  /** The account's queues with that prefix, by this node's copy. Any thread may ask. */
+  List<Queue> allKnown(long account, String prefix);
+
   /** Whether the queue with this subject is another's dead-letter queue, by this node's copy. */
   boolean takesDeadLetters(long subject);
 

@@ -27,6 +27,8 @@ public final class Effects {
           FIND_MOVE_FLOOR,
           CHECK,
           MEASURE,
+          READ_FIGURES,
+          READ_HISTORY,
           LIST_SUBJECTS,
           LIST_BACKLOGS,
           LIST_REDRIVES ->

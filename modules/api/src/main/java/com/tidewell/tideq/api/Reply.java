@@ -1,5 +1,7 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.metrics.Figures;
+import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -309,6 +311,12 @@ public sealed interface Reply extends Encodable {
 
   /** A queue for which nothing waits is left out. */
   record Backlogs(List<Backlog> backlogs) implements Reply {}
+
+  /** A part of which the shard cannot tell just now is left out. */
+  record PartFigures(List<Figures> parts) implements Reply {}
+
+  /** The oldest first. The last is of the period that is still open. */
+  record Samples(List<Sample> samples) implements Reply {}
 
   /** Any call may get this. */
   record Refused(Refusal refusal) implements Reply {}

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.metrics.Figures;
+import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -72,6 +74,8 @@ final class ReplyCodec {
           out.choice(ReplyKind.MOVE_FLOOR).number(floor.number()).number(floor.losses());
       case Reply.Backlogs all -> out.choice(ReplyKind.BACKLOGS).list(all.backlogs());
       case Reply.Refused refused -> out.choice(ReplyKind.REFUSED).choice(refused.refusal());
+      case Reply.PartFigures all -> out.choice(ReplyKind.PART_FIGURES).list(all.parts());
+      case Reply.Samples all -> out.choice(ReplyKind.SAMPLES).list(all.samples());
       case Reply.Retry retry -> out.choice(ReplyKind.RETRY).number(retry.leader());
     }
   }
@@ -109,6 +113,8 @@ final class ReplyCodec {
       case MOVE_FLOOR -> new Reply.MoveFloor(in.number(), in.number());
       case BACKLOGS -> new Reply.Backlogs(in.list(Backlog::decode));
       case REFUSED -> new Reply.Refused(in.choice(REFUSALS));
+      case PART_FIGURES -> new Reply.PartFigures(in.list(Figures::decode));
+      case SAMPLES -> new Reply.Samples(in.list(Sample::decode));
       case RETRY -> new Reply.Retry(in.smallNumber());
     };
   }

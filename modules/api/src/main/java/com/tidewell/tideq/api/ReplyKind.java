@@ -27,7 +27,9 @@ public enum ReplyKind {
   MOVE_FLOOR,
   BACKLOGS,
   MATCHES,
-  REMOVAL;
+  REMOVAL,
+  PART_FIGURES,
+  SAMPLES;
 
   static final ReplyKind[] ALL = values();
 

@@ -36,6 +36,9 @@ public interface Tenants {
   /** As far as this node's copy knows. */
   @Nullable Tenant withAccount(long account);
 
+  /** As far as this node's copy knows. */
+  @Nullable Tenant withName(String name);
+
   /** Whether it is suspended, and a request from before that may still have a valid signature. */
   boolean wasSuspendedLately(long account);
 

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ContiguousSet;
 import com.tidewell.tideq.api.Reply.Purged.Standing;
+import com.tidewell.tideq.api.metrics.Readings;
+import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Invariant;
 import java.util.ArrayList;
@@ -124,6 +126,11 @@ public final class WideCalls {
   public static CompletableFuture<Reply.Counts> count(Queues via, Queue queue) {
     return onEveryPart(via, queue, new Call.Count())
         .thenApply(parts -> parts.stream().reduce(Reply.Counts.NONE, Reply.Counts::plus));
+  }
+
+  /** The queue's last day. It needs every part, and the current version. */
+  public static CompletableFuture<List<Sample>> history(Queues via, Queue queue) {
+    return onEveryPart(via, queue, new Call.ReadHistory()).thenApply(Readings::combine);
   }
 
   /** Purges every part, for a call that leaves no record by name. */

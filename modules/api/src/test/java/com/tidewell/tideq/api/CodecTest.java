@@ -3,6 +3,9 @@ package com.tidewell.tideq.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.api.metrics.Figures;
+import com.tidewell.tideq.api.metrics.Period;
+import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -40,6 +43,8 @@ class CodecTest {
         new Call.FindPurge(KEY, new DedupKey(3, 4, 5)),
         new Call.FindClaim(-7, 2),
         new Call.Crowded(-1),
+        new Call.ReadFigures(List.of(new Call.Identified(1, -2))),
+        new Call.ReadHistory(),
         new Call.FindArrivals(4),
         new Call.Move(
             new Owner(5, 7, "orders"),
@@ -140,6 +145,8 @@ class CodecTest {
         new Reply.TakenMoves(
             List.of(new Reply.TakenMove(1, 2, 3, Reply.Arrival.SETTLED, -4, BODY)), 5),
         new Reply.MoveFloor(5, 6),
+        new Reply.PartFigures(List.of(new Figures(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13))),
+        new Reply.Samples(List.of(new Sample(new Period(1, 2, 3), 4, 5, 6, 7, 8, 9, 10))),
         new Reply.Backlogs(List.of(new Backlog(new Part(1, 2), 3, 4, Backlog.Obstacle.FULL))),
         new Reply.Found(List.of(Reply.Found.NOTHING, 3L)),
         new Reply.Refused(Refusal.DISK_FULL),

@@ -14,6 +14,9 @@ public final class Ports {
   /** Node-wide service: times round trips. */
   public static final int PULSE = port(0, 3);
 
+  /** Node-wide service: the frames of shards' histories. */
+  public static final int HISTORY = port(0, 4);
+
   private Ports() {}
 
   public static int raft(int group) {

@@ -16,6 +16,7 @@ import com.tidewell.tideq.cluster.control.Steward;
 import com.tidewell.tideq.cluster.directory.LaneDirectory;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.directory.TenantIndex;
+import com.tidewell.tideq.cluster.hosting.Historian;
 import com.tidewell.tideq.cluster.hosting.Holdings;
 import com.tidewell.tideq.cluster.hosting.Hosting;
 import com.tidewell.tideq.cluster.hosting.LaneHost;
@@ -140,6 +141,14 @@ public final class Node {
       raft.startPulse(peers.getFirst(), hosting::partners);
       new SetAsideWatch(spec.id(), home, catalog, hosting, control, storage).start();
       control.start();
+      new Historian(
+              home,
+              peers.getFirst(),
+              catalog.topology(),
+              hosting,
+              sizes.engine().memory(),
+              storage.version())
+          .start();
       var widener = new AutoWidener(catalog, index, directories.getFirst());
       new Steward(catalog, control, spec.replaceAfterMillis(), spec.weighing(), widener).start();
       directories.getFirst().startChores(control::noteOrphans);
@@ -165,6 +174,10 @@ public final class Node {
   /** To be used on that lane's loop. */
   public Backend backend(int lane) {
     return backends.get(lane);
+  }
+
+  public Backend backendOf(Loop loop) {
+    return backends.stream().filter(each -> each.loop().equals(loop)).findFirst().orElseThrow();
   }
 
   /** Replaces the addresses that its {@link NodeSpec} gave. Open links stay. */

@@ -249,6 +249,11 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public List<Queue> allKnown(long account, String prefix) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<List<Queue>> list(
       long account, String prefix, String afterName, int max) {
     listings++;

@@ -99,6 +99,11 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
+  public @Nullable Tenant withName(String name) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean wasSuspendedLately(long account) {
     var tenant = tenants.get(account);
     return tenant != null && tenant.state() == Tenant.State.SUSPENDED;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.queue.topic.CopyCounts;
 import java.util.List;
 
@@ -14,21 +15,4 @@ public record Census(
     long lapsedLeases,
     long refusedReceipts,
     long expiredMessages,
-    CopyCounts.Totals copies) {
-  /**
-   * One queue's part on this shard. A topic's visible messages are the copies that wait in it.
-   *
-   * @param nearingRetention messages in the last fifth of their retention
-   */
-  public record Figures(
-      long subject,
-      long sent,
-      long visible,
-      long inFlight,
-      long delayed,
-      long oldestAgeMillis,
-      long nearingRetention,
-      long lapsedLeases,
-      long refusedReceipts,
-      long expiredMessages) {}
-}
+    CopyCounts.Totals copies) {}

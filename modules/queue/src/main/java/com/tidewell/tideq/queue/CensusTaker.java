@@ -1,73 +1,110 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.api.topic.Backlog;
+import com.tidewell.tideq.raft.StateMachine;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Takes a {@link Census}, a few queues a turn so that calls do not wait behind it. */
+/** Works out queues' {@link Figures}: all for a {@link Census}, or those that a call names. */
 final class CensusTaker {
-  private static final int QUEUES_PER_TURN = 128;
-
   private final Shard shard;
   private final Stores stores;
-  private final Consumer<Census> done;
-  private final long[] subjects;
-  private final List<Census.Figures> found = new ArrayList<>();
-  private int next;
+  private final Mishaps mishaps;
 
-  CensusTaker(Shard shard, Consumer<Census> done) {
+  CensusTaker(Shard shard) {
     this.shard = shard;
-    this.stores = shard.stores();
-    this.done = done;
-    subjects = shard.leads() ? shard.views().loadedSubjects() : new long[0];
+    stores = shard.stores();
+    mishaps = stores.mishaps();
   }
 
-  void proceed() {
-    var mishaps = stores.mishaps();
-    for (int end = Math.min(next + QUEUES_PER_TURN, subjects.length); next < end; next++) {
-      var view = shard.views().ifLoaded(subjects[next]);
-      if (view != null && !view.profile().dropped()) count(view, mishaps);
-    }
-    if (next < subjects.length) stores.loop().schedule(1, this::proceed);
-    else
-      done.accept(
-          new Census(
-              found,
-              mishaps.lapsedLeases.total(),
-              mishaps.refusedReceipts.total(),
-              mishaps.expiredMessages.total(),
-              shard.fanouts().totals()));
+  void take(Consumer<Census> done) {
+    long[] subjects = shard.leads() ? shard.views().loadedSubjects() : new long[0];
+    var found = new ArrayList<Figures>();
+    Tour.of(
+        stores.loop(),
+        subjects.length,
+        i -> {
+          var view = shard.views().ifLoaded(subjects[i]);
+          if (view != null && !view.isDropped() && isOfInterest(view)) found.add(figures(view));
+        },
+        () ->
+            done.accept(
+                new Census(
+                    found,
+                    mishaps.lapsedLeases.total(),
+                    mishaps.refusedReceipts.total(),
+                    mishaps.expiredMessages.total(),
+                    shard.fanouts().totals())));
   }
 
-  private void count(QueueView view, Mishaps mishaps) {
+  /** One barrier serves all the parts, so each shows what was acknowledged before the call. */
+  void read(Exchange exchange, Call.ReadFigures call) {
+    stores.barriers(
+        exchange.ifSure(() -> {
+          var found = new ArrayList<Figures>();
+          Tour.of(
+              stores.loop(),
+              call.parts().size(),
+              i -> {
+                var figures =
+                    exchange.isOpen() && shard.leads() ? figures(call.parts().get(i)) : null;
+                if (figures != null) found.add(figures);
+              },
+              () -> {
+                if (shard.leads()) exchange.answer(new Reply.PartFigures(found));
+                else exchange.retry();
+              });
+        }));
+  }
+
+  private boolean isOfInterest(QueueView view) {
+    return view.oldest() <= view.lastSequence() || mishaps.hasAny(view.subject());
+  }
+
+  private @Nullable Figures figures(Call.Identified part) {
+    long subject = part.subject();
+    var views = shard.views();
+    // A queue that has been empty since the start has no view, and must not get one for this.
+    var view = views.areAllLoaded() ? views.ifLoaded(subject) : views.get(subject);
+    if (view != null) return view.serves(part.queueId(), Engine.ANY_VERSION) ? figures(view) : null;
+    return views.isLoading(subject) || shard.awaitsCopy(subject)
+        ? null
+        : Figures.idle(subject, sent(subject));
+  }
+
+  private Figures figures(QueueView view) {
     view.catchUpWithTime();
     long subject = view.subject();
-    long sent = view.lastSequence();
-    long lapsed = mishaps.lapsedLeases.of(subject);
-    long refused = mishaps.refusedReceipts.of(subject);
-    long expired = mishaps.expiredMessages.of(subject);
-    var oldest = view.oldest() > sent ? null : stores.entry(subject, view.oldest());
-    if (oldest == null && lapsed + refused + expired == 0) return;
     long ageMillis = view.oldestAgeMillis();
-    long visible = view.visibleCount(sent);
+    long visible = view.visibleCount();
     if (view.isTopic()) {
       var backlogs = shard.fanouts().backlogs(subject);
       visible = backlogs.stream().mapToLong(Backlog::messages).sum();
       ageMillis = backlogs.stream().mapToLong(Backlog::oldestAgeMillis).max().orElse(0);
     }
-    found.add(
-        new Census.Figures(
-            subject,
-            sent,
-            visible,
-            view.inFlightCount(),
-            view.delayedCount(),
-            ageMillis,
-            nearingRetention(view, ageMillis),
-            lapsed,
-            refused,
-            expired));
+    return new Figures(
+        subject,
+        sent(subject),
+        visible,
+        view.inFlightCount(),
+        view.delayedCount(),
+        ageMillis,
+        nearingRetention(view, ageMillis),
+        mishaps.lapsedLeases.of(subject),
+        mishaps.refusedReceipts.of(subject),
+        mishaps.expiredMessages.of(subject),
+        view.received(),
+        view.deleted(),
+        stores.stream().heldBytes(subject));
+  }
+
+  /** Sequence numbers leap at an accepted loss, which must read as a reset. */
+  private long sent(long subject) {
+    return stores.stream().last(subject) & ((1L << StateMachine.LEAP_BITS) - 1);
   }
 
   private long nearingRetention(QueueView view, long oldestAgeMillis) {

@@ -32,4 +32,9 @@ final class Chores {
 
   /** The cut-off of the last such pass. What is older and still held is gone, or on the move. */
   long expiredBeforeMillis;
+
+  /** The cold halves of the view's counters: what it counted in the periods that have closed. */
+  long receivedEarlier;
+
+  long deletedEarlier;
 }

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.queue.history.History;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,11 @@ public interface Engine {
 
   /** Answers once, perhaps inside this call. It writes nothing, and asks no other node. */
   void census(Consumer<Census> done);
+
+  History history();
+
+  /** If this replica leads, it soon adds a frame to its history, for the time since the last. */
+  void sample();
 
   /**
    * Deletes those of the messages that are visible, or kept for a move, with no receipt and

@@ -34,6 +34,20 @@ final class Mishaps {
   final Tally refusedReceipts = new Tally();
   final Tally expiredMessages = new Tally();
 
+  boolean hasAny(long subject) {
+    return lapsedLeases.of(subject) + refusedReceipts.of(subject) + expiredMessages.of(subject) > 0;
+  }
+
+  /**
+   * A queue's series goes from leader to leader, so counts that came back with a lead would read as
+   * new.
+   */
+  void forgetQueues() {
+    lapsedLeases.bySubject.clear();
+    refusedReceipts.bySubject.clear();
+    expiredMessages.bySubject.clear();
+  }
+
   void forget(long subject) {
     lapsedLeases.bySubject.remove(subject);
     refusedReceipts.bySubject.remove(subject);

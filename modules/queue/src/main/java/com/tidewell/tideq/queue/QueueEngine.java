@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Stream;
 import java.util.List;
@@ -119,7 +120,17 @@ public final class QueueEngine implements Engine {
 
   @Override
   public void census(Consumer<Census> done) {
-    new CensusTaker(shard, done).proceed();
+    new CensusTaker(shard).take(done);
+  }
+
+  @Override
+  public History history() {
+    return shard.sampler().history();
+  }
+
+  @Override
+  public void sample() {
+    shard.sampler().closePeriod();
   }
 
   @Override
@@ -185,6 +196,8 @@ public final class QueueEngine implements Engine {
       case Call.Configure call -> management.configure(exchange, call);
       case Call.ListSubjects call -> management.listSubjects(exchange, call);
       case Call.Drop call -> management.drop(exchange, call);
+      case Call.ReadFigures call -> new CensusTaker(shard).read(exchange, call);
+      case Call.ReadHistory _ -> shard.sampler().read(exchange);
       case Call.Measure _ -> shard.tasks().measure(exchange);
       case Call.StartTask call -> shard.tasks().start(exchange, call);
       case Call.StartRedrive call -> shard.tasks().startLegacy(exchange, call);

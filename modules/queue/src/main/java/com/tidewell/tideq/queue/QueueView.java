@@ -33,6 +33,12 @@ final class QueueView extends CommittedView implements Prefetchable, FairOrder.B
   /** Null unless receives wait here. */
   WaitingRooms.@Nullable Room room;
 
+  /** Messages in the {@link Sampler}'s open period, unsigned. Only a leader's mean anything. */
+  int sentLately;
+
+  int receivedLately;
+  int deletedLately;
+
   private final Chores chores = new Chores();
 
   private final boolean fifo;
@@ -181,8 +187,42 @@ final class QueueView extends CommittedView implements Prefetchable, FairOrder.B
         || ensureGroups().mayFollow(sequence, tag, ahead);
   }
 
+  /** Since this replica began to lead, as is {@link #deleted}. */
+  long received() {
+    return chores.receivedEarlier + Integer.toUnsignedLong(receivedLately);
+  }
+
+  long deleted() {
+    return chores.deletedEarlier + Integer.toUnsignedLong(deletedLately);
+  }
+
+  void closePeriod() {
+    chores.receivedEarlier = received();
+    chores.deletedEarlier = deleted();
+    sentLately = 0;
+    receivedLately = 0;
+    deletedLately = 0;
+  }
+
+  void resetCounters() {
+    closePeriod();
+    chores.receivedEarlier = 0;
+    chores.deletedEarlier = 0;
+  }
+
+  @Override
+  void onAppended(long sequence, long timeMillis, long tag) {
+    sentLately++;
+    super.onAppended(sequence, timeMillis, tag);
+  }
+
   @Override
   void onWritten(long sequence, MessageRecord before, MessageRecord after) {
+    if (after.isFinished()) {
+      if (after.claim() != 0) deletedLately++;
+    } else if (after.receives() > before.receives()) {
+      receivedLately++;
+    }
     super.onWritten(sequence, before, after);
     if (!fifo || overflow() != null) return;
     if (groups == null && liveInWindow() > UNCHARGED_GROUPS) {

@@ -31,6 +31,7 @@ final class Shard implements Views.Observer {
   private final Redriver redriver;
   private final TaskCalls tasks;
   private final Fanouts fanouts;
+  private final Sampler sampler;
   private boolean led;
   private boolean closed;
 
@@ -74,6 +75,7 @@ final class Shard implements Views.Observer {
     redriver = new Redriver(this, moveMemory);
     tasks = new TaskCalls(this);
     fanouts = new Fanouts(this, moveCalls, moveMemory);
+    sampler = new Sampler(this);
   }
 
   void start() {
@@ -179,6 +181,10 @@ final class Shard implements Views.Observer {
     return moveMemory;
   }
 
+  Sampler sampler() {
+    return sampler;
+  }
+
   Mover mover() {
     return mover;
   }
@@ -226,6 +232,7 @@ final class Shard implements Views.Observer {
 
   @Override
   public void adopted(QueueView view) {
+    view.resetCounters();
     view.chores().sweptThrough = 0;
     if (led) {
       mover.inherit(view);
@@ -255,12 +262,14 @@ final class Shard implements Views.Observer {
   private void leaderChanged() {
     if (led == leads()) return;
     led = !led;
+    sampler.leaderChanged();
     if (led) {
       views.promoted();
       inboxSweeper.notice();
     } else {
       waitingRooms.dismissAll();
       fanouts.stopAll();
+      stores.mishaps().forgetQueues();
     }
     recall.restart();
   }

@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.queue.topic.CopyCounts;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -23,9 +24,10 @@ class CensusTest {
     slow.delete(slow.receiveOne(30));
     slow.delete(first);
 
+    shards.simulation.runFor(3_000);
     var census = census(shards.leader(0));
     assertThat(census.queues())
-        .containsExactly(new Census.Figures(slow.part.subject(), 1, 0, 0, 0, 0, 0, 1, 1, 0));
+        .containsExactly(new Figures(slow.part.subject(), 1, 0, 0, 0, 0, 0, 1, 1, 0, 2, 1, 0));
     assertThat(census(shards.leader(0) % 3 + 1))
         .isEqualTo(new Census(List.of(), 0, 0, 0, new CopyCounts.Totals(0, 0, 0)));
   }

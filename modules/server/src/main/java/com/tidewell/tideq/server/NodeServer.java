@@ -15,6 +15,7 @@ import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.server.monitor.Monitor;
+import com.tidewell.tideq.server.monitor.TenantScrapes;
 import com.tidewell.tideq.storage.FounderAddresses;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
@@ -129,7 +130,8 @@ public final class NodeServer implements AutoCloseable {
             storage,
             loopGroup,
             new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()),
-            keyring);
+            keyring,
+            new TenantScrapes(config.secretBytes(), config.publicUrl()));
     gateway =
         new Gateway(
             new GatewaySettings(

@@ -104,6 +104,12 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
+  public @Nullable Tenant withName(String name) {
+    var account = tables.tenants.get(name);
+    return account == null ? null : withAccount(account);
+  }
+
+  @Override
   public boolean wasSuspendedLately(long account) {
     return catalog.wasSuspendedLately(account, loop.nowMillis());
   }
@@ -365,11 +371,6 @@ public final class LaneTenants implements Tenants {
     }
     attempt.write(
         job, asOf, List.of(tables.keys.remove(key.id())), _ -> revokeKey(job, key, attempt));
-  }
-
-  private @Nullable Tenant withName(String name) {
-    var account = tables.tenants.get(name);
-    return account == null ? null : withAccount(account);
   }
 
   private List<TenantKey> keysOf(long account) {

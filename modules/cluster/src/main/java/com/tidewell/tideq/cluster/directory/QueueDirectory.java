@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's queues, for a caller on that loop that pins so much memory while it waits. */
@@ -176,22 +177,26 @@ record QueueDirectory(
   @Override
   public CompletableFuture<List<Queue>> list(
       long account, String prefix, String afterName, int max) {
-    boolean fromPrefix = prefix.compareTo(afterName) > 0;
-    var from = new QueueName(account, fromPrefix ? prefix : afterName);
     return start(job ->
         catalog.sync(
-            job,
-            () ->
-                job.succeed(
-                    catalog.tables().queues.sorted().tailMap(from, fromPrefix).values().stream()
-                        .takeWhile(entry ->
-                            entry.queue().account() == account
-                                && entry.queue().name().startsWith(prefix)
-                                && Topics.isTopic(entry.queue().name()) == Topics.isTopic(prefix))
-                        .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
-                        .map(QueueEntry::queue)
-                        .limit(max)
-                        .toList())));
+            job, () -> job.succeed(listed(account, prefix, afterName).limit(max).toList())));
+  }
+
+  @Override
+  public List<Queue> allKnown(long account, String prefix) {
+    return listed(account, prefix, "").toList();
+  }
+
+  private Stream<Queue> listed(long account, String prefix, String afterName) {
+    boolean fromPrefix = prefix.compareTo(afterName) > 0;
+    var from = new QueueName(account, fromPrefix ? prefix : afterName);
+    return catalog.tables().queues.sorted().tailMap(from, fromPrefix).values().stream()
+        .takeWhile(entry ->
+            entry.queue().account() == account
+                && entry.queue().name().startsWith(prefix)
+                && Topics.isTopic(entry.queue().name()) == Topics.isTopic(prefix))
+        .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
+        .map(QueueEntry::queue);
   }
 
   @Override

@@ -22,6 +22,7 @@ import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.queue.FormerCopy;
 import com.tidewell.tideq.queue.Reconciler;
 import com.tidewell.tideq.queue.Responder;
+import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.simkit.SimNetwork;
@@ -339,6 +340,14 @@ final class LoadModel {
     public void discard(long subject, List<Long> sequences, Consumer<Integer> done) {
       throw new UnsupportedOperationException();
     }
+
+    @Override
+    public History history() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void sample() {}
 
     @Override
     public void census(Consumer<Census> done) {

@@ -32,6 +32,7 @@ final class Actions {
                       "ListDeadLetterSourceQueues",
                       Permission.LIST_SOURCES,
                       QueueListings::deadLetterSources)),
+              listing(onQueue("GetQueueHistory", Permission.GET_ATTRIBUTES, QueueHistory::get)),
               named("CreateQueue", QueueActions::create),
               named("GetQueueUrl", QueueActions::getUrl),
               named("DeleteQueue", QueueActions::delete),

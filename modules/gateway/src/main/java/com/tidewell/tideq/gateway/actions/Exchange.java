@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.Admin;
@@ -52,7 +51,6 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange implements Queues, Encodable, Prefetchable {
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
   private static final String QUEUE_URL = "QueueUrl";
-  private static final byte[] HTTPS = "https".getBytes(ISO_8859_1);
   private static final Set<String> WITHOUT_SHARD =
       Set.of("ListQueues", "ListTopics", "ListSubscriptions", Identity.ACTION);
   private static final int NO_SHARD = -1;
@@ -516,16 +514,8 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     return name;
   }
 
-  /** Whether the client used TLS. On a plain connection that takes a proxy's word. */
   boolean isSecure() {
-    if (!headers().has(Header.X_FORWARDED_PROTO)) return http.isEncrypted();
-    String front = context.publicUrl();
-    return (http.isEncrypted() || (front != null && front.startsWith("https:")))
-        && headers()
-            .is(
-                headers().start(Header.X_FORWARDED_PROTO),
-                headers().end(Header.X_FORWARDED_PROTO),
-                HTTPS);
+    return http.isSecure(context.publicUrl());
   }
 
   /** What queue URLs start with. */

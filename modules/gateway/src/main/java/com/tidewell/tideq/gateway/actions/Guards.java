@@ -19,6 +19,7 @@ final class Guards {
       Set.of(
           "GetQueueUrl",
           "GetQueueAttributes",
+          "GetQueueHistory",
           "ListQueues",
           "ListQueueTags",
           "ListDeadLetterSourceQueues");

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * after {@link #respond}, unless it has called {@link #forgoReuse}.
  */
 public final class HttpCall {
+  private static final byte[] HTTPS = "https".getBytes(ISO_8859_1);
+
   /** An estimate for the slot, its attachment and its route. It also bounds the calls held. */
   private static final int OVERHEAD_BYTES = 1 << 10;
 
@@ -105,6 +109,13 @@ public final class HttpCall {
   /** Whether the call came over TLS. */
   public boolean isEncrypted() {
     return encrypted;
+  }
+
+  /** Whether the client used TLS. On a plain connection that takes a proxy's word. */
+  public boolean isSecure(@Nullable String publicUrl) {
+    if (!head.has(Header.X_FORWARDED_PROTO)) return isEncrypted();
+    return (isEncrypted() || (publicUrl != null && publicUrl.startsWith("https:")))
+        && head.is(head.start(Header.X_FORWARDED_PROTO), head.end(Header.X_FORWARDED_PROTO), HTTPS);
   }
 
   public RequestHead headers() {

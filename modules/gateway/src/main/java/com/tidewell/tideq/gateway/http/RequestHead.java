@@ -99,6 +99,16 @@ public final class RequestHead {
     return values.toString();
   }
 
+  /** For a rare header, which the parser does not note. Empty if it is absent. */
+  public String search(String name) {
+    for (int index = 0; index < count; index++) {
+      if (Ascii.equalsIgnoreCase(
+          name, text(offsets[offsetsOf(index)], offsets[offsetsOf(index) + 1])))
+        return text(valueStart(index), valueEnd(index));
+    }
+    return "";
+  }
+
   public boolean startsWith(Header header, byte[] prefix) {
     return startsWith(start(header), end(header), prefix);
   }

@@ -56,7 +56,7 @@ public final class Vault {
     return open(stored.id(), stored.account(), stored.sealedSecret()) != null;
   }
 
-  String open(TenantKey stored) {
+  public String open(TenantKey stored) {
     var secret = open(stored.id(), stored.account(), stored.sealedSecret());
     if (secret == null)
       throw new IllegalStateException(

@@ -3,6 +3,7 @@ package com.tidewell.tideq.server.cli;
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.server.monitor.MetricsToken;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +39,16 @@ final class QueueCommand extends Subcommand {
       var request = Map.of("QueueName", name, "Attributes", attributes);
       output.print(session.call("CreateQueue", request), made -> made.path("QueueUrl").asString());
     }
+  }
+
+  @Command(
+      name = "metrics-token",
+      description =
+          "Print the bearer token with which Prometheus reads this key's queues at /metrics/queues.")
+  void metricsToken(@Mixin Output output) {
+    var key = TenantSession.key(tideq());
+    String token = MetricsToken.ofTenant(key.accessKey(), key.secretKey());
+    output.print(JsonMapper.shared().createObjectNode().put("token", token), _ -> token);
   }
 
   @Command(description = "List queues, with their depth and their oldest message's age.")

@@ -8,15 +8,27 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 
 /** Collects the metric families of one scrape. */
 final class Families {
   private final List<MetricSnapshot> all = new ArrayList<>();
+  private final Consumer<MetricSnapshot> sink;
+
+  Families() {
+    sink = all::add;
+  }
+
+  /** Writes each family at once and keeps none, for a page that may be very large. */
+  Families(OutputStream text) {
+    sink = family -> write(text, List.of(family));
+  }
 
   void gauge(String name, String help, Number value) {
     gauges(name, help, Map.of(Labels.EMPTY, value), Number::doubleValue);
@@ -50,16 +62,20 @@ final class Families {
   }
 
   void add(MetricSnapshot family) {
-    all.add(family);
+    sink.accept(family);
   }
 
   byte[] toText() {
     var text = new ByteArrayOutputStream();
+    write(text, all);
+    return text.toByteArray();
+  }
+
+  private static void write(OutputStream text, List<MetricSnapshot> families) {
     try {
-      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(families));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return text.toByteArray();
   }
 }

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.server.monitor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
@@ -18,7 +17,7 @@ import com.tidewell.tideq.gateway.tenancy.Usage;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.transport.LoopGroup;
-import java.security.MessageDigest;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +37,9 @@ import org.slf4j.LoggerFactory;
 /** Serves the metrics and the console. No page makes a loop wait. */
 public final class Monitor implements Pages {
   private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
-  private static final String TEXT_FORMAT =
-      "Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n";
-  private static final Pattern TENANT_QUERY = Pattern.compile("tenant=([\\w-]+)");
+  static final String TEXT_FORMAT = "Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n";
+  private static final Pattern PARAMETERS = Pattern.compile("((tenant|prefix)=[\\w.-]+(&|$)){0,2}");
+  private static final String TOKEN_COMMAND = "'tideq metrics-token'";
   private static final int MAX_WAITING_SCRAPES = 16;
 
   /** Anyone may scrape, so the loops are asked no more often than this. */
@@ -50,6 +49,7 @@ public final class Monitor implements Pages {
   private final ConsoleFiles console = new ConsoleFiles();
   private final QueueMetrics queueMetrics = new QueueMetrics();
   private final Admins admins;
+  private final TenantScrapes tenantScrapes;
   private final List<Traffic> traffic = new CopyOnWriteArrayList<>();
   private final Supplier<List<ShardReading>> shards;
   private final Supplier<byte[]> nodeText;
@@ -69,7 +69,9 @@ public final class Monitor implements Pages {
       NodeStorage storage,
       LoopGroup loops,
       Admins admins,
-      Keyring keyring) {
+      Keyring keyring,
+      TenantScrapes tenantScrapes) {
+    this.tenantScrapes = tenantScrapes;
     this.node = node;
     this.admins = admins;
     shards = Suppliers.memoizeWithExpiration(() -> ShardReading.takeAll(node), FRESH);
@@ -106,7 +108,7 @@ public final class Monitor implements Pages {
   public boolean serve(HttpCall call, Loop loop) {
     switch (call.path()) {
       case "/metrics" -> scrape(call, loop, nodeText);
-      case "/metrics/queues" -> withToken(call, loop, () -> serveQueues(call, loop));
+      case "/metrics/queues" -> serveQueues(call, loop);
       case "/metrics/tenants" ->
           withToken(
               call,
@@ -134,32 +136,42 @@ public final class Monitor implements Pages {
   }
 
   private void serveQueues(HttpCall call, Loop loop) {
-    var query = TENANT_QUERY.matcher(call.query());
-    String tenant = query.matches() ? query.group(1) : null;
-    if (tenant == null && !call.query().isEmpty()) {
-      call.respond(Response.plain(400, "The only parameter is tenant=NAME.\n"));
+    if (!PARAMETERS.matcher(call.query()).matches()) {
+      call.respond(Response.plain(400, "The only parameters are tenant=NAME and prefix=TEXT.\n"));
+      return;
+    }
+    var parameters = new QueryStringDecoder("?" + call.query()).parameters();
+    String tenant = parameters.getOrDefault("tenant", List.of("")).getFirst();
+    String prefix = parameters.getOrDefault("prefix", List.of("")).getFirst();
+    boolean isTenants =
+        !MetricsToken.accessKeyIn(call.headers().get(Header.AUTHORIZATION)).isEmpty();
+    var backend = node.backendOf(loop);
+    if (isTenants && tenant.isEmpty()) {
+      tenantScrapes.serveByToken(call, backend, prefix);
+    } else if (!hasToken(call, loop)) {
+      String forTenant = tenant.isEmpty() ? "'tideq queue metrics-token' or " : "";
+      call.respond(ScrapeException.needsToken(forTenant + TOKEN_COMMAND).response());
+    } else if (!tenant.isEmpty() && (backend.version().isCurrent() || !prefix.isEmpty())) {
+      tenantScrapes.serveByName(call, backend, tenant, prefix);
+    } else if (!prefix.isEmpty()) {
+      call.respond(Response.plain(400, "With this token, prefix=TEXT needs tenant=NAME.\n"));
     } else {
-      scrape(call, loop, () -> queueMetrics.render(node.backend(0), shards.get(), tenant));
+      scrape(
+          call,
+          loop,
+          () -> queueMetrics.render(backend, shards.get(), Strings.emptyToNull(tenant)));
     }
   }
 
   private void withToken(HttpCall call, Loop loop, Runnable serve) {
-    if (hasToken(call, loop)) {
-      serve.run();
-    } else {
-      call.respond(
-          Response.of(
-              401,
-              Response.PLAIN_TEXT + "WWW-Authenticate: Bearer\r\n",
-              Bytes.utf8("This needs the bearer token that 'tideq metrics-token' prints.\n")));
-    }
+    if (hasToken(call, loop)) serve.run();
+    else call.respond(ScrapeException.needsToken(TOKEN_COMMAND).response());
   }
 
   private boolean hasToken(HttpCall call, Loop loop) {
-    byte[] given = call.headers().get(Header.AUTHORIZATION).getBytes(UTF_8);
+    String given = call.headers().get(Header.AUTHORIZATION);
     return admins.secrets(loop.wallMillis()).stream()
-        .map(secret -> ("Bearer " + MetricsToken.of(secret)).getBytes(UTF_8))
-        .anyMatch(expected -> MessageDigest.isEqual(given, expected));
+        .anyMatch(secret -> MetricsToken.isIn(given, MetricsToken.of(secret)));
   }
 
   private void scrape(HttpCall call, Loop loop, Supplier<byte[]> text) {

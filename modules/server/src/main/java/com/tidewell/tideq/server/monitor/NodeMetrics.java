@@ -2,13 +2,13 @@ package com.tidewell.tideq.server.monitor;
 
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.routing.FlowControl;
 import com.tidewell.tideq.gateway.Traffic;
 import com.tidewell.tideq.gateway.actions.Kind;
 import com.tidewell.tideq.gateway.wire.SqsError;
-import com.tidewell.tideq.queue.Census;
 import com.tidewell.tideq.queue.QueueMemory;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.storage.NodeStorage;
@@ -213,31 +213,28 @@ final class NodeMetrics {
         "tideq_visible_messages",
         "In the shards that this node leads.",
         shards,
-        each -> each.sum(Census.Figures::visible));
+        each -> each.sum(Figures::visible));
     out.gauges(
         "tideq_in_flight_messages",
         "In the shards that this node leads.",
         shards,
-        each -> each.sum(Census.Figures::inFlight));
+        each -> each.sum(Figures::inFlight));
     out.gauges(
         "tideq_delayed_messages",
         "In the shards that this node leads.",
         shards,
-        each -> each.sum(Census.Figures::delayed));
+        each -> each.sum(Figures::delayed));
     out.gauges(
         "tideq_nearing_retention_messages",
         QueueMetrics.NEARING_HELP,
         shards,
-        each -> each.sum(Census.Figures::nearingRetention));
+        each -> each.sum(Figures::nearingRetention));
     out.gauges(
         "tideq_oldest_message_age_seconds",
         "In the shards that this node leads.",
         shards,
         each ->
-            each.census().queues().stream()
-                    .mapToLong(Census.Figures::oldestAgeMillis)
-                    .max()
-                    .orElse(0)
+            each.census().queues().stream().mapToLong(Figures::oldestAgeMillis).max().orElse(0)
                 / 1e3);
     out.counters(
         "tideq_lapsed_leases",

@@ -2,7 +2,7 @@ package com.tidewell.tideq.server.monitor;
 
 import com.google.common.collect.Comparators;
 import com.tidewell.tideq.api.Backend;
-import com.tidewell.tideq.queue.Census;
+import com.tidewell.tideq.api.metrics.Figures;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,63 +29,63 @@ final class QueueMetrics {
         shards.stream().flatMap(shard -> shard.census().queues().stream()).toList(),
         System.nanoTime());
     var labels = labels(backend, shards, tenant);
-    var worst = new HashMap<Labels, Census.Figures>();
+    var worst = new HashMap<Labels, Figures>();
     int most = tenant == null ? WORST : WORST_OF_A_TENANT;
     ranking
         .among(List.copyOf(labels.keySet()), most)
-        .forEach(queue -> worst.put(labels.get(queue), queue));
+        .forEach(queue -> worst.merge(labels.get(queue), queue, Figures::plus));
     // A few dead letters matter, and would never be among the deepest queues.
-    var deadLetters = new HashMap<Labels, Census.Figures>();
+    var deadLetters = new HashMap<Labels, Figures>();
     labels.keySet().stream()
         .filter(
             queue -> queue.visible() > 0 && backend.directory().takesDeadLetters(queue.subject()))
-        .collect(Comparators.greatest(most, Comparator.comparingLong(Census.Figures::visible)))
-        .forEach(queue -> deadLetters.put(labels.get(queue), queue));
+        .collect(Comparators.greatest(most, Comparator.comparingLong(Figures::visible)))
+        .forEach(queue -> deadLetters.merge(labels.get(queue), queue, Figures::plus));
 
     var out = new Families();
-    out.counters(
-        "tideq_queue_sent_messages", "Since the queue was created.", worst, Census.Figures::sent);
-    out.gauges(
-        "tideq_queue_visible_messages", "Waiting for a worker.", worst, Census.Figures::visible);
-    out.gauges(
-        "tideq_queue_in_flight_messages", "Held by a worker.", worst, Census.Figures::inFlight);
-    out.gauges("tideq_queue_delayed_messages", "Not yet due.", worst, Census.Figures::delayed);
+    describe(out, worst, deadLetters);
+    return out.toText();
+  }
+
+  /** The families that an operator's page shares with a tenant's. */
+  static void describe(Families out, Map<Labels, Figures> rows, Map<Labels, Figures> deadLetters) {
+    out.counters("tideq_queue_sent_messages", "Since the queue was created.", rows, Figures::sent);
+    out.gauges("tideq_queue_visible_messages", "Waiting for a worker.", rows, Figures::visible);
+    out.gauges("tideq_queue_in_flight_messages", "Held by a worker.", rows, Figures::inFlight);
+    out.gauges("tideq_queue_delayed_messages", "Not yet due.", rows, Figures::delayed);
     out.gauges(
         "tideq_queue_oldest_message_age_seconds",
         "In any state.",
-        worst,
+        rows,
         queue -> queue.oldestAgeMillis() / 1e3);
     out.gauges(
-        "tideq_queue_nearing_retention_messages",
-        NEARING_HELP,
-        worst,
-        Census.Figures::nearingRetention);
-    out.counters("tideq_queue_lapsed_leases", LAPSED_HELP, worst, Census.Figures::lapsedLeases);
-    out.counters(
-        "tideq_queue_refused_receipts", REFUSED_HELP, worst, Census.Figures::refusedReceipts);
-    out.counters(
-        "tideq_queue_expired_messages", EXPIRED_HELP, worst, Census.Figures::expiredMessages);
+        "tideq_queue_nearing_retention_messages", NEARING_HELP, rows, Figures::nearingRetention);
+    out.counters("tideq_queue_lapsed_leases", LAPSED_HELP, rows, Figures::lapsedLeases);
+    out.counters("tideq_queue_refused_receipts", REFUSED_HELP, rows, Figures::refusedReceipts);
+    out.counters("tideq_queue_expired_messages", EXPIRED_HELP, rows, Figures::expiredMessages);
     out.gauges(
         "tideq_queue_dead_letters",
         "Visible messages in a queue that takes another's dead letters.",
         deadLetters,
-        Census.Figures::visible);
-    return out.toText();
+        Figures::visible);
+  }
+
+  /** A wide queue's parts on one shard have the same, and are added up. */
+  static Labels labelsOf(String tenant, String queue, int shard) {
+    return Labels.of("queue", queue, "shard", Integer.toString(shard), "tenant", tenant);
   }
 
   /** Both look-ups read the node's copy of the catalog, which any thread may. */
-  private static Map<Census.Figures, Labels> labels(
+  private static Map<Figures, Labels> labels(
       Backend backend, List<ShardReading> shards, @Nullable String tenant) {
-    var labels = new HashMap<Census.Figures, Labels>();
+    var labels = new HashMap<Figures, Labels>();
     for (var shard : shards) {
       for (var figures : shard.census().queues()) {
         var queue = backend.directory().queueOf(figures.subject());
         if (queue == null) continue;
         var owner = backend.tenants().withAccount(queue.account());
         if (owner == null || (tenant != null && !owner.name().equals(tenant))) continue;
-        labels.put(
-            figures,
-            Labels.of("tenant", owner.name(), "queue", queue.name(), "shard", "" + shard.shard()));
+        labels.put(figures, labelsOf(owner.name(), queue.name(), shard.shard()));
       }
     }
     return labels;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.monitor;
 
+import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.queue.Census;
@@ -39,7 +40,7 @@ record ShardReading(
     return reading.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS);
   }
 
-  long sum(ToLongFunction<Census.Figures> figure) {
+  long sum(ToLongFunction<Figures> figure) {
     return census.queues().stream().mapToLong(figure).sum();
   }
 }

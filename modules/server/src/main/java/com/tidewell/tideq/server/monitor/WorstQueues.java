@@ -3,7 +3,7 @@ package com.tidewell.tideq.server.monitor;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Comparators;
-import com.tidewell.tideq.queue.Census.Figures;
+import com.tidewell.tideq.api.metrics.Figures;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,11 +1,16 @@
 package com.tidewell.tideq.simulator.clients;
 
+import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.api.metrics.Figures;
+import com.tidewell.tideq.api.metrics.Readings;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.simulator.world.Dice;
 import java.util.ArrayList;
@@ -20,9 +25,11 @@ import java.util.function.BiFunction;
 /** Counts, lists, reads and purges. */
 final class Inspectors {
   private static final int MOST_PAGES = 12;
+  private static final long SCRAPE_MILLIS = 10_000;
 
   private final Client client;
   private final Dice dice;
+  private int counts;
 
   /**
    * For each queue, the highest sequence number that a listing has shown in each epoch, by what
@@ -47,6 +54,48 @@ final class Inspectors {
               if (counts != null && counts.visible() + counts.inFlight() + counts.delayed() == 0)
                 ifEmpty.run();
             });
+  }
+
+  /**
+   * Every third count is read as a tenant's scrape reads it, which promises the same where no
+   * message moves.
+   */
+  void countOrScrape(TestQueue queue) {
+    if (++counts % 3 != 0 || !client.world().isFinalized()) {
+      count(queue, () -> {});
+      return;
+    }
+    client
+        .wire()
+        .ask(
+            backend -> scrape(backend, queue.name()),
+            answer -> client.history().counted(queue, answer));
+  }
+
+  private CompletableFuture<Reply.Counts> scrape(Backend backend, String name) {
+    return backend
+        .directory()
+        .list(Wire.ACCOUNT, name, "", 1)
+        .thenCompose(listed -> {
+          if (listed.isEmpty() || !listed.getFirst().name().equals(name))
+            throw new RefusedException(Refusal.NO_SUCH_QUEUE);
+          var queue = listed.getFirst();
+          if (!backend.version().isCurrent() || queue.settings().rules().deadLetter() != null)
+            return WideCalls.count(backend.queues(), queue);
+          return new Readings(listed)
+              .take(backend.loop(), backend.queues(), SCRAPE_MILLIS)
+              .thenApply(parts -> {
+                if (parts.size() < queue.parts().size())
+                  throw new RefusedException(Refusal.UNAVAILABLE);
+                var sum = parts.values().stream().reduce(Figures::plus).orElseThrow();
+                return new Reply.Counts(
+                    sum.visible(),
+                    sum.inFlight(),
+                    sum.delayed(),
+                    sum.oldestAgeMillis(),
+                    sum.storedBytes());
+              });
+        });
   }
 
   void list(TestQueue queue) {

@@ -238,7 +238,7 @@ public final class Workload {
   private void serve(TestQueue queue, int receiveWeight) {
     weigh(dice.between(6, 20), () -> senders.send(queue));
     weigh(receiveWeight, () -> workers.work(queue));
-    weigh(dice.between(1, 8), () -> inspectors.count(queue, () -> {}));
+    weigh(dice.between(1, 8), () -> inspectors.countOrScrape(queue));
     weigh(dice.between(1, 2), () -> inspectors.list(queue));
     weigh(dice.between(1, 3), () -> inspectors.read(queue));
     if (dice.oneIn(3)) weigh(1, () -> inspectors.purge(queue));
@@ -251,7 +251,7 @@ public final class Workload {
     widenings.put(queue, widening);
     weigh(dice.between(20, 40), () -> senders.send(queue));
     weigh(dice.between(8, 30), () -> workers.work(widening.anyPart()));
-    weigh(dice.between(2, 8), () -> inspectors.count(queue, () -> {}));
+    weigh(dice.between(2, 8), () -> inspectors.countOrScrape(queue));
     weigh(dice.between(1, 3), () -> inspectors.read(widening.anyPart()));
     weigh(dice.between(0, 2), () -> inspectors.purge(queue));
     weigh(dice.between(1, 2), widening::widen);
