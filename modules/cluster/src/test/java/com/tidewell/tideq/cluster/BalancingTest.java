@@ -157,7 +157,8 @@ class BalancingTest {
     cluster.network.delayBulkFrom(4, 100);
     load(cluster, queues, _ -> 11, 10);
 
-    assertThat(IntStream.range(0, 36).filter(shard -> cluster.leader(shard) == 4)).hasSizeLessThan(5);
+    assertThat(IntStream.range(0, 36).filter(shard -> cluster.leader(shard) == 4))
+        .hasSizeLessThan(5);
   }
 
   @Test

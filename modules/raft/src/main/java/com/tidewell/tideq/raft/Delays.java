@@ -50,7 +50,9 @@ record Delays(
     return withLink(RoundTrip.NONE).isFarAbove(other);
   }
 
-  /** Whether this node's round trips are mostly twice as long as those of one with time to spare. */
+  /**
+   * Whether this node's round trips are mostly twice as long as those of one with time to spare.
+   */
   boolean isCongestedBeside(Delays other) {
     return !other.busy
         && other.loopHighMicros <= CALM_MICROS

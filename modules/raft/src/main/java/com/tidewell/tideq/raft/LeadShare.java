@@ -66,7 +66,8 @@ final class LeadShare {
     if (standing == Standing.WELL || standing == Standing.SLOWER) notFarMillis = now;
     if (now - notFarMillis > SURE_MILLIS) {
       backOff(now);
-      ejected |= standing == Standing.FAULTY || (standing == Standing.FAR_SLOWER && !partnersAreShort);
+      ejected |=
+          standing == Standing.FAULTY || (standing == Standing.FAR_SLOWER && !partnersAreShort);
     }
     if (strained && standing != Standing.WELL) slowerMillis = now;
     if (now - slowerMillis >= WELL_MILLIS) recover(partnersAreShort, now);

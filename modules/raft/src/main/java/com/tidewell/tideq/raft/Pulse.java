@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A commit needs the quicker of a group's other members, so this node's figure is the worst such
  * round trip of any group. One slow peer, or one slow zone, so never makes it look slow. How it
- * stands beside most peers decides its {@link LeadShare}. Trouble that half of them share marks nobody.
+ * stands beside most peers decides its {@link LeadShare}. Trouble that half of them share marks
+ * nobody.
  */
 final class Pulse {
   private static final Logger LOG = LoggerFactory.getLogger(Pulse.class);
@@ -125,14 +126,21 @@ final class Pulse {
   }
 
   private void tick(Peers peers, Ticker ticker, Supplier<List<List<Integer>>> groups) {
-    boolean probes = storage.syncedAddress() != syncedAddress && storage.version().isCurrent();
+    // Overload can stop all writes, and a late node must not go by echoes from before it began.
+    boolean needsNews = !heard.isEmpty() && ticker.nodeDelays().loopHighMicros() > 0;
+    boolean probes =
+        (storage.syncedAddress() != syncedAddress || needsNews) && storage.version().isCurrent();
     syncedAddress = storage.syncedAddress();
     if (!probes && heard.isEmpty() && !isShort()) return;
     heard.values().removeIf(peer -> loop.nowMillis() - peer.heardMillis > SILENT_MILLIS);
     theirLinks.keySet().retainAll(heard.keySet());
     var partners = new TreeSet<Integer>();
     // While a zone is away every group has a silent member, and so says nothing.
-    var worst = heard.values().stream().map(peer -> peer.roundTrip).reduce(RoundTrip::min).orElse(RoundTrip.NONE);
+    var worst =
+        heard.values().stream()
+            .map(peer -> peer.roundTrip)
+            .reduce(RoundTrip::min)
+            .orElse(RoundTrip.NONE);
     for (var others : groups.get()) {
       partners.addAll(others);
       worst =
