@@ -60,7 +60,7 @@ final class AdmissionQueue<T> {
     if (isStanding && !isPoll && !waiting.hasLineOf(account))
       ration.noteQuietTenant(turnEndedMillis);
     place.sinceTurn = releases;
-    waiting.add(place, account, weight, isSend);
+    waiting.add(place, account, weight, isSend, isPoll);
     if (!isReleaseDue) loop.atEndOfTurn(release);
     isReleaseDue = true;
   }

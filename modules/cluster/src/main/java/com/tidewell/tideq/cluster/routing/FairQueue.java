@@ -16,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  * line goes first, as a sparse flow does in FQ-CoDel.
  */
 final class FairQueue<T> {
-  /** Receives and deletes go first, but a tenant's empty polls must not shut out its own sends. */
-  private static final int MOST_AHEAD_OF_A_SEND = 15;
+  /** Calls that finish work, such as deletes, go first, but must not shut out the rest. */
+  private static final int MOST_OTHERS_IN_A_ROW = 15;
+
+  /**
+   * More than one, so that workers keep up with the sends. No more, since they poll in vain for the
+   * sends that they pass.
+   */
+  private static final int POLLS_PER_SEND = 2;
 
   /** A body of this size costs about as much again as a call without one. */
   private static final int BYTES_PER_WEIGHT = 16 << 10;
@@ -71,15 +77,28 @@ final class FairQueue<T> {
   private final class Line {
     final Chain<T> sends = new Chain<>(FairQueue.this);
     final Chain<T> others = new Chain<>(FairQueue.this);
+    final Chain<T> polls = new Chain<>(FairQueue.this);
     long account;
-    int aheadOfSend;
+    int othersInARow;
+    int pollsSinceSend;
 
     /** The turns that it must let pass, for a large call that it has been served. */
     int debt;
 
     @Nullable Place<T> next() {
-      boolean sendIsDue = sends.first != null && aheadOfSend >= MOST_AHEAD_OF_A_SEND;
-      return sendIsDue || others.first == null ? sends.first : others.first;
+      var sendOrPoll = either(sends.first, pollsSinceSend >= POLLS_PER_SEND, polls.first);
+      return either(sendOrPoll, othersInARow >= MOST_OTHERS_IN_A_ROW, others.first);
+    }
+
+    void count(Place<T> served) {
+      othersInARow = served.equals(others.first) ? othersInARow + 1 : 0;
+      if (served.equals(polls.first)) pollsSinceSend++;
+      if (served.equals(sends.first)) pollsSinceSend = 0;
+    }
+
+    private @Nullable Place<T> either(
+        @Nullable Place<T> passed, boolean isDue, @Nullable Place<T> preferred) {
+      return preferred == null || (isDue && passed != null) ? passed : preferred;
     }
   }
 
@@ -122,17 +141,17 @@ final class FairQueue<T> {
   List<T> calls() {
     var calls = new ArrayList<T>(size);
     for (var line : Iterables.concat(newLines, oldLines)) {
-      for (var chain : List.of(line.others, line.sends)) {
+      for (var chain : List.of(line.others, line.polls, line.sends)) {
         for (var place = chain.first; place != null; place = place.next) calls.add(place.call);
       }
     }
     return calls;
   }
 
-  void add(Place<T> place, long account, int weight, boolean isSend) {
+  void add(Place<T> place, long account, int weight, boolean isSend, boolean isPoll) {
     Invariant.check(place.chain == null, "a call is in two lines");
     var line = lineOf(account);
-    var chain = isSend ? line.sends : line.others;
+    var chain = isSend ? line.sends : isPoll ? line.polls : line.others;
     chain.link(chain.last, place);
     chain.link(place, null);
     place.chain = chain;
@@ -159,8 +178,7 @@ final class FairQueue<T> {
     var line = dueLines().remove();
     oldLines.add(line);
     line.debt = place.weight - 1;
-    boolean passesASend = line.sends.first != null && !place.equals(line.sends.first);
-    line.aheadOfSend = passesASend ? line.aheadOfSend + 1 : 0;
+    line.count(place);
     remove(place);
     return place;
   }
@@ -187,7 +205,8 @@ final class FairQueue<T> {
     if (line != null) return line;
     line = spares.take();
     line.account = account;
-    line.aheadOfSend = 0;
+    line.othersInARow = 0;
+    line.pollsSinceSend = 0;
     line.debt = 0;
     byAccount.put(account, line);
     newLines.add(line);

@@ -212,7 +212,7 @@ final class Route {
       enter(call, now);
     } else {
       admission.join(call.place, call.account, call.weight(), call.hasPayload(), call.parks());
-      postpone(call, now + MAX_QUEUED_MILLIS);
+      postpone(call, refusableMillis(call));
     }
     return true;
   }
@@ -389,7 +389,8 @@ final class Route {
 
   /** Attempts that went to another leader are lost, and their credit with them. */
   private void lineUpAgain(long now) {
-    resumedMillis = now;
+    // A hand-over leaves no backlog.
+    if (now - servedMillis > QUIET_MILLIS) resumedMillis = now;
     for (var call : calls.select(shard, held -> !admission.holds(held.place))) {
       if (call.sentTo != 0 && call.epoch == lead.epoch) continue;
       if (call.sentTo != 0) endAttempt(call);
@@ -410,7 +411,7 @@ final class Route {
         late.add(call);
       } else if (call.place.isInLine()) {
         if (isOverloaded(call, now)) shed(call);
-        else postpone(call, now + MAX_QUEUED_MILLIS);
+        else postpone(call, now + QUIET_MILLIS);
       } else if (call.sentTo == 0) {
         sendOrLineUp(call, now);
       } else if (mayBeLost(call, now) && windowOf(call).losses.picksToRepeat(call, now)) {
@@ -471,7 +472,12 @@ final class Route {
 
   private void lineUp(PendingCall call) {
     windowOf(call).join(call);
-    postpone(call, call.startMillis + MAX_QUEUED_MILLIS);
+    postpone(call, refusableMillis(call));
+  }
+
+  /** A long poll's client waits that much longer, and its retry would cost an entry in the log. */
+  private static long refusableMillis(PendingCall call) {
+    return call.startMillis + call.waitLeftMillis(call.startMillis) + MAX_QUEUED_MILLIS;
   }
 
   /** Sends the calls for which there is credit, in turns by tenant. */

@@ -66,7 +66,7 @@ final class Window {
   }
 
   void join(PendingCall call) {
-    waiting.add(call.place, call.account, call.weight(), call.hasPayload());
+    waiting.add(call.place, call.account, call.weight(), call.hasPayload(), call.parks());
     count(1);
   }
 

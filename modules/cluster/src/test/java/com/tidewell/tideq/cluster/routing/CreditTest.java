@@ -233,6 +233,21 @@ class CreditTest {
   }
 
   @Test
+  void longPollsNeitherShutOutTheirTenantsSendsNorAreRefusedEarly() {
+    var sends = model.flow(1, Kind.SEND, CAPACITY);
+    var polls = model.flow(1, Kind.POLL, CAPACITY);
+    var deletes = model.flow(1, Kind.DELETE, 100);
+    polls.connections = 10_000;
+    for (var flow : List.of(sends, polls, deletes)) flow.via = LoadModel.LEADER;
+    model.runFor(8_000);
+    model.measure(5);
+
+    assertThat(sends.done()).isGreaterThan(5 * CAPACITY / 4);
+    assertThat(polls.refused).isZero();
+    assertThat(deletes.refused).isZero();
+  }
+
+  @Test
   void callsHeldForADeadShardLeaveTheOtherShardsTheirCapacity() {
     var flood = model.flow(1, Kind.SEND, 3 * CAPACITY);
     model.runFor(3_000);
