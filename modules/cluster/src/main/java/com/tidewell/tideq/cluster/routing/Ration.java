@@ -23,8 +23,13 @@ final class Ration {
   private static final int LEAST = 8;
 
   private static final int MOST = 1_024;
-  private static final int SHORT_TURN_MILLIS = 1;
-  private static final int LONG_TURN_MILLIS = 5;
+  private static final double SHORT_TURN_MILLIS = 1.1;
+  private static final int LONG_TURN_MILLIS = 15;
+
+  /** A longer turn counts for no more. */
+  private static final int PAUSE_MILLIS = 30;
+
+  private static final int STEERING_MILLIS = 40;
 
   /** For how long a ration is kept unused, and a quiet tenant is taken to be there still. */
   private static final long MEMORY_MILLIS = 1_000;
@@ -77,12 +82,14 @@ final class Ration {
     return floodLead > 0 && now - quietMillis < MEMORY_MILLIS;
   }
 
-  /** Takes a turn that began with calls waiting. A pause counts for no more than a long turn. */
+  /**
+   * Takes a turn that began with calls waiting. It counts by its length, as it does for the calls
+   * that meet it: commits come in waves, whose long turns hide among many short ones.
+   */
   void steer(long tookMillis, long now) {
-    double errorMillis =
-        (shields(now) ? SHORT_TURN_MILLIS : LONG_TURN_MILLIS)
-            - Math.min(tookMillis, 4 * LONG_TURN_MILLIS);
-    weight = Math.clamp(weight + errorMillis, LEAST, MOST);
+    double millis = (double) Math.min(tookMillis, PAUSE_MILLIS);
+    double error = 1 - millis / (shields(now) ? SHORT_TURN_MILLIS : LONG_TURN_MILLIS);
+    weight = Math.clamp(weight * StrictMath.exp(error * millis / STEERING_MILLIS), LEAST, MOST);
     usedMillis = now;
   }
 }
