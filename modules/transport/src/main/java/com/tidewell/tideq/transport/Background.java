@@ -10,10 +10,16 @@ import java.util.function.Function;
  * that is busy has longer turns or leaves work over, and then they get a fixed part of it.
  */
 final class Background {
+  /** The tasks get at least the time of a turn's other work, divided by this. */
+  private static final int DIVISOR = 4;
+
   private final List<MovableLoop> loops;
   private final Function<MovableLoop, Queue<Runnable>> tasksOf;
   private final long filledNanos;
-  private final int foregroundPerBackground;
+
+  /** Takes the place of {@link #DIVISOR} in a turn that left work over. */
+  private final int saturatedDivisor;
+
   private int turn;
 
   /** Below zero after a task that ran over, which later turns make up for. */
@@ -23,11 +29,11 @@ final class Background {
       List<MovableLoop> loops,
       Function<MovableLoop, Queue<Runnable>> tasksOf,
       long filledNanos,
-      int foregroundPerBackground) {
+      int saturatedDivisor) {
     this.loops = loops;
     this.tasksOf = tasksOf;
     this.filledNanos = filledNanos;
-    this.foregroundPerBackground = foregroundPerBackground;
+    this.saturatedDivisor = saturatedDivisor;
   }
 
   /** Catch-up and cleanup last for minutes, and must keep pace with any load. */
@@ -45,9 +51,10 @@ final class Background {
 
   /** Takes the time that a turn has spent on all else. What earlier turns left unused is gone. */
   void earn(long spentNanos, boolean hasWorkLeftOver) {
+    int divisor = hasWorkLeftOver ? saturatedDivisor : DIVISOR;
     long spareNanos = hasWorkLeftOver ? 0 : filledNanos - spentNanos;
     creditNanos =
-        Math.min(creditNanos, 0) + Math.max(spareNanos, spentNanos / foregroundPerBackground);
+        Math.min(creditNanos, 0) + Math.max(spareNanos, spentNanos / divisor);
   }
 
   boolean hasCredit() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.tidewell.tideq.base.Loop;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -35,7 +36,7 @@ class BackgroundTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, false, 0.99", "1500, false, 0.5", "5000, false, 0.06", "500, true, 0.06"})
+  @CsvSource({"10, false, 0.99", "1500, false, 0.5", "5000, false, 0.2", "500, true, 0.06"})
   void spareTimeIsWhatTheCallsLeave(long turnMicros, boolean hasWorkLeftOver, double share) {
     assertThat(shareOf(Background.spareTime(List.of()), turnMicros, 100, hasWorkLeftOver))
         .isCloseTo(share, within(0.01));
@@ -80,6 +81,23 @@ class BackgroundTest {
     repeat(loop, tasks);
 
     TestLoops.await(() -> steps.get() > 1_000 && tasks.get() > 1_000);
+  }
+
+  @Test
+  void aThreadThatLeavesWorkOverDoesNotLinger() {
+    var sleeps = new CopyOnWriteArrayList<Long>();
+    loop.execute(() -> carryOverAmongSlowCalls(sleeps));
+
+    TestLoops.await(() -> sleeps.size() == 20);
+    assertThat(sleeps).containsOnly(sleeps.getFirst());
+  }
+
+  private void carryOverAmongSlowCalls(List<Long> sleeps) {
+    group.linger().review(2, 100_000, 5_000_000, /* haste= */ false, 1_000);
+    var thread =
+        ManagementFactory.getThreadMXBean().getThreadInfo(Thread.currentThread().threadId());
+    sleeps.add(thread.getWaitedCount());
+    if (sleeps.size() < 20) loop.carryOver(() -> carryOverAmongSlowCalls(sleeps));
   }
 
   private static void repeat(Executor executor, AtomicInteger count) {
