@@ -53,8 +53,7 @@ final class Background {
   void earn(long spentNanos, boolean hasWorkLeftOver) {
     int divisor = hasWorkLeftOver ? saturatedDivisor : DIVISOR;
     long spareNanos = hasWorkLeftOver ? 0 : filledNanos - spentNanos;
-    creditNanos =
-        Math.min(creditNanos, 0) + Math.max(spareNanos, spentNanos / divisor);
+    creditNanos = Math.min(creditNanos, 0) + Math.max(spareNanos, spentNanos / divisor);
   }
 
   boolean hasCredit() {

@@ -24,7 +24,15 @@ final class Flood implements Case {
   @Override
   public void run(Stage stage, Findings findings) throws IOException {
     Settings settings = stage.settings;
+    // The steady load's largest tenants are not quiet: each takes as much of its node as the flood.
+    stage.offer("--rate=" + settings.rate());
+    Generators quiet =
+        stage.generate(
+            "quiet", 1, "--tenants=1 --queues=40 --zipf=0 --threads=1 --warmup=0s --rate=100");
+    quiet.awaitStart();
+    Wait.seconds(STARTING_SECONDS);
     var trial = Trial.start(stage, List.of(), "");
+    Timeline calm = quiet.since(System.currentTimeMillis() - 1000L * settings.calmSeconds);
     Generators flood =
         stage.generate(
             "flood",
@@ -37,13 +45,16 @@ final class Flood implements Case {
     Wait.seconds(seconds);
     double floods = flood.since(fromMillis).goodput();
     Timeline others = stage.traffic().since(fromMillis);
+    Latencies beside = quiet.since(fromMillis).healthyCalls();
     flood.stop();
+    quiet.stop();
     double calmMillis = trial.finish().calm().healthyCalls().p99Millis();
 
     findings.note(
         "flood %.0f/s, all together %.0f%% of ceiling",
         floods, 100 * (floods + others.goodput()) / settings.ceiling());
     findings.atLeast("others' % of their rate", 100 * others.goodput() / settings.rate(), 95);
+    findings.atMost("quiet p99", beside.p99Millis(), 2 * calm.healthyCalls().p99Millis());
     findings.atMost("others' p99", others.healthyCalls().p99Millis(), 2 * calmMillis);
   }
 }
