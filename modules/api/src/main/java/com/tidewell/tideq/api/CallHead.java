@@ -149,7 +149,7 @@ public final class CallHead {
 
   /** Sets {@link #arrivedMillis} in an encoded call. */
   public static void date(byte[] call, int start, long arrivedMillis) {
-    ByteBuffer.wrap(call).putLong(start + ARRIVAL_AT, arrivedMillis);
+    Encoder.patch64(call, start + ARRIVAL_AT, arrivedMillis);
   }
 
   /** Sets {@link #queueId} in the call that the encoder ends with. */

@@ -151,6 +151,11 @@ public final class Encoder {
     INT.set(array, position, value);
   }
 
+  /** Overwrites a {@link #fixed64} in what has been encoded already. */
+  public static void patch64(byte[] encoded, int position, long value) {
+    LONG.set(encoded, position, value);
+  }
+
   public int size() {
     return size;
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Followers {
   private final Group group;
   private final RaftLog log;
+  private final ToLongFunction<Progress> roomOf = this::roomOf;
 
   /** The room of a majority, as this replica knew it before it led. */
   private final long inheritedRoomBytes;
@@ -143,7 +144,7 @@ final class Followers {
   /** Without a majority nothing commits, and the disks are not to be blamed for that. */
   long roomOfMajority() {
     long own = group.storage.roomBytes();
-    long room = reachedByMajority(own, this::roomOf);
+    long room = reachedByMajority(own, roomOf);
     return room > 0 || majority(this::isSound) ? room : own;
   }
 
