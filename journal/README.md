@@ -39,6 +39,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Fair queues](fair-queues.md)
 - [Long delays](long-delays.md)
 - [Finding one message, and removing it by its ID](finding-one-message.md)
+- [Import and export](import-and-export.md)
 - [The sweeper](sweeper.md)
 - [Moving messages between queues](moving-messages.md)
 - [Moves across an accepted loss](moves-across-losses.md)

@@ -8,12 +8,23 @@ import org.jspecify.annotations.Nullable;
  * which costs four HMACs to derive. Safe to share between threads.
  */
 public final class Credentials {
+  public static final String DEFAULT_REGION = "us-east-1";
+
   private final String accessKey;
   private final String secretKey;
+  private final String region;
+  private final String sessionToken;
   private volatile @Nullable SigningKey sqsKey;
   private volatile @Nullable SigningKey snsKey;
 
   public Credentials(String accessKey, String secretKey) {
+    this(accessKey, secretKey, DEFAULT_REGION, "");
+  }
+
+  /** For another service than Tideq, which takes any region. The token may be empty. */
+  public Credentials(String accessKey, String secretKey, String region, String sessionToken) {
+    this.region = region;
+    this.sessionToken = sessionToken;
     this.accessKey = accessKey;
     this.secretKey = secretKey;
   }
@@ -26,11 +37,19 @@ public final class Credentials {
     return secretKey;
   }
 
+  String region() {
+    return region;
+  }
+
+  String sessionToken() {
+    return sessionToken;
+  }
+
   SigningKey signingKey(String day, String service, MessageDigest sha256) {
     boolean forSns = service.equals(SigningKey.SNS);
     var key = forSns ? snsKey : sqsKey;
     if (key == null || !key.day().equals(day)) {
-      key = SigningKey.derive(secretKey, day, service, sha256);
+      key = SigningKey.derive(secretKey, day, region, service, sha256);
       if (forSns) snsKey = key;
       else sqsKey = key;
     }

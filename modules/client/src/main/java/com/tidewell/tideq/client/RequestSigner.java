@@ -30,6 +30,7 @@ final class RequestSigner {
   private long stampedSecond = -1;
   private String timestamp = "";
   private String day = "";
+  private String region = "";
   private String service = "";
   private String scope = "";
 
@@ -38,7 +39,7 @@ final class RequestSigner {
       return ("GET /health/ready HTTP/1.1\r\nHost: " + host + "\r\n\r\n").getBytes(ISO_8859_1);
     }
     boolean forSns = call.target().equals(Actions.SNS_QUERY);
-    stamp(epochSecond, forSns ? SigningKey.SNS : SigningKey.SQS);
+    stamp(epochSecond, call.credentials().region(), forSns ? SigningKey.SNS : SigningKey.SQS);
     boolean query = forSns || call.target().equals(Actions.QUERY);
     String contentType = query ? FORM : JSON;
     String signedNames = query ? SIGNED_FORM : SIGNED;
@@ -57,6 +58,8 @@ final class RequestSigner {
               + attempt
               + "\r\n";
     }
+    String token = call.credentials().sessionToken();
+    if (!token.isEmpty()) signedNames = signedNames.replace("-date", "-date;x-amz-security-token");
     // Each concatenation compiles to one exact-size allocation and a few array copies.
     String canonical =
         "POST\n/\n\n"
@@ -67,7 +70,8 @@ final class RequestSigner {
             + host
             + "\nx-amz-date:"
             + timestamp
-            + (query ? "" : "\nx-amz-target:" + call.target())
+            + (token.isEmpty() ? "" : "\nx-amz-security-token:" + token)
+ + (query ? "" : "\nx-amz-target:" + call.target())
             + "\n\n"
             + signedNames
             + "\n"
@@ -81,7 +85,8 @@ final class RequestSigner {
             + call.json().length
             + "\r\nX-Amz-Date: "
             + timestamp
-            + (query ? "" : "\r\nX-Amz-Target: " + call.target())
+            + (token.isEmpty() ? "" : "\r\nX-Amz-Security-Token: " + token)
+ + (query ? "" : "\r\nX-Amz-Target: " + call.target())
             + ("\r\nAuthorization: " + ALGORITHM + " Credential=")
             + call.credentials().accessKey()
             + "/"
@@ -103,13 +108,14 @@ final class RequestSigner {
         credentials.signingKey(day, service, sha256).hmac(toSign.getBytes(ISO_8859_1), sha256));
   }
 
-  private void stamp(long epochSecond, String forService) {
-    if (epochSecond != stampedSecond || !forService.equals(service)) {
+  private void stamp(long epochSecond, String forRegion, String forService) {
+    if (epochSecond != stampedSecond || !forRegion.equals(region) || !forService.equals(service)) {
+      region = forRegion;
       service = forService;
       stampedSecond = epochSecond;
       timestamp = TIMESTAMP.format(Instant.ofEpochSecond(epochSecond));
       day = timestamp.substring(0, "yyyyMMdd".length());
-      scope = String.join("/", day, SigningKey.REGION, service, SigningKey.TERMINATOR);
+      scope = String.join("/", day, region, service, SigningKey.TERMINATOR);
     }
   }
 

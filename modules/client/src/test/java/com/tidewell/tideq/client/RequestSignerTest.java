@@ -1,5 +1,8 @@
 package com.tidewell.tideq.client;
 
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +11,7 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.signer.Aws4Signer;
 import software.amazon.awssdk.auth.signer.params.Aws4SignerParams;
@@ -21,12 +24,13 @@ class RequestSignerTest {
   private static final String HOST = "127.0.0.1:9324";
   private static final Instant MIDNIGHT = Instant.parse("2027-01-05T00:00:00Z");
 
-  @Test
-  void signsAsTheAwsSdkDoesOnBothSidesOfMidnight() {
+  @ParameterizedTest
+  @CsvSource({"us-east-1, ''", "eu-west-2, a/session+token="})
+  void signsAsTheAwsSdkDoesOnBothSidesOfMidnight(String region, String token) {
     var signer = new RequestSigner();
     var call =
         new Call(
-                new Credentials("AKID", "s".repeat(70)),
+                new Credentials("AKID", "s".repeat(70), region, token),
                 Actions.sqs("ListQueues"),
                 "{}".getBytes(UTF_8))
             .withInvocation(Invocation.first())
@@ -52,11 +56,13 @@ class RequestSignerTest {
             .putHeader("amz-sdk-request", "attempt=2")
             .contentStreamProvider(ContentStreamProvider.fromByteArray(call.json()))
             .build();
+    String secret = call.credentials().secretKey();
+    String token = call.credentials().sessionToken();
     var parameters =
         Aws4SignerParams.builder()
-            .awsCredentials(AwsBasicCredentials.create("AKID", call.credentials().secretKey()))
+            .awsCredentials(token.isEmpty() ? AwsBasicCredentials.create("AKID", secret) : AwsSessionCredentials.create("AKID", secret, token))
             .signingName("sqs")
-            .signingRegion(Region.US_EAST_1)
+            .signingRegion(Region.of(call.credentials().region()))
             .signingClockOverride(Clock.fixed(now, ZoneOffset.UTC))
             .build();
     return Aws4Signer.create()

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.server.transfer.RemoteQueue;
 import com.tidewell.tideq.server.UserException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,7 +72,7 @@ final class SearchCommand extends Subcommand implements Callable<Integer> {
   private boolean search(TenantSession session, Map<String, @Nullable Object> request) {
     request.put("Text", text);
     request.put("Attributes", attributes);
-    long total = TenantSession.depth(session.attributes(queue));
+    long total = RemoteQueue.Counts.of(session.attributes(queue)).total();
     while (found.size() < limit) {
       request.put("MaxResults", Math.min(limit - found.size(), 1000));
       var page = session.insist("SearchMessages", request);

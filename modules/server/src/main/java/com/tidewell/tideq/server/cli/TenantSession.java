@@ -1,5 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
+import java.time.Duration;
+import com.tidewell.tideq.server.transfer.RemoteQueue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
@@ -25,15 +27,24 @@ import tools.jackson.databind.JsonNode;
 final class TenantSession implements AutoCloseable {
 
   private final Credentials key;
+  private final List<URI> endpoints;
+  private final Trust trust;
   private final BlockingClient client;
 
   TenantSession(Tideq tideq) {
     key = key(tideq);
-    client =
-        endpointFromEnvironment()
-            .map(endpoint ->
-                new BlockingClient(List.of(endpoint), trustFromEnvironment(), Call.DEFAULT_TIMEOUT))
-            .orElseGet(() -> new BlockingClient(tideq.cluster()));
+    var named = endpointFromEnvironment();
+    endpoints = named.map(List::of).orElseGet(() -> tideq.cluster().endpoints());
+    trust = named.isPresent() ? trustFromEnvironment() : tideq.cluster().trust();
+    client = new BlockingClient(endpoints, trust, Call.DEFAULT_TIMEOUT);
+  }
+
+  /** The queue, for many threads at once. */
+  RemoteQueue remote(String queue, Duration timeout) {
+    return new RemoteQueue(
+        String.valueOf(on(queue).get("QueueUrl")),
+        key,
+        () -> new BlockingClient(endpoints, trust, timeout));
   }
 
   static Optional<URI> endpointFromEnvironment() {
@@ -131,13 +142,6 @@ final class TenantSession implements AutoCloseable {
     var request = on(queue);
     request.put("AttributeNames", List.of("All"));
     return call("GetQueueAttributes", request).path("Attributes");
-  }
-
-  /** How many messages a queue with those attributes holds, in any state. */
-  static long depth(JsonNode attributes) {
-    return Stream.of("", "NotVisible", "Delayed")
-        .mapToLong(state -> attributes.path("ApproximateNumberOfMessages" + state).asLong(0))
-        .sum();
   }
 
   String arn(String queue) {

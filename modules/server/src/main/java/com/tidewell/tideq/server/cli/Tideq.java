@@ -59,6 +59,8 @@ import tools.jackson.databind.JsonNode;
       SearchCommand.class,
       RemoveCommand.class,
       RedriveCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       EnvCommand.class,
       NodesCommand.class,
       ShardCommand.class,

@@ -1,0 +1,37 @@
+package com.tidewell.tideq.server.cli;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Command;
+import com.tidewell.tideq.server.transfer.Drain;
+import com.tidewell.tideq.server.transfer.Crew;
+import com.tidewell.tideq.server.transfer.RemoteQueue;
+import java.io.IOException;
+@Command(
+    name = "export",
+    description = "Move a queue's messages out, to any SQS endpoint or a file. It can be resumed.")
+final class ExportCommand extends TransferCommand {
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "URL|FILE",
+      description = "A queue to send to, under AWS_ACCESS_KEY_ID, or a file to append to.")
+  private String destination = "";
+
+  @Override
+  void prepare(RemoteQueue own) {
+    confirmEmptying(own, OtherEndpoint.isUrl(destination) ? destination : "the file " + destination);
+  }
+
+  @Override
+  RemoteQueue.Counts transfer(RemoteQueue own, Crew crew) throws IOException {
+    if (OtherEndpoint.isUrl(destination)) {
+      try (var other = OtherEndpoint.queueAt(destination)) {
+        Drain.toQueue(own, other, crew, output::note);
+      }
+    } else {
+      Drain.toFile(own, Path.of(destination), crew);
+    }
+    return own.counts();
+  }
+}

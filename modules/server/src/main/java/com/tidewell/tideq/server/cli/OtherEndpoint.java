@@ -1,0 +1,53 @@
+package com.tidewell.tideq.server.cli;
+
+import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.List;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.net.URI;
+import com.tidewell.tideq.client.Trust;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.server.transfer.RemoteQueue;
+import java.io.IOException;
+import com.tidewell.tideq.server.UserException;
+/** A queue outside this cluster, under the key that the AWS CLI's variables give. */
+final class OtherEndpoint {
+  private static final Pattern URL =
+      Pattern.compile("(https?://([A-Za-z0-9.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?)/\\S+");
+  private static final Pattern REGION = Pattern.compile("\\bsqs(?:-fips)?\\.([a-z]{2}(-[a-z]+)+-\\d+)\\.");
+
+  private OtherEndpoint() {}
+
+  static boolean isUrl(String place) {
+    return place.contains("://");
+  }
+
+  static RemoteQueue queueAt(String url) throws IOException {
+    var parts = URL.matcher(url);
+    UserException.require(
+        parts.matches(), "a queue's URL looks like https://queues.example.com/123456789012/jobs");
+    var endpoint = URI.create(parts.group(1));
+    var key = key(url, System.getenv());
+    String authority = System.getenv("AWS_CA_BUNDLE");
+    var trust = new Trust(authority == null ? null : Files.readString(Path.of(authority)));
+    return new RemoteQueue(
+        url, key, () -> new BlockingClient(List.of(endpoint), trust, TransferCommand.CALL_TIMEOUT));
+  }
+
+  private static Credentials key(String url, Map<String, String> environment) {
+    String accessKey = environment.get("AWS_ACCESS_KEY_ID");
+    String secretKey = environment.get("AWS_SECRET_ACCESS_KEY");
+    if (accessKey == null || secretKey == null)
+      throw new UserException("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for " + url);
+    String token = environment.getOrDefault("AWS_SESSION_TOKEN", "");
+    return new Credentials(accessKey, secretKey, region(url, environment), token);
+  }
+
+  static String region(String url, Map<String, String> environment) {
+    var named = REGION.matcher(url);
+    String usual = environment.getOrDefault("AWS_DEFAULT_REGION", Credentials.DEFAULT_REGION);
+    return named.find() ? named.group(1) : environment.getOrDefault("AWS_REGION", usual);
+  }
+}

@@ -1,0 +1,102 @@
+package com.tidewell.tideq.server.transfer;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashCode;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.zip.CRC32C;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import com.tidewell.tideq.server.UserException;
+/** Reads a file that has one message a line, in JSON. */
+final class MessageLines implements Closeable {
+  private final Path file;
+  private final BufferedReader reader;
+  private final String run;
+  private final CRC32C checksum = new CRC32C();
+  private long count;
+
+  /** The lines with no MessageId since {@link #chunkStart}. */
+  private final Multiset<HashCode> nameless = HashMultiset.create();
+
+  private long chunkStart;
+
+  
+  MessageLines(Path file, String run) throws IOException {
+    this.file = file;
+    this.run = run;
+    // A character a byte, so that bad UTF-8 is the fault of its own line.
+    reader = Files.newBufferedReader(file, ISO_8859_1);
+  }
+
+  /** How many lines it has passed. */
+  long count() {
+    return count;
+  }
+
+  /** Of those lines. */
+  long checksum() {
+    return checksum.getValue();
+  }
+
+  void skipTo(long lines) throws IOException {
+    while (count < lines && nextLine() != null) {}
+  }
+
+  void beginChunk() {
+    chunkStart = count;
+    nameless.clear();
+  }
+
+  /** Null at the end. */
+  @Nullable Parcel next() throws IOException {
+    byte[] line = nextLine();
+    while (line != null && line.length == 0) line = nextLine();
+    if (line == null) return null;
+    String label = "line " + count + " of " + file;
+    var message = parse(line);
+    if (message == null) throw new UserException(label + " is not a JSON object with a Body.");
+    String id = message.path("MessageId").asString("");
+    return Parcel.of(label, id.isEmpty() ? nameOf(line) : id, message);
+  }
+
+  /** Not by its number, or to take a refused line out would rename those behind it. */
+  private String nameOf(byte[] line) {
+    var text = Hashing.sha256().hashBytes(line);
+    return run + " " + chunkStart + " " + text + " " + nameless.add(text, 1);
+  }
+
+  static @Nullable ObjectNode parse(byte[] line) {
+    try {
+      return JsonMapper.shared().readTree(line) instanceof ObjectNode message
+              && message.path("Body").isString()
+          ? message
+          : null;
+    } catch (JacksonException _) {
+      return null;
+    }
+  }
+
+  private byte @Nullable [] nextLine() throws IOException {
+    String text = reader.readLine();
+    if (text == null) return null;
+    byte[] line = text.getBytes(ISO_8859_1);
+    checksum.update(line);
+    checksum.update('\n');
+    count++;
+    return line;
+  }
+
+  @Override
+  public void close() throws IOException {
+    reader.close();
+  }
+}

@@ -1,0 +1,17 @@
+package com.tidewell.tideq.server.cli;
+
+import java.util.Map;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+class OtherEndpointTest {
+  @ParameterizedTest
+  @CsvSource({
+    "https://sqs.eu-west-2.example.invalid/1/jobs, eu-west-2",
+    "https://vpce-1.sqs.us-gov-east-1.vpce.example.invalid/1/jobs, us-gov-east-1",
+    "https://sqs.example.invalid/1/jobs, ap-south-1"
+  })
+  void aUrlsRegionComesBeforeTheEnvironments(String url, String region) {
+    assertThat(OtherEndpoint.region(url, Map.of("AWS_REGION", "ap-south-1"))).isEqualTo(region);
+  }
+}
