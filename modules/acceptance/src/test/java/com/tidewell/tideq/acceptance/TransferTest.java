@@ -1,22 +1,24 @@
 package com.tidewell.tideq.acceptance;
 
-import java.util.stream.IntStream;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import software.amazon.awssdk.services.sqs.model.Message;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.extension.ExtendWith;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.sqs.model.Message;
+
 @ExtendWith(SharedCluster.class)
 class TransferTest {
   private static final List<String> BODIES = IntStream.range(0, 45).mapToObj(i -> "m" + i).toList();
@@ -29,18 +31,25 @@ class TransferTest {
     String second = tenant.createQueue("second.fifo");
     String third = tenant.createQueue("third.fifo");
     var attributes = Map.of("seal", Map.of("DataType", "Binary.png", "BinaryValue", "AAEC"));
-    var trace = Map.of("DataType", "String", "StringValue", "Root=1-5759e988-bd862e3fe1be46a994272793");
+    var trace =
+        Map.of("DataType", "String", "StringValue", "Root=1-5759e988-bd862e3fe1be46a994272793");
     var bodies = Lists.transform(BODIES, body -> body + " \"ü\"\r\n📦" + "x".repeat(100_000));
     for (int i = 0; i < bodies.size(); i++)
       tenant.call(
           "SendMessage",
           Map.of(
-              "QueueUrl", first,
-              "MessageBody", bodies.get(i),
-              "MessageGroupId", "depot",
-              "MessageDeduplicationId", "d" + i,
-              "MessageAttributes", attributes,
-              "MessageSystemAttributes", Map.of("AWSTraceHeader", trace)));
+              "QueueUrl",
+              first,
+              "MessageBody",
+              bodies.get(i),
+              "MessageGroupId",
+              "depot",
+              "MessageDeduplicationId",
+              "d" + i,
+              "MessageAttributes",
+              attributes,
+              "MessageSystemAttributes",
+              Map.of("AWSTraceHeader", trace)));
     var file = dir.resolve("backlog");
 
     tideq(tenant, "export", "first.fifo", "--to", file).succeeds();
@@ -80,7 +89,9 @@ class TransferTest {
       assertThat(Iterables.concat(other.visible, other.inFlight)).isEmpty();
       assertThat(other.lastSignature).contains("/eu-west-2/sqs/");
     }
-    assertThat(drain(tenant, url)).extracting(Message::body).containsExactlyInAnyOrderElementsOf(BODIES);
+    assertThat(drain(tenant, url))
+        .extracting(Message::body)
+        .containsExactlyInAnyOrderElementsOf(BODIES);
   }
 
   @ParameterizedTest

@@ -71,7 +71,7 @@ final class RequestSigner {
             + "\nx-amz-date:"
             + timestamp
             + (token.isEmpty() ? "" : "\nx-amz-security-token:" + token)
- + (query ? "" : "\nx-amz-target:" + call.target())
+            + (query ? "" : "\nx-amz-target:" + call.target())
             + "\n\n"
             + signedNames
             + "\n"
@@ -86,7 +86,7 @@ final class RequestSigner {
             + "\r\nX-Amz-Date: "
             + timestamp
             + (token.isEmpty() ? "" : "\r\nX-Amz-Security-Token: " + token)
- + (query ? "" : "\r\nX-Amz-Target: " + call.target())
+            + (query ? "" : "\r\nX-Amz-Target: " + call.target())
             + ("\r\nAuthorization: " + ALGORITHM + " Credential=")
             + call.credentials().accessKey()
             + "/"

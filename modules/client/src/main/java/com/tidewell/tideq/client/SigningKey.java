@@ -11,7 +11,7 @@ import java.util.List;
  * because a {@code Mac} serves one key on one thread and a load generator has thousands of keys.
  */
 final class SigningKey {
-  
+
   static final String SQS = "sqs";
   static final String SNS = "sns";
   static final String TERMINATOR = "aws4_request";
@@ -31,7 +31,8 @@ final class SigningKey {
     }
   }
 
-  static SigningKey derive(String secretKey, String day, String region, String service, MessageDigest sha256) {
+  static SigningKey derive(
+      String secretKey, String day, String region, String service, MessageDigest sha256) {
     var key = new SigningKey(day, ("AWS4" + secretKey).getBytes(UTF_8), sha256);
     for (String part : List.of(day, region, service, TERMINATOR)) {
       key = new SigningKey(day, key.hmac(part.getBytes(UTF_8), sha256), sha256);

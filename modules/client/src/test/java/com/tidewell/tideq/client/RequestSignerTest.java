@@ -1,8 +1,5 @@
 package com.tidewell.tideq.client;
 
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,8 +8,10 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
-
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.signer.Aws4Signer;
 import software.amazon.awssdk.auth.signer.params.Aws4SignerParams;
 import software.amazon.awssdk.http.ContentStreamProvider;
@@ -60,7 +59,10 @@ class RequestSignerTest {
     String token = call.credentials().sessionToken();
     var parameters =
         Aws4SignerParams.builder()
-            .awsCredentials(token.isEmpty() ? AwsBasicCredentials.create("AKID", secret) : AwsSessionCredentials.create("AKID", secret, token))
+            .awsCredentials(
+                token.isEmpty()
+                    ? AwsBasicCredentials.create("AKID", secret)
+                    : AwsSessionCredentials.create("AKID", secret, token))
             .signingName("sqs")
             .signingRegion(Region.of(call.credentials().region()))
             .signingClockOverride(Clock.fixed(now, ZoneOffset.UTC))

@@ -1,12 +1,13 @@
 package com.tidewell.tideq.server.cli;
 
-import java.nio.file.Path;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import com.tidewell.tideq.server.transfer.Drain;
 import com.tidewell.tideq.server.transfer.Crew;
+import com.tidewell.tideq.server.transfer.Drain;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 @Command(
     name = "export",
     description = "Move a queue's messages out, to any SQS endpoint or a file. It can be resumed.")
@@ -20,7 +21,8 @@ final class ExportCommand extends TransferCommand {
 
   @Override
   void prepare(RemoteQueue own) {
-    confirmEmptying(own, OtherEndpoint.isUrl(destination) ? destination : "the file " + destination);
+    confirmEmptying(
+        own, OtherEndpoint.isUrl(destination) ? destination : "the file " + destination);
   }
 
   @Override

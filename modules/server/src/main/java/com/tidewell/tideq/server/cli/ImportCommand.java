@@ -1,14 +1,15 @@
 package com.tidewell.tideq.server.cli;
 
-import java.nio.file.Path;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import com.tidewell.tideq.server.transfer.FileImport;
-import com.tidewell.tideq.server.transfer.Drain;
 import com.tidewell.tideq.server.transfer.Crew;
+import com.tidewell.tideq.server.transfer.Drain;
+import com.tidewell.tideq.server.transfer.FileImport;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 @Command(
     name = "import",
     description = "Move messages into a queue, from any SQS endpoint or a file. It can be resumed.")
@@ -46,7 +47,9 @@ final class ImportCommand extends TransferCommand {
     var noted = progressFile != null ? progressFile : Path.of(source + "." + name + ".progress");
     long skipped = FileImport.run(Path.of(source), noted, own, crew);
     if (skipped > 0)
-      output.note("Left out %s that %s shows as imported.".formatted(Terminal.counted(skipped, "line"), noted));
+      output.note(
+          "Left out %s that %s shows as imported."
+              .formatted(Terminal.counted(skipped, "line"), noted));
     return new RemoteQueue.Counts(0, 0, 0);
   }
 }

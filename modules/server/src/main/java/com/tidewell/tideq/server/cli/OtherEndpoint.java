@@ -1,22 +1,24 @@
 package com.tidewell.tideq.server.cli;
 
-import java.util.regex.Pattern;
-import java.util.Map;
-import java.util.List;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.net.URI;
-import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.client.Trust;
+import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.io.IOException;
-import com.tidewell.tideq.server.UserException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
 /** A queue outside this cluster, under the key that the AWS CLI's variables give. */
 final class OtherEndpoint {
   private static final Pattern URL =
       Pattern.compile("(https?://([A-Za-z0-9.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?)/\\S+");
-  private static final Pattern REGION = Pattern.compile("\\bsqs(?:-fips)?\\.([a-z]{2}(-[a-z]+)+-\\d+)\\.");
+  private static final Pattern REGION =
+      Pattern.compile("\\bsqs(?:-fips)?\\.([a-z]{2}(-[a-z]+)+-\\d+)\\.");
 
   private OtherEndpoint() {}
 

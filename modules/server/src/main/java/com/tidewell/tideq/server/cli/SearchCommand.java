@@ -1,7 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.server.transfer.RemoteQueue;
 import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

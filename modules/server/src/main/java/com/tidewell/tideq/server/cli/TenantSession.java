@@ -1,7 +1,5 @@
 package com.tidewell.tideq.server.cli;
 
-import java.time.Duration;
-import com.tidewell.tideq.server.transfer.RemoteQueue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
@@ -10,10 +8,12 @@ import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

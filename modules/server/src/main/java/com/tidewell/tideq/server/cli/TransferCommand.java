@@ -1,16 +1,17 @@
 package com.tidewell.tideq.server.cli;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Callable;
-import tools.jackson.databind.json.JsonMapper;
-import java.time.Duration;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Mixin;
+import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.transfer.Crew;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.io.IOException;
-import com.tidewell.tideq.server.UserException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
+
 /** What {@code import} and {@code export} share: the crew, progress, Ctrl-C and the last word. */
 abstract class TransferCommand extends Subcommand implements Callable<Integer> {
   /** Longer than a node holds a call, and short enough to retry before a message comes again. */
@@ -29,8 +30,6 @@ abstract class TransferCommand extends Subcommand implements Callable<Integer> {
 
   @Mixin Confirmation confirmation = new Confirmation();
   @Mixin Output output = new Output();
-
-  
 
   /** Returns what it has left in a source that is a queue. */
   abstract RemoteQueue.Counts transfer(RemoteQueue own, Crew crew) throws IOException;
@@ -63,7 +62,7 @@ abstract class TransferCommand extends Subcommand implements Callable<Integer> {
 
   final void confirmEmptying(RemoteQueue source, String destination) {
     long total = source.counts().total();
-    
+
     confirmation.require(
         "moves about %s out of %s, into %s"
             .formatted(Terminal.counted(total, "message"), source.url(), destination),
@@ -71,7 +70,8 @@ abstract class TransferCommand extends Subcommand implements Callable<Integer> {
   }
 
   private int report(RemoteQueue.Counts left, long moved) {
-    var answer = JsonMapper.shared().createObjectNode().put("Moved", moved).put("Left", left.total());
+    var answer =
+        JsonMapper.shared().createObjectNode().put("Moved", moved).put("Left", left.total());
     output.print(answer, _ -> "Moved " + Terminal.counted(moved, "message") + ".");
     if (left.total() == 0) return 0;
     output.note(

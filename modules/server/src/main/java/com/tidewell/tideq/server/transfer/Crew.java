@@ -1,12 +1,13 @@
 package com.tidewell.tideq.server.transfer;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** The threads of one transfer, what they have moved, and the word to stop. */
 public final class Crew {
   @FunctionalInterface

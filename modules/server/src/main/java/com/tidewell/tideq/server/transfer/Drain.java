@@ -1,21 +1,24 @@
 package com.tidewell.tideq.server.transfer;
 
-import java.util.function.Consumer;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.tidewell.tideq.server.UserException;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.io.IOException;
-import com.tidewell.tideq.server.UserException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /**
- * Empties a queue: each worker receives, stores and then deletes. A FIFO source gives a group to one
- * worker at a time, which keeps its order. It keeps no state, since the source is what remains.
+ * Empties a queue: each worker receives, stores and then deletes. A FIFO source gives a group to
+ * one worker at a time, which keeps its order. It keeps no state, since the source is what remains.
  */
 public final class Drain {
-  /** Far inside a dedup window, so that what a killed run had stored is known when it comes again. */
+  /**
+   * Far inside a dedup window, so that what a killed run had stored is known when it comes again.
+   */
   private static final Duration HIDDEN = Duration.ofSeconds(30);
 
   /** Messages that stay in flight for longer are not a killed run's. */

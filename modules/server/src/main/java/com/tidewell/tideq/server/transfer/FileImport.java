@@ -1,22 +1,24 @@
 package com.tidewell.tideq.server.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.UUID;
-import java.util.Set;
+
+import com.google.common.collect.Multimaps;
+import com.tidewell.tideq.client.Folders;
+import com.tidewell.tideq.server.PrivateFiles;
+import com.tidewell.tideq.server.UserException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
-import com.google.common.collect.Multimaps;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import com.tidewell.tideq.client.Folders;
-import com.tidewell.tideq.server.PrivateFiles;
-import java.io.IOException;
-import com.tidewell.tideq.server.UserException;
+
 /**
  * Sends a file's messages to a queue, a chunk at a time, and saves how far it has come after each.
  * The messages of one group go to one worker, in order.

@@ -1,22 +1,24 @@
 package com.tidewell.tideq.server.transfer;
 
-import java.util.function.Consumer;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.UUID;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.server.PrivateFiles;
+import com.tidewell.tideq.server.UserException;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.Closeable;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import com.tidewell.tideq.server.PrivateFiles;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.IOException;
-import com.tidewell.tideq.server.UserException;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+
 /** Appends messages to a file of {@link MessageLines}, unless they are among its last million. */
 final class FileTarget implements Target, Closeable {
   private static final int REMEMBERED = 1_000_000;

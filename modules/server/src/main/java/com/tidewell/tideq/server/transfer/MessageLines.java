@@ -1,21 +1,23 @@
 package com.tidewell.tideq.server.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.hash.Hashing;
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.tidewell.tideq.server.UserException;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
-import java.util.zip.CRC32C;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.BufferedReader;
-import java.io.Closeable;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import com.tidewell.tideq.server.UserException;
+
 /** Reads a file that has one message a line, in JSON. */
 final class MessageLines implements Closeable {
   private final Path file;
@@ -29,7 +31,6 @@ final class MessageLines implements Closeable {
 
   private long chunkStart;
 
-  
   MessageLines(Path file, String run) throws IOException {
     this.file = file;
     this.run = run;

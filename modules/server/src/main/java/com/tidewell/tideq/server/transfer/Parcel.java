@@ -1,9 +1,11 @@
 package com.tidewell.tideq.server.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import java.util.List;
 import tools.jackson.databind.node.ObjectNode;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * A message on its way.
  *

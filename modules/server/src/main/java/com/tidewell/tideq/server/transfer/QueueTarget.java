@@ -1,16 +1,17 @@
 package com.tidewell.tideq.server.transfer;
 
-import java.util.function.Consumer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.tidewell.tideq.server.UserException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.ArrayList;
 import java.util.List;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.Map;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
-import com.tidewell.tideq.server.UserException;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Sends messages to a queue, with dedup IDs if it takes them. */
 final class QueueTarget implements Target {
   private static final int MOST_ENTRIES = 10;
@@ -52,7 +53,9 @@ final class QueueTarget implements Target {
     }
   }
 
-  /** A batch's entries fail one by one, so none may share it with an earlier one of its FIFO group. */
+  /**
+   * A batch's entries fail one by one, so none may share it with an earlier one of its FIFO group.
+   */
   private int batchSize(List<Parcel> parcels) {
     var groups = new HashSet<String>();
     int count = 0;

@@ -1,29 +1,30 @@
 package com.tidewell.tideq.server.transfer;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Supplier;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import java.util.Queue;
-import tools.jackson.databind.JsonNode;
-import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.server.UserException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+
 /** A queue at any SQS endpoint. Each call under way has a client of its own. */
 public final class RemoteQueue implements AutoCloseable {
   /** What is in a queue. Another service's figures may lag. */
   public record Counts(long visible, long inFlight, long delayed) {
     public static Counts of(JsonNode attributes) {
-    String prefix = "ApproximateNumberOfMessages";
-    return new Counts(
-        attributes.path(prefix).asLong(0),
-        attributes.path(prefix + "NotVisible").asLong(0),
-        attributes.path(prefix + "Delayed").asLong(0));
-  }
+      String prefix = "ApproximateNumberOfMessages";
+      return new Counts(
+          attributes.path(prefix).asLong(0),
+          attributes.path(prefix + "NotVisible").asLong(0),
+          attributes.path(prefix + "Delayed").asLong(0));
+    }
 
     public long total() {
       return visible + inFlight + delayed;

@@ -1,9 +1,11 @@
 package com.tidewell.tideq.server.cli;
 
-import java.util.Map;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class OtherEndpointTest {
   @ParameterizedTest
   @CsvSource({
