@@ -37,6 +37,7 @@ A floor now waits for both stores. After a loss it waits until every shard is le
 - **A search at the recovery is not enough.** A sound source sends a lost move again, and a resumed move can land in another stay that was missed. So arrivals are checked too, before their append.
 - **The first version used no gap until it had heard every shard.** A gap took one copy, and a silent shard might hold a second, or a nearer gap. So one shard that was down kept copies visible that were known to be stale.
   Now a gap stays open and sends every copy on under one number, which the next inbox takes once. Any later gap is then right, and the nearest is only the likeliest to keep the message's ID.
+- **A list that was not yet whole was refused,** and the router repeats a refusal for 2 s. With another shard down, the list of gaps so held clients for 7 s in place of 5, and `LossTest` failed. The answer now says whether the list is whole.
 
 ## What it costs
 

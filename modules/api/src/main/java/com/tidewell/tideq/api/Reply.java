@@ -300,8 +300,8 @@ public sealed interface Reply extends Encodable {
     }
   }
 
-  /** Empty after the last. */
-  record TakenMoves(List<TakenMove> moves, long losses) implements Reply {}
+  /** Empty after the last. A list that is not yet whole must be asked for again, from its start. */
+  record TakenMoves(List<TakenMove> moves, long losses, boolean isWhole) implements Reply {}
 
   /** The source and the target are subjects. The tag and the memo are as in {@link Call.Moved}. */
   record TakenMove(long source, long target, long number, Arrival arrival, long tag, Bytes memo) {}

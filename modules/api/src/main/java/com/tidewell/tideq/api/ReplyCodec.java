@@ -69,7 +69,8 @@ final class ReplyCodec {
       case Reply.TakenMoves taken ->
           out.choice(ReplyKind.TAKEN_MOVES)
               .list(taken.moves(), ReplyCodec::takenMove)
-              .number(taken.losses());
+              .number(taken.losses())
+              .bool(taken.isWhole());
       case Reply.MoveFloor floor ->
           out.choice(ReplyKind.MOVE_FLOOR).number(floor.number()).number(floor.losses());
       case Reply.Backlogs all -> out.choice(ReplyKind.BACKLOGS).list(all.backlogs());
@@ -109,7 +110,8 @@ final class ReplyCodec {
       case MOVES ->
           new Reply.Moves(
               in.list(ReplyCodec::arrival), in.number(), in.number(), in.number(), in.number());
-      case TAKEN_MOVES -> new Reply.TakenMoves(in.list(ReplyCodec::takenMove), in.number());
+      case TAKEN_MOVES ->
+          new Reply.TakenMoves(in.list(ReplyCodec::takenMove), in.number(), in.bool());
       case MOVE_FLOOR -> new Reply.MoveFloor(in.number(), in.number());
       case BACKLOGS -> new Reply.Backlogs(in.list(Backlog::decode));
       case REFUSED -> new Reply.Refused(in.choice(REFUSALS));

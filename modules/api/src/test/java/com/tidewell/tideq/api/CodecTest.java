@@ -143,7 +143,7 @@ class CodecTest {
         new Reply.Arrivals(5, 6),
         new Reply.Moves(List.of(Reply.Arrival.taken(3)), 5, 6, 7, 8),
         new Reply.TakenMoves(
-            List.of(new Reply.TakenMove(1, 2, 3, Reply.Arrival.SETTLED, -4, BODY)), 5),
+            List.of(new Reply.TakenMove(1, 2, 3, Reply.Arrival.SETTLED, -4, BODY)), 5, true),
         new Reply.MoveFloor(5, 6),
         new Reply.PartFigures(List.of(new Figures(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13))),
         new Reply.Samples(List.of(new Sample(new Period(1, 2, 3), 4, 5, 6, 7, 8, 9, 10))),

@@ -331,7 +331,8 @@ final class Recall {
     private void endIfNoGapIsLeft() {
       askAll(
           firstPage(Which.GAPS),
-          reply -> reply instanceof Reply.TakenMoves page && page.moves().isEmpty(),
+          reply ->
+              reply instanceof Reply.TakenMoves page && page.isWhole() && page.moves().isEmpty(),
           areFilled -> {
             if (areFilled) reach(ENDED);
             stores.loop().schedule(WATCH_MILLIS, this::watch);
@@ -374,15 +375,16 @@ final class Recall {
               reply -> {
                 if (isOver() || !(reply instanceof Reply.TakenMoves page)) heard.accept(false);
                 else if (!page.moves().isEmpty()) take(other, call.which(), page, heard);
-                else heard.accept(true);
+                else heard.accept(page.isWhole());
               });
     }
 
     private void take(int other, Which which, Reply.TakenMoves page, Consumer<Boolean> heard) {
+      Consumer<Boolean> heardRest = isWhole -> heard.accept(isWhole && page.isWhole());
       if (which == Which.GAPS) {
         for (var gap : page.moves())
           gaps.add(new Part(other, gap.target()), MoveId.decode(new Decoder(gap.memo())));
-        list(other, pageAfter(page.moves().getLast(), which), heard);
+        list(other, pageAfter(page.moves().getLast(), which), heardRest);
         return;
       }
       long lossesSurvived = which == Which.LOST ? 0 : page.losses();
@@ -392,7 +394,7 @@ final class Recall {
           marked -> {
             if (isOver()) heard.accept(false);
             else if (!marked.contains(false))
-              list(other, pageAfter(page.moves().getLast(), which), heard);
+              list(other, pageAfter(page.moves().getLast(), which), heardRest);
             else
               stores
                   .loop()

@@ -165,9 +165,9 @@ final class Standings {
       return;
     }
     var moves = isOfNotes ? lostMoves(call) : heldMoves(call);
-    if (moves.isEmpty() && shard.recall().mayAddTo(call.which()))
-      exchange.refuse(Refusal.OVERLOADED);
-    else exchange.answer(new Reply.TakenMoves(moves, stream.replica().lossesAccepted()));
+    // Not a refusal, which the router would repeat for seconds while that shard's clients wait.
+    boolean isWhole = !shard.recall().mayAddTo(call.which());
+    exchange.answer(new Reply.TakenMoves(moves, stream.replica().lossesAccepted(), isWhole));
   }
 
   private static boolean isListed(StrandedLease note, Call.ListMoves call) {
