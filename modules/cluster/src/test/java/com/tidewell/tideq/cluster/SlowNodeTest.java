@@ -201,6 +201,24 @@ class SlowNodeTest {
   }
 
   @Test
+  void nodeThatHasLedWellSinceABadSpellGivesWayAtOnce() {
+    throttleFor(1, 45, 80_000);
+    for (int second = 0; second < 80; second++) {
+      for (int id = 2; id <= 3; id++) {
+        for (var shard : cluster.node(id).shards())
+          shard.loop().execute(() -> shard.stream().replica().transferLeadership(1));
+      }
+      cluster.simulation.runFor(1_000);
+    }
+    cluster.eventually(40_000, () -> shardsLedBy(1) == 2 && !cluster.isSlow(1));
+    cluster.simulation.runFor(15_000);
+
+    throttleFor(1, 45, 3_000);
+
+    cluster.eventually(2_000, () -> leadsNothing(1));
+  }
+
+  @Test
   void overloadOfAllNodesMovesNoLeadAsItBeginsOrEnds() {
     var terms = terms();
 

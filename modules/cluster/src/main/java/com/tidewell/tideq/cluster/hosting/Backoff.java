@@ -23,4 +23,8 @@ final class Backoff {
     dueMillis = now + waitMillis;
     return true;
   }
+
+  void reset() {
+    dueMillis = Long.MIN_VALUE;
+  }
 }

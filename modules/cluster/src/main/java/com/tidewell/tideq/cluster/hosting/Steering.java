@@ -41,6 +41,9 @@ final class Steering {
 
   private static final int SLOTS = 16;
 
+  /** A node that leads a shard for so long, and is not slow, is not slowed by that shard. */
+  private static final long PROOF_MILLIS = 10_000;
+
   private final int self;
   private final int shard;
   private final Replica<?> stream;
@@ -49,6 +52,7 @@ final class Steering {
   private final Streak streamLeaderless = new Streak();
   private final Streak unable = new Streak();
   private final Streak preferredKeepsUp = new Streak();
+  private final Streak leadsWell = new Streak();
   private final Backoff returns = new Backoff(4_000, 300_000, 30_000);
   private final Backoff escapes = new Backoff(200, 5_000, 5_000);
 
@@ -86,11 +90,13 @@ final class Steering {
     state.succession().prefer(preferred);
     long trialMillis =
         preferredKeepsUp.update(stream.isLeader() && fitness(preferred) != Fitness.BEHIND, now);
+    boolean slow = stream.isLeader() && stream.succession().isSlow();
+    if (leadsWell.update(stream.isLeader() && !slow, now) >= PROOF_MILLIS) resignations.reset();
     if (!stream.isLeader()) {
       steerState(now);
     } else if (leaving) {
       stream.transferLeadership(heir(Fitness.RELUCTANT));
-    } else if (stream.succession().isSlow()) {
+    } else if (slow) {
       giveWay(now);
     } else if (apartMillis >= APART_MILLIS) {
       if (fitness(state.leader()) == Fitness.FIT) stream.transferLeadership(state.leader());
