@@ -2,6 +2,7 @@
 # The CPU and latency of each kind of work, with TLS, one after the other on one three-node cluster.
 # The nodes get two thirds of the cores, and the generator the rest.
 # usage: benchmarks/cost.sh [WORK...]     the names below; the first three by default
+# BENCH_ARGS overrides options of `tideq bench`, as in "--threads 11".
 set -euo pipefail
 source "$(dirname "$0")/lib/cluster.sh"
 
@@ -40,6 +41,8 @@ run_on "${cores[@]:0:for_nodes}"
 TIDEQ_DEV_ARGS="--tls ${TIDEQ_DEV_ARGS:-}" start_cluster
 run_on "${cores[@]:for_nodes}"
 generator=(--threads $(((${#cores[@]} - for_nodes) * 4 / 5 + 1)) --seed "$RANDOM")
+read -ra overrides <<<"${BENCH_ARGS:-}"
+generator+=("${overrides[@]}")
 
 for work; do
   read -ra options <<<"${works[$work]}"

@@ -110,7 +110,7 @@ public interface Loop extends Executor {
     return 0;
   }
 
-  /** Takes the time of a client's call that had no reason to wait. Slow ones end the lingering. */
+  /** Takes the time of a send, delete or move, by which the loop decides how long to linger. */
   default void answered(long millis) {}
 
   /** While it lingers, the least time from the start of one turn to that of the next. Else 0. */

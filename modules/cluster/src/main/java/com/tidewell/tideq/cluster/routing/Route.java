@@ -355,6 +355,8 @@ final class Route {
     }
     if (now - servedMillis > STALL_MILLIS) resumedMillis = now;
     servedMillis = now;
+    // The gateway reports its clients' calls, but never sees these.
+    if (call.kind.isMove()) transport.loop().answered(now - call.startMillis);
     pinned.setRationed(false);
     release(call);
     if (kind == ReplyKind.REFUSED) {
