@@ -50,7 +50,7 @@ for work; do
   [[ ${works[$work]} != *--queues* ]] || options+=(--name "$work")
   if [[ $work == cold ]]; then
     read -ra fill <<<"$backlog"
-    bench --mode fill --name cold --batch 10 "${fill[@]}" "${generator[@]}" >/dev/null 2>&1
+    bench --mode fill --name cold "${fill[@]}" "${generator[@]}" >/dev/null 2>&1
     find "$cluster_dir"/node*/data -type f -exec dd if={} iflag=nocache count=0 status=none \; 2>/dev/null || true
   fi
   bench "${main_job[@]}" "${options[@]}" "${generator[@]}" --json >"$cluster_dir/result.json" 2>"$cluster_dir/progress.txt" ||
