@@ -95,6 +95,7 @@ public final class NodeProcess {
             + ": write 'memoryMb: "
             + config.totalMemoryMb()
             + "' on a line of its own, in UTF-8.");
+    WarmUp.prepare(config);
     var process = new NodeProcess(config, configFile, nodeDir);
     var calm = new CompletableFuture<Boolean>();
     process.node.afterFirstRush(() -> calm.complete(true));

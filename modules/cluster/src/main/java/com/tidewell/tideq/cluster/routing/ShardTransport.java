@@ -92,11 +92,16 @@ public final class ShardTransport {
 
   private void send(int node, int via, int port, Encodable message, boolean urgent) {
     if (via != 0 && node != peers.self()) {
-      peers.send(via, Ports.RELAY, out -> out.number(node).number(port).value(message));
+      relay(node, via, port, message);
     } else if (urgent) {
       peers.sendUrgent(node, port, message);
     } else {
       peers.send(node, port, message);
     }
+  }
+
+  /** Apart, since the first use of a lambda discards the compiled code of the method around it. */
+  private void relay(int node, int via, int port, Encodable message) {
+    peers.send(via, Ports.RELAY, out -> out.number(node).number(port).value(message));
   }
 }

@@ -49,6 +49,11 @@ public final class WarmUp {
     this.node = node;
   }
 
+  /** Call it before the node starts. */
+  public static void prepare(NodeConfig config) throws IOException {
+    if (config.totalMemoryMb() >= LEAST_MEMORY_MB) ClassPreloader.run();
+  }
+
   /**
    * Returns once the node should take clients. Nothing that goes wrong here keeps it from that.
    *
