@@ -3,9 +3,6 @@ package com.tidewell.tideq.raft;
 /**
  * The entries that a lagging follower is due, however little the {@link CatchUpWindow} lets
  * through: half as many again as the log grows by, so that a distant follower gains too.
- *
- * <p>A leader that is short of time owes nothing for a while. By then the follower has taken some
- * leads off it.
  */
 final class CatchUpFloor {
   private static final double PER_NEW_ENTRY = 1.5;
@@ -16,18 +13,13 @@ final class CatchUpFloor {
   /** What it could not take is not saved up for a burst. */
   private static final int MOST_ENTRIES = 4_096;
 
-  static final long RESPITE_MILLIS = 15_000;
-
   private double dueEntries;
-  private long behindSinceMillis;
   private long seenIndex = Long.MAX_VALUE;
 
-  boolean isDue(long lastIndex, long nowMillis, boolean isShortOfTime) {
-    if (seenIndex == Long.MAX_VALUE) behindSinceMillis = nowMillis;
+  boolean isDue(long lastIndex) {
     long newEntries = Math.max(0, lastIndex - seenIndex);
     dueEntries = Math.min(dueEntries + PER_NEW_ENTRY * newEntries, MOST_ENTRIES);
     seenIndex = lastIndex;
-    if (isShortOfTime && nowMillis - behindSinceMillis < RESPITE_MILLIS) dueEntries = 0;
     return dueEntries >= LEAST_ENTRIES;
   }
 

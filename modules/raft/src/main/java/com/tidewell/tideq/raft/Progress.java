@@ -46,6 +46,8 @@ final class Progress {
   /** For how long it has lacked committed entries for want of room. */
   int starvedTicks;
 
+  long respiteEndMillis = Long.MIN_VALUE;
+
   /** For how long it has lacked {@link #owedIndex}, which was committed before that. */
   int owingTicks;
 

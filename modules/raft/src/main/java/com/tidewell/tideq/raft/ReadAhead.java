@@ -18,7 +18,7 @@ final class ReadAhead {
   private static final int PIECE_ENTRIES = 128;
 
   /** Small entries are a read each, so a whole batch of them would undo the sender's rest. */
-  private static final int MOST_PIECES_WHILE_RESTING = 3;
+  private static final int SPARING_PIECES = 3;
 
   private static final class Piece {
     final long first;
@@ -66,13 +66,13 @@ final class ReadAhead {
   }
 
   /** Gives back what lies before that index, and reads on if it is in use. */
-  void advanceTo(long index, Runnable arrived) {
+  void advanceTo(long index, boolean sparingly, Runnable arrived) {
     if (pieces.isEmpty()) return;
     long next = Math.max(index, pieces.getLast().end);
     while (!pieces.isEmpty() && pieces.getFirst().end <= index) dropFirst();
     if (find(index) == null) {
       long most = group.settings.inFlightBytes() / 2 / pieceBytes();
-      if (group.catchUpRestMillis() > 0) most = Math.min(most, MOST_PIECES_WHILE_RESTING);
+      if (sparingly) most = Math.min(most, SPARING_PIECES);
       depth = (int) Math.min(depth + 1, most);
     }
     while (pieces.size() < depth && next <= log.appliedIndex()) {

@@ -13,6 +13,12 @@ final class Replication {
   /** Room that another program took may be back by then, and the log is cheaper than a snapshot. */
   private static final long STARVED_MILLIS = 5_000;
 
+  /**
+   * For so long after a follower's return, a leader that is short of time gives only what it can
+   * spare. By then the follower has taken some leads off it.
+   */
+  static final long RESPITE_MILLIS = 15_000;
+
   /** Pages pass through a database at both ends, so each byte costs more than one of the log. */
   private static final int SNAPSHOT_BYTE_COST = 2;
 
@@ -102,6 +108,7 @@ final class Replication {
       follower.starvedTicks = starved ? follower.starvedTicks + 1 : 0;
       if (follower.silentTicks >= group.electionTicks()) {
         suspend(follower);
+        follower.respiteEndMillis = group.loop.nowMillis() + RESPITE_MILLIS;
       } else if (follower.mode == Mode.SNAPSHOT) {
         offerSnapshot(follower, Math.max(follower.neededIndex, log.baseIndex()));
       } else if (follower.starvedTicks > group.ticks(STARVED_MILLIS)) {
@@ -211,8 +218,13 @@ final class Replication {
   }
 
   private boolean isOwed(Progress follower) {
-    return follower.floor.isDue(
-        log.lastIndex(), group.loop.nowMillis(), group.catchUpRestMillis() > 0);
+    return !isSpared(follower) && follower.floor.isDue(log.lastIndex());
+  }
+
+  private boolean isSpared(Progress follower) {
+    return group.loop.nowMillis() < follower.respiteEndMillis
+        && group.catchUpRestMillis() > 0
+        && !isUrgent();
   }
 
   private boolean hasWindow(Progress follower) {
@@ -228,7 +240,7 @@ final class Replication {
     reader.gather(follower.nextIndex, follower.readAhead, batch);
     if (!batch.isEmpty()) {
       send(follower);
-      follower.readAhead.advanceTo(follower.nextIndex, feedSoon);
+      follower.readAhead.advanceTo(follower.nextIndex, isSpared(follower), feedSoon);
     } else if (follower.readAhead.isUnreadable(follower.nextIndex)) {
       offerSnapshot(follower, follower.nextIndex);
     } else {

@@ -73,10 +73,26 @@ class CatchUpTest {
     missWrites(trio, follower, 5);
     long missed = lag(trio, follower);
 
-    offer(trio, 5, (int) CatchUpFloor.RESPITE_MILLIS);
+    offer(trio, 5, (int) Replication.RESPITE_MILLIS);
     assertThat(lag(trio, follower)).isGreaterThan(missed);
 
     offer(trio, 5, 40_000);
+    assertThat(lag(trio, follower)).isLessThan(100);
+  }
+
+  @Story
+  void lateLeaderIsNotSparedAFollowerThatWasNeverAway(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1 << 20, 1 << 10, 1 << 20), 0);
+    int follower = trio.follower(0);
+    trio.read(follower);
+    stealTime(trio, trio.leader());
+    trio.nodes.network().congest(trio.leader(), follower);
+    offer(trio, 5, 3_000);
+    assertThat(lag(trio, follower)).isGreaterThan(1_000);
+    trio.nodes.heal();
+
+    offer(trio, 5, 10_000);
+
     assertThat(lag(trio, follower)).isLessThan(100);
   }
 

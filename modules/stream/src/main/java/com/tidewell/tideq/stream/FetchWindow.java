@@ -16,6 +16,9 @@ final class FetchWindow {
   /** Most snapshots are small, and should not take a round trip for each request. */
   private static final int FIRST_REQUESTS = 4;
 
+  /** A snapshot must end even behind others' queues that never go. */
+  private static final int MOST_MILLIS_PER_REQUEST = 25;
+
   /** Requests differ in size and in luck, and that must not pass for a queue. */
   private static final int SMOOTHED_OVER = 8;
 
@@ -52,6 +55,7 @@ final class FetchWindow {
     double queued = requests * (1 - shortestTripMillis / tripMillis);
     // A round trip has that many answers, which make the whole correction between them.
     requests += (QUEUED_REQUESTS - queued) / requests;
+    requests = Math.max(requests, tripMillis / MOST_MILLIS_PER_REQUEST);
     requests = Math.clamp(requests, 1, (double) mostRequests);
   }
 }

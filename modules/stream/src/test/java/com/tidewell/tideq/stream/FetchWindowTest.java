@@ -55,6 +55,16 @@ class FetchWindowTest {
   }
 
   @Test
+  void lastingDelayDoesNotStarveASnapshot() {
+    var _ = fetch(2, 1);
+    long startMillis = nowMillis;
+
+    var _ = fetch(300, 1);
+
+    assertThat(nowMillis - startMillis).isLessThan(REQUESTS * 30L);
+  }
+
+  @Test
   void windowFollowsWhatLiveTrafficLeaves() {
     assertThat(settleOnAShortQueue(10, 1)).isGreaterThan(0.9);
     assertThat(settleOnAShortQueue(10, 20)).isGreaterThan(0.7);

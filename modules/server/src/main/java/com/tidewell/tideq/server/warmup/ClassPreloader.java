@@ -23,7 +23,8 @@ final class ClassPreloader {
 
   /** No other thread may use those classes meanwhile, or two initialisers could deadlock. */
   static void run() throws IOException {
-    for (String path : Splitter.on(File.pathSeparator).split(System.getProperty("java.class.path"))) {
+    for (String path :
+        Splitter.on(File.pathSeparator).split(System.getProperty("java.class.path"))) {
       if (!NODES_JAR.matcher(new File(path).getName()).matches()) continue;
       try (var jar = new ZipFile(path)) {
         jar.stream()
