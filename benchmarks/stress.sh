@@ -14,9 +14,10 @@ declare -A cases=(
   [long-zone]='zone --seconds 300 --after 90'
   [loss]='pause kill power flood'
   [restart]='restart'
-  [rebuild]='rebuild --messages 2000000 --megabits 2000 rebuild --messages 0'
-  [backlog]='cold purge'
-  [sweep]='sweep'
+  # After a fill, leads take a while to follow the steady load again.
+  [rebuild]='--rest 20 rebuild --messages 2000000 --megabits 2000 rebuild --messages 0'
+  [backlog]='--rest 20 cold purge'
+  [sweep]='--rest 20 sweep'
 )
 all=({,haproxy-}{overload-2s,overload-15s,slow,zone,long-zone} loss restart rebuild backlog sweep)
 
@@ -43,7 +44,7 @@ for part in "${parts[@]}"; do
     *) options=("--ceiling=${CEILING:?run the part ceiling first}" "${options[@]}") ;;
   esac
   log=$results/$part-$EPOCHSECONDS.log
-  timeout --foreground -k 20 780 "$stress" "--dir=$results" ${LAUNCHER:+"--launcher=$LAUNCHER"} "${options[@]}" &>"$log" || status=1
+  timeout --foreground -k 20 780 "$stress" "--dir=$results" --calm=12 ${LAUNCHER:+"--launcher=$LAUNCHER"} "${options[@]}" &>"$log" || status=1
   echo "$part, in $log"
   if grep -q '^Results' "$log"; then sed '1,/^Results/d; /^[0-9:]\{8\} /d' "$log"; else tail -n 5 "$log"; fi | head -c 1750 || true
 done

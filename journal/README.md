@@ -186,6 +186,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [What bounds the main job](what-bounds-the-main-job.md), overtaken by [Rebuilding the data path](rebuilding-the-data-path.md)
 - [Kills and returns under load](kills-and-returns.md)
 - [Who gets the core](who-gets-the-core.md)
+- [Health checks in a storm of handshakes](health-checks-in-a-storm.md)
 - [Where a stall goes](where-a-stall-goes.md), overtaken by [Timing faults](timing-faults.md)
 
 ## Records of earlier builds

@@ -70,6 +70,17 @@ The median still rises, from 3.2 to 4.9 ms. A slower pace was not needed, and wo
 At full size and on the disk, one run of `bin/stress --nodes 3 --rate 4000 --queues 2000 --polls 0 --set memoryMb=4096 purge` took the p99 from 14.9 to 20.5 ms in the 35 s that it watched.
 Two of those seconds had a p99 of 61 and 70 ms, which was not traced.
 
+## A large sweep
+
+One run of `bin/stress --nodes 3 --rate 12000 sweep --messages 14000000`, with three cores a node and data in memory. That is nearly a node's share of 50 million on nine. To save time, that build kept records for 90 s and not 300.
+
+| Calm | The sweep's first 22 s | Its other 57 s | All of it |
+|--:|--:|--:|--:|
+| p99 of 13.8 ms | 66 | 15.9 | 30.7 |
+
+**That misses the goal of half as much again.** But in those first seconds leads were still moving, from the even traffic of the drain to the uneven live load, and one node led 56% of the calls.
+With five minutes between the two they should have settled. That was not run.
+
 ## Not measured
 
 The pace (4,096 messages a round, 10 ms between rounds when behind) was chosen by arithmetic: it is

@@ -16,7 +16,7 @@ A donor reads four batches at a time, and each takes 40 to 100 ms between busy n
 
 The probe asks for one body that the first donor is asked for too, so nothing waits for it. What the second fails to give goes to the first, under the old rules for gaps. A full disk gets only the first's batches.
 
-It was not timed on real machines, so we do not know that it fills a link. The window is still fixed.
+It was not timed on real machines, so we do not know that it fills a link. The window has since come to [follow the round trip](a-zones-return.md#a-window-for-bodies).
 
 ## A side effect
 
