@@ -67,3 +67,37 @@ Nodes with several loops were not measured.
 | In the model, calls waited at half of the capacity | One burst after a lull counted as a whole interval of large turns | An interval begins with its first turn. The runs on real nodes came before this. |
 | 90 tenants at three times capacity kept 72% of it | Each waiting tenant added two calls to the ration, too few to get long turns | Short turns only if a few tenants' backlog is two thirds of the calls |
 | In the model, a quiet call waited behind 25 later ones | New lines were put at the front | They have a queue of their own, as in FQ-CoDel |
+
+## A second look
+
+Single runs again, with 4 KB bodies and 2 ms between zones. The settings were changed in the running nodes.
+
+**The quiet tenant's tail is waves.** Beside a flood, the mean turn took 1.4 ms, but 60 turns a second took 8 ms each, nearly all of it CPU. We infer that starting a call is cheap, so short turns admit more than the node carries, and the commits and answers then come together.
+A call meets a turn in proportion to its length, so the ration is now steered by that mean. Three nodes, with a ceiling of 10,000 to 11,700, and a quiet p99 of 12 to 16 ms alone:
+
+| Steering | Ration | Flood's messages a second | Quiet send p50; p99, ms |
+|---|--:|--:|--:|
+| Mean turn of 1 ms, as before | 15 to 19 | 9,285; 10,021 | 31; 377 and 23; 172 |
+| Mean turn of 2 ms | 30 | 10,478 | 41; 221 |
+| None: a fixed ration | 4 | 6,534 | 6.7; 37 |
+| By length, **1.1 ms** | 8 | 5,660; 5,202 | 11; 229 and 9.7; 74 |
+| By length, 2 ms | 8 to 21 | 6,188 | 9.2; 41 |
+| By length, 4 ms | 22 to 53 | 10,686 | 20; 127 |
+| By length, 10 ms | 66 to 143 | 11,864 | 49; 393 |
+
+The last four rows had a bug, which they exposed. `Linger` had just begun to give slow calls long turns, so threads slept half of the time while calls waited. A turn that leaves calls waiting no longer lingers.
+
+**A doubled p99 is out of reach on one core, if the flood is to have the rest.** A steady load of 70% with no flood already took the quiet p99 to 29 ms. Pacing met that aim by leaving two thirds of the node idle.
+We did not lower the least ration to 4, because the largest tenant of a Zipf load passes for a flood on the node that leads it, and that node sets the cluster's ceiling.
+
+**With nobody to shield, turns take 15 ms.** In an overload of nine nodes, steps with a mean of 5 ms carried 21,107, 20,297 and 23,392 a second, and those of 15 ms between them 27,726 and 22,772. The median delete went from about 120 to 190 ms.
+
+These were reasoned from counts, and not timed one by one:
+
+| Seen | Now |
+|---|---|
+| Long polls went 15 to 1 ahead of their tenant's sends, and so polled in vain. Deletes queued behind them, with a p99 of up to 6 s. | Deletes first, and then two polls for each send |
+| Polls were refused after a second, though a retried receive costs an entry in the log | They get their wait besides |
+| Up to 140 calls a second a node ran into their clients' timeouts within seconds of a shard's resuming, when nothing is refused | A hand-over with no silence does not count as resuming |
+
+Refusing after 0.5 s instead of 1 quadrupled the refusals, and cost a third of the goodput.

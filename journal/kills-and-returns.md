@@ -61,3 +61,22 @@ We could not tell how much of that clients with machines of their own would see.
 | The loops of all eight nodes | 2.4 |
 
 The cluster is new, so all its code is cold. The clients and the harness alone used about 80 core-seconds, and 4 s have 48. So no change to the nodes can meet the target while they share those cores.
+
+Clients that use only the quick compiler took 41 core-seconds, and the last resend came after 10.7 and 10.6 s. The nodes' compilers took the cores that this freed: 56 core-seconds, beside 25 for their loops.
+So it also needs warm nodes, which we did not try.
+
+## A kill, with handshakes in spare time
+
+With [the second form](handshakes.md#the-second-form), the slowest call took 1,335 ms, after 4,522 with the first. The main generator dialled 1,100 times, and not 21,000. The rate had already halved for 0.2 s before it dialled at all.
+A second run had 3,670 ms and 8,400 dials, on a host so busy that a calm second had 1,450. `perf` on that one showed where the first 0.6 s went:
+
+| Who | Share of their cores | In calm |
+|---|--:|--:|
+| The generators' compilers | 29% | 1% |
+| Their diallers | 18% | 2% |
+| Their calls | 47% | 58% |
+| The surviving nodes' compilers | 12% | 6% |
+| One node's handshakes | 3% | 0 |
+| Its ending of the dead node's polls and calls | 5% | 0 |
+
+So what starts the stall is now cold code, more of it in the generators than in the nodes. The longest calls are then presumably those that wait for their own dials.
