@@ -55,6 +55,14 @@ Each call that is held up brings a dial, which costs four or five calls. Handsha
 
 The third row's two changes were not timed apart. The generator's collapse shows that **the first form's figures measured the generator too.**
 
+Twice the ceiling kept 86%. In the runs at two and three times, 4 and 8 replicas logged a silent leader. Each had just been traded away, and no member did so. **Replicas are still traded during an overload.**
+
+Through the shipped HAProxy, three nodes at twice their ceiling kept 86%, and no health check failed a node. But that ceiling of 6,871 was soft, since the backlog cleared at up to 11,500. Goodput was 3,000 to 5,700 for the first 30 s, while clients connected at the balancer's 300 a second.
+
+**A stall can still last.** Three nodes at 70% of their ceiling, with 12,000 connections each and timeouts of 2 s, served 102, **84, 69,** 108 and 105% of the offer after a pause of 3 s. The first two runs had turns of 10 ms.
+In the worst, the other nodes' clients had their full rate until the paused node got its leads back, while 3,000 dials a second still came to it. Then they dialled too. Each second brought 4,000 failed dials, 2,500 refusals and 1,500 empty polls.
+Not tried: keeping leads from a node with a long line of handshakes.
+
 It still ties a call to its own dial. A client that takes whichever connection is free first would be spared most of what is left of the tail, but not every SDK does that.
 
 ## Not done
