@@ -542,3 +542,8 @@ That is by design: receives go on while the stream has no leader, so a receive w
 
 `QuietGroups` now leaves out a receive if the state leader's stream lacks the message as the call begins or ends. Any three others must still take it.
 The new planted bug `no-group-is-noisy` shows that the check still fires.
+
+## A second copy that moved twice
+
+A starved `rolling-upgrade` resent five messages over 315 s after their first send, which rightly made copies. Each original was deleted, and its copy was dead-lettered and redriven unseen.
+The checker excused such a copy after one move, but called it invented after two. It now follows it. `MoveCheckTest` shows that the same history with a resend inside the window still fails.

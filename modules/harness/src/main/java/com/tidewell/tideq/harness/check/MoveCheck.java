@@ -47,7 +47,7 @@ final class MoveCheck {
       return;
     }
     Message moved = target.message(message.key());
-    if (!deleted || !moved.claims().isEmpty()) {
+    if (!deleted || message.mayHaveCopies() || !moved.claims().isEmpty()) {
       arrive(target, message, moved, movableFrom);
     }
     if (moved.claims().isEmpty()) {

@@ -78,6 +78,19 @@ class MoveCheckTest {
   }
 
   @Test
+  void deletedMessageHasACopyToRedriveOnlyIfItWasResentAfterTheDedupWindow() {
+    redrivenToQueue2()
+        .delete(ok(4, 5), 1, 1)
+        .send(ok(200, 201), 1)
+        .receive(inQueue(2, ok(420, 421)), redriven(7))
+        .delete(inQueue(2, ok(422, 423)), 1, 1);
+    assertThat(story.broken()).containsOnly(Promise.NOTHING_INVENTED);
+
+    story.send(ok(400, 401), 1);
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
   void messageInNoneOfThreeQueuesIsLost() {
     assertThat(redrivenToQueue2().broken()).containsOnly(Promise.NOTHING_LOST);
   }
