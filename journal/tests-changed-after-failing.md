@@ -547,3 +547,8 @@ The new planted bug `no-group-is-noisy` shows that the check still fires.
 
 A starved `rolling-upgrade` resent five messages over 315 s after their first send, which rightly made copies. Each original was deleted, and its copy was dead-lettered and redriven unseen.
 The checker excused such a copy after one move, but called it invented after two. It now follows it. `MoveCheckTest` shows that the same history with a resend inside the window still fails.
+
+## A count that kept a stale route
+
+Seed 9711049 failed `KEEPS_SERVING`. The simulator's scrape counted a queue by the route from a listing, and took `STALE_ROUTE` for a failure. A gateway fetches the newer route, as the simulator's other calls do.
+This one now does too, within the same six tries.

@@ -81,7 +81,7 @@ final class Inspectors {
             throw new RefusedException(Refusal.NO_SUCH_QUEUE);
           var queue = listed.getFirst();
           if (!backend.version().isCurrent() || queue.settings().rules().deadLetter() != null)
-            return WideCalls.count(backend.queues(), queue);
+            return client.wire().onListedRoute(backend, queue, WideCalls::count);
           return new Readings(listed)
               .take(backend.loop(), backend.queues(), SCRAPE_MILLIS)
               .thenApply(parts -> {

@@ -139,6 +139,16 @@ final class Wire {
     }
   }
 
+  /** Begins with a route that a listing gave. As a gateway does, it replaces one that is stale. */
+  <T> CompletableFuture<T> onListedRoute(
+      Backend backend, Queue listed, BiFunction<Queues, Queue, CompletableFuture<T>> step) {
+    return step.apply(backend.queues(), listed)
+        .exceptionallyCompose(failure ->
+            refusalIn(failure) == Refusal.STALE_ROUTE
+                ? route(backend, listed.name(), step, /* sends= */ false, TRIES - 1)
+                : CompletableFuture.failedFuture(failure));
+  }
+
   /** A calm client also waits out back pressure, as an SDK would. */
   private <T> CompletableFuture<T> route(
       Backend backend,
