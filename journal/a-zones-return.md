@@ -85,6 +85,15 @@ Each is one run, and a cluster's first cut unless it says otherwise. All passed 
 | Handshakes only in spare time, and a mended generator | 16,000 | 40 | 330 | 7,471 | 92% | 0 | 11 s |
 | Classes initialised at the start | 15,000 | 300 | 7,569 | 2,916 | 89% | 0 | 10 s |
 
+With every change, `CEILING=25000 benchmarks/stress.sh zone` ran once for each release. That ceiling was assumed, and is probably under this build's.
+
+| At 15,000 a second | Cut, s | Slowest send in the cut, ms | On return, ms | Worst 5 s | Even after |
+|---|--:|--:|--:|--:|--:|
+| This build's first cut | 15 | 446 | 5,177 | 87% | 6 s |
+| 0.2.0's | 15 | 6,750 | 2,474 | 63% | 12 s |
+| This build's second | 40 | 414 | 169 | 99% | 7 s |
+| 0.2.0's | 40 | 311 | 489 | 93% | 14 s |
+
 **Six nodes at 60% of nine nodes' ceiling have a tenth to spare, at best.** Whatever takes more for half a second builds a line of 100 ms, and clients then dial thousands of connections.
 The slowest sends are then those that wait for their own handshakes, as far as we can tell: they end newest first, as that line does, while the median is 10 to 100 ms. In the long cut that happened with no event at all.
 
