@@ -36,6 +36,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 - When all nodes slow down a quarter of a second apart, the first can pass its leads on for nothing. `SlowNodeTest.overloadOfAllNodesMovesNoLeadAsItBeginsOrEnds` passes with its own seed, and fails with 5 of the first 100. In four of those a throttled peer measured its loops as at most 3 ms late.
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/cluster.md#old-calls); not traced.
+- At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
 
 ## Limits
 
