@@ -552,3 +552,27 @@ The checker excused such a copy after one move, but called it invented after two
 
 Seed 9711049 failed `KEEPS_SERVING`. The simulator's scrape counted a queue by the route from a listing, and took `STALE_ROUTE` for a failure. A gateway fetches the newer route, as the simulator's other calls do.
 This one now does too, within the same six tries.
+
+## A dead letter that was deleted by its ID
+
+25 of the first 100 seeds with [removals](finding-one-message.md) failed, since `MoveCheck` looked for a dead letter's end only among deliveries. It no longer demands one that a delete by ID may have taken.
+
+## A second reading of the checks of moves, fairness and load
+
+A model that wrote none of them compared old and new in git. It ran nothing, and changed no test.
+
+| Change | Verdict |
+|---|---|
+| `QuietGroups` | **Weaker than needed.** The old check was wrong, since a receive chooses from the local stream. But the seed needed an excuse of 94 ms, and this one has no bound and needs no fault. A leader that stayed behind would pass, though `Steering` should soon replace it. |
+| `MoveCheck`, a late resend | As strict for a message that can have no copy. One that can was already excused from "both deleted and moved", and now is after a second move too. A test holds each side of the window. |
+| `MoveCheck`, a delete by ID | As strict: a history with no removal is judged as before. A refused delete and a redrive excuse nothing. A delete of unknown outcome excuses its one message, as it must. |
+| `Wire.onListedRoute` | As strict. The listed route is given up only for `STALE_ROUTE`, and there are six tries in all, as for other calls. |
+| `AutoWideningTest` | **Weaker** for bursts, on purpose, and stricter for the wait. No rule can widen within 10 s and also sit out a burst of 20. So a saturating burst of 5 to 20 s can now widen a queue for good. |
+| `MoveLedger` | Stricter: an excuse for doubles is gone. Only the new seeds with removals redrive by ID. |
+| `ChainsOfMovesTest`, for `lossOfFourShardsLeavesAMessageThatMovedThreeTimesOnce` | Its assertions are stricter: the right queue, and every count. But it is **not the same history.** Its first case has the same lags and order, with 10 messages for 20, and the third move is a dead letter where it was a redrive. None of its chains has two redrives in a row. |
+| `NewcomersTest` and `BackgroundTest`, handshakes in spare time | Stricter on handshakes that are half done (16, from 99) and on another host's place. The shares changed on purpose, and are held to within 0.01. They are now checked on `Background` alone, and not with a crowd on a loop. |
+| `LeadShareTest` | It follows a changed rule, a quarter at a time, and each assertion is still an equality. The share may take 13 s to reach zero, where it had 9. |
+| `LingerTest` | **Weaker,** on purpose: calls of 20 ms may now take 32, where they had 22.5. It also demands the long turns that this pays for. |
+
+The limit that came with `QuietGroups` in [the manual](../docs/fair-queues.md#limits) hides no fault: nothing is lost or answered wrongly, and the only cure is a barrier before each receive of a fair queue.
+So it is a choice, and no impossibility. It names only a failover, but holds whenever the serving node's stream is behind.
