@@ -44,7 +44,7 @@ Each call that is held up brings a dial, which costs four or five calls. Handsha
 | Sends of 5 s as a closed loop began, and on 27 machines beside idle cores | Any call that had waited 20 ms held all threads of its node to a fiftieth | Each thread judges its own turn, and fills a short one up to 3 ms. The node's flag and its three thresholds are gone. |
 | The nodes began 3,600 handshakes a second for a minute, and the generator kept about 400 | It began all its dials at once, so each timed out behind the others. Its diallers had half of its cores. | It begins a few between reads. An attempt's timeout leaves out that wait, and its latency does not. |
 | One timeout made the generator shun a node and dial the others | Its stand-in for a balancer's checks | Only a node that answered nothing meanwhile is shunned. One that returns starts slowly. |
-| Cold nodes took over 5 s to set up 600 queues, so a script could not start | Presumably our first try, which gave a seventeenth to every long turn | A fifth, unless calls were left waiting. The script then ran. |
+| Cold nodes took over 5 s to set up 600 queues, so a script could not start | We blamed our first try, which gave a seventeenth to every long turn. But it came again in 2 of 9 later runs, and 0.2.0 was no quicker beside one, so it was probably the host. | A fifth, unless calls were left waiting. The two floors were never compared in a storm. |
 
 | Build | Goodput, of the ceiling | A kill's slowest call |
 |---|---|--:|
@@ -59,7 +59,7 @@ Twice the ceiling kept 86%. In the runs at two and three times, 4 and 8 replicas
 
 Through the shipped HAProxy, three nodes at twice their ceiling kept 86%, and no health check failed a node. But that ceiling of 6,871 was soft, since the backlog cleared at up to 11,500. Goodput was 3,000 to 5,700 for the first 30 s, while clients connected at the balancer's 300 a second.
 
-**A stall can still last.** Three nodes at 70% of their ceiling, with 12,000 connections each and timeouts of 2 s, served 102, **84, 69,** 108 and 105% of the offer after a pause of 3 s. The first two runs had turns of 10 ms.
+**A stall can still last.** Three nodes at 70% of their ceiling, with 12,000 connections each and timeouts of 2 s, served 102, **84, 69,** 108, 105, 106 and **78%** of the offer after a pause of 3 s. The first two runs had turns of 10 ms. One run of 0.2.0, with its own generator, served 58%.
 In the worst, the other nodes' clients had their full rate until the paused node got its leads back, while 3,000 dials a second still came to it. Then they dialled too. Each second brought 4,000 failed dials, 2,500 refusals and 1,500 empty polls.
 Not tried: keeping leads from a node with a long line of handshakes.
 
