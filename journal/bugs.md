@@ -37,9 +37,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - When all nodes slow down a quarter of a second apart, the first can pass its leads on for nothing. `SlowNodeTest.overloadOfAllNodesMovesNoLeadAsItBeginsOrEnds` passes with its own seed, and fails with 5 of the first 100. In four of those a throttled peer measured its loops as at most 3 ms late.
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/cluster.md#old-calls); not traced.
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
-- A health check without TLS can leave a connection that serves any request in the clear. When the memory for calls is full, `Connection.takeBody` refuses the check and keeps the connection, though it is HTTP/1.0. If that then moves to another loop, its new `ClientSocket` finds no TLS and reads past `PlainHealthCheck`. From reading; not reproduced.
 - `QuietGroups` [excuses a leader whose stream is behind for any length of time](tests-changed-after-failing.md#a-second-reading-of-the-checks-of-moves-fairness-and-load), where the manual says "just after a failover".
-- The history that once doubled a message, a dead letter and then two redrives over four lost shards, left with its test. `ChainsOfMovesTest` never redrives twice in a row.
 
 ## Limits
 

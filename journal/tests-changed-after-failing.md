@@ -569,7 +569,7 @@ A model that wrote none of them compared old and new in git. It ran nothing, and
 | `Wire.onListedRoute` | As strict. The listed route is given up only for `STALE_ROUTE`, and there are six tries in all, as for other calls. |
 | `AutoWideningTest` | **Weaker** for bursts, on purpose, and stricter for the wait. No rule can widen within 10 s and also sit out a burst of 20. So a saturating burst of 5 to 20 s can now widen a queue for good. |
 | `MoveLedger` | Stricter: an excuse for doubles is gone. Only the new seeds with removals redrive by ID. |
-| `ChainsOfMovesTest`, for `lossOfFourShardsLeavesAMessageThatMovedThreeTimesOnce` | Its assertions are stricter: the right queue, and every count. But it is **not the same history.** Its first case has the same lags and order, with 10 messages for 20, and the third move is a dead letter where it was a redrive. None of its chains has two redrives in a row. |
+| `ChainsOfMovesTest`, for `lossOfFourShardsLeavesAMessageThatMovedThreeTimesOnce` | Its assertions are stricter: the right queue, and every count. But it is **not the same history.** Its first case has the same lags and order, with 10 messages for 20, and the third move is a dead letter where it was a redrive. None of its chains has two redrives in a row. The old test is therefore back, unchanged. |
 | `NewcomersTest` and `BackgroundTest`, handshakes in spare time | Stricter on handshakes that are half done (16, from 99) and on another host's place. The shares changed on purpose, and are held to within 0.01. They are now checked on `Background` alone, and not with a crowd on a loop. |
 | `LeadShareTest` | It follows a changed rule, a quarter at a time, and each assertion is still an equality. The share may take 13 s to reach zero, where it had 9. |
 | `LingerTest` | **Weaker,** on purpose: calls of 20 ms may now take 32, where they had 22.5. It also demands the long turns that this pays for. |

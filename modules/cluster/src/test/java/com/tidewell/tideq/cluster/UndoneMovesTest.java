@@ -694,6 +694,29 @@ class UndoneMovesTest extends LostShardScenario {
         .containsExactlyInAnyOrderElementsOf(jobs);
   }
 
+  @Test
+  void lossOfFourShardsLeavesAMessageThatMovedThreeTimesOnce() {
+    cluster = new TestCluster(72, 3, 4);
+    var names = cluster.queueOnEachShard(1).stream().map(each -> each.name()).toList();
+    var jobs = send(names.get(0), 20);
+    starveNodeOne(Groups.state(0), Groups.state(1), Groups.stream(1), Groups.stream(2));
+    for (int i = 1; i < 4; i++) move(names.get(i - 1), names.get(i), /* isRedrive= */ i > 1, 20);
+    cluster.simulation.runFor(500);
+
+    cluster.wipe(2);
+    cluster.wipe(3);
+    cluster.feedAll();
+    cluster.start(2, 3);
+    for (int shard : List.of(Groups.CATALOG_SHARD, 0, 1, 2, 3)) {
+      cluster.simulation.runFor(20_000);
+      cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
+    }
+    cluster.simulation.runFor(90_000);
+
+    assertThat(names.stream().flatMap(name -> drain(name).stream()))
+        .containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void messagesThatWereDeletedAfterSeveralLostMovesStayDeleted(int trips) {

@@ -266,6 +266,19 @@ class ConnectionTest {
     assertThat(node.exchange(node.request("SendMessage", SEND)).status()).isEqualTo(200);
   }
 
+  /** A health check without TLS must leave no connection behind. */
+  @Test
+  void aRefusalEndsAConnectionThatWasNotToBeKept() {
+    node.shards.holding = true;
+    String large = node.request("SendMessage", SEND.replace("hello", "x".repeat(300_000)));
+    node.connect().write(large);
+
+    var refused = node.connect().write(large.replaceFirst("HTTP/1.1", "HTTP/1.0"));
+
+    assertThat(refused.read().status()).isEqualTo(503);
+    assertThat(refused.channel().isOpen()).isFalse();
+  }
+
   @Test
   void halfReadHeadsCountAgainstTheBudgetUntilTheirConnectionsClose() {
     var sockets =

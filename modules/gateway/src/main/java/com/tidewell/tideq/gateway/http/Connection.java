@@ -415,10 +415,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
       framing = null;
       connections.framings().giveBack(body);
     }
-    var afterRefusal = last ? Phase.IDLE : Phase.DISCARDING;
+    var afterBody = keepAlive ? Phase.IDLE : Phase.CLOSED;
+    var afterRefusal = last ? afterBody : Phase.DISCARDING;
     var current = call;
     if (current == null) {
-      if (last) enter(Phase.IDLE);
+      if (last && keepAlive) enter(Phase.IDLE);
+      else if (last) close();
     } else if (count > maxBodyBytes - current.bodyLength()) {
       refuse(Trouble.TOO_LARGE, afterRefusal);
     } else if (!current.append(in, start, count, maxBodyBytes)) {
