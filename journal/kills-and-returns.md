@@ -1,6 +1,6 @@
 # Kills and returns under load
 
-**Decision.** The JIT's trap limits are 0, so it bets against no branch. A node with one or two cores may warm up for 80 or 40 s.
+**Decision.** On [up to four cores](slack-for-pauses.md#each-change) the JIT's trap limits are 0, so it bets against no branch. A node with one or two cores may warm up for 80 or 40 s.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Threads with one job, and turns from the latency that is left
 
+**Today.** Fullness no longer follows latency: see [Slack for pauses](slack-for-pauses.md).
+
 **Decision.** Clients and shards have threads of their own. One rule, `Linger`, sets the length of a turn and how full threads may be, from the latency and the number of the node's own calls.
 [Threads and links](../docs/internals/threads.md) has the numbers. It replaces the like threads and the fixed 0.3 ms of [Threads that follow load](threads-that-follow-load.md).
 

@@ -3,7 +3,7 @@
 **Decision.** A topic's copies arrive in order, so they raise their inbox's floor and leave no rows. Filters are walked one by one, with no index.
 
 The goals: at 5,000 publishes a second to three queues each, a publish-to-receive p99 within 50 ms, and a copy that costs less CPU than a direct send.
-All runs had three nodes on nine cores and the generator on five, on a machine whose other cores, caches and disk were busy (a load of 30 to 105 on 32 cores).
+Until the last section, all runs had three nodes on nine cores and the generator on five, on a machine whose other cores, caches and disk were busy (a load of 30 to 105 on 32 cores).
 
 ## The floor
 
@@ -30,6 +30,21 @@ The design with rows is commit 0a0e28e1. Each figure is one run, on 100 topics. 
 | Publish to receive, p50 and p99 | 9.7 and 68 ms | 9.7 and 26 ms |
 | Send to receive, p50 and p99 | 5.1 and 18 ms | 8.2 and 21 ms |
 
-The goal for latency is met. The goal for CPU is not: a copy and a send are level within the noise. By the floor above, the fourth append and the calls between shards cost about what the two saved calls did.
+The goal for latency was met. The goal for CPU was not: a copy and a send were level within the noise. By the floor above, the fourth append and the calls between shards cost about what the two saved calls did.
 
 One run with 1,000 filtered subscriptions, on a crowded machine, had a publish-to-receive p99 of 22.9 ms, and took 696 µs for a publish with its receive. Subscribing took 34 s.
+
+## On a quiet machine
+
+With TLS, 21 cores for the nodes, 34 s of warm-up and 10 s timed, the two cases alternated three times. A delivered copy took 310, 295 and 300 µs, and a direct send 214, 219 and 218.
+
+The profiles showed no dear code of topics. They showed more packets and syncs: turns lasted 0.3 to 0.5 ms, against 1.1. A node lingers by its calls under way, and counted only its clients'.
+Publishes are a third as many as sends, and so looked like a few clients that wait for each answer. Now the batches of copies between shards count too.
+
+| One run each | CPU a copy, µs | Publish to receive p99, ms |
+|---|--:|--:|
+| Turns of 1.1 ms, forced | 189 | 37 |
+| **Copies count as calls** | 208 | 30 |
+| Direct sends | 222 | 20 |
+
+So both goals are met in that one pair, and the one for CPU narrowly. The price is latency: the p99 had been 12 to 15 ms.
