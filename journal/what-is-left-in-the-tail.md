@@ -37,7 +37,7 @@ Why one thread falls behind is not known; the host may slow its core. Its profil
 | 9, at 76%; admission off | 32 s | 0.9% | 18 / 55 |
 | 11, at 69% | 10 min | 0.4% | 14 / 46 |
 
-Of the twenty worst episodes in those ten minutes, seven had a shard's thread over 90% busy, all after the fourth minute, and that work was not traced.
+Of the twenty worst episodes in those ten minutes, six had a shard's thread over 90% busy, all after the fourth minute, and that work was not traced.
 Three had a sync of 21 to 60 ms. The rest had a collection, in a node or in the generator, or a full thread of the generator. A node's collections took 9 to 20 ms, about every 10 s.
 
 A pause follows what survives it, so less garbage would make pauses rarer and longer. We left the slices of the links' TLS, which are a sixth of it.
