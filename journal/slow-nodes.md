@@ -70,3 +70,19 @@ The third row's network faults also overloaded the benchmark's own relay. In the
 Offered twice the ceiling for 15 s, the fifth row's build moved no lead.
 
 **Open.** In the three runs in which the narrow link lasted 20 s or more, the slowest calls rose to 0.6 to 1.5 s from about the fifteenth second. We suspect that leaders hold writes back for that follower, and have not proved it.
+
+## One slow node of nine
+
+On one shared machine, by [`bin/stress --rate 16000`](../docs/benchmarking.md#nine-nodes-under-stress), with a core a node and faults of 15 s. Each figure is one run: the last row's with its data in memory, and 0.2.0's on disk.
+The p99 is of sends and deletes through the other nodes, from the fault's sixth second. The goal is at most twice the calm p99, which is in brackets.
+
+| The node has | p99, ms | It leads nothing after | 0.2.0: p99, ms |
+|---|--:|--:|--:|
+| A quarter of its CPU | 30 (25) | 2 s | 3,277 (25) |
+| Syncs that take 50 ms longer | 21 (15) | Under 5 s | 27 (22) |
+| 20 ms of delay each way | 43 (30) | 2 s | 45 (25), and it leads on |
+| A link of 100 Mbit/s | 32 (27) | 1 s | 7,078 (27) |
+| 15% loss each way | 15 (39) | 3 s | Not run |
+| 5% loss each way | 13 (18) | It leads on, and balancers are not told | 164 (57), and it leads on |
+
+Calls take up to 1.2 s before the leads have gone. [The table above](#the-runs) has the worse runs.

@@ -5,7 +5,7 @@
 ## The problem
 
 0.1.0 needed 48 such machines for the peak. The data path had since been rebuilt, and routing, cells and widening had each been tried on at most 18 nodes.
-[The manual](../docs/cluster-performance.md) has the method and the figures that stand. The runs are of `fb90d256`, on one cluster and within half an hour, but for the last two.
+The last section has the method and the main figures, and [a later entry](where-the-other-half-goes.md) goes on with larger machines. The runs are of `fb90d256`, on one cluster and within half an hour, but for the last two.
 
 ## Every run, in order
 
@@ -73,3 +73,70 @@ A round trip between nodes took 2.6 ms idle, 12 ms at 111,000, 19 ms at the ceil
 Tideq's 37 cores were under half of the 78 that its machines used. Most of the rest, we take it, is the tunnel.
 
 The power cut dropped unsynced writes, but not those made with `O_DIRECT`, so it tested the stall and not the log's sync.
+
+## The figures of `fb90d256`
+
+| Goal | Measured | Verdict |
+|---|---|---|
+| 150,000 unbatched messages a second for ten minutes | 111,000 held. Offered 150,000, the nodes completed 142,600 and fell behind. | **Missed** |
+| Send p99 of 20 ms, and 50 ms to a receive | 263 and 371 ms at 111,000. A bare round trip between nodes had a p99 of 53 ms. | **Missed** |
+| A node loses power: the rate holds, with a stall of 600 ms at most | The rate held. The slowest send took 0.75 s through other nodes, and 15 s through that one. | **Missed** for the stall |
+| A zone is cut off and returns: every shard serves within 1 s, and the backlog clears | 1.0 s at the cut. **At the return the rate halved for 10 s,** and sends took up to 38 s. The backlog cleared. | **Missed** |
+| A ceiling of 300,000 routed, and 150,000 spread | 130,400 and 104,200 | **Missed** |
+
+### Method
+
+| | |
+|---|---|
+| Machines | Virtual, with 4 AMD EPYC cores and 16 GB. Their speed differs up to twofold. Packets pass through a tunnel on those same cores, so expect more of a real network. |
+| Nodes | Default settings, but for `memoryMb: 10240`. 108 shards. |
+| Load | Unbatched 4 KB JSON bodies over 60,000 Zipf queues of 3,000 tenants, from 23 generators on machines of the same kind. A message is a send, a receive and a delete. |
+| The busiest queue | Its 8.65% of the load is too much for one generator, so two share it. It is [6 wide](../docs/wide-queues.md), and the next two queues 3 and 2, all set beforehand. |
+| Routing | The generators route [as the shipped HAProxy does](../docs/deployment.md#routing). No proxy is in the path. |
+| Percentiles | The median generator's, with the worst one's in brackets. |
+
+### Ceiling
+
+Closed loops of 27,600 messages, measured for 25 s.
+
+| Messages a second | This build | CPU a message | 0.1.0 (`ff4eea3`) | CPU a message |
+|---|--:|--:|--:|--:|
+| Routed to leaders | 130,449 | 296 µs | 105,437 | 478 µs |
+| Spread to the least busy of all nodes | 104,188 | 376 µs | 101,593 | 407 µs |
+
+0.1.0 ran afterwards on the same machines, under its own generator. Its routed run had only 75 s of warm-up, and 13,734 failed attempts, so that gap is probably overstated. With calls spread, the builds are level.
+
+The machines are nearly full. At the ceiling a node's process used 1.4 cores, while its machine was busy for 3.0 and had 0.2 more stolen by its host.
+The generators' machines were nearly as busy. A queue of waiting calls raises the rate to about 142,000, at a latency of seconds.
+
+### Ten minutes at 111,000 a second
+
+An open loop at 85% of the ceiling, with about 300,000 client connections, of which 100,000 held idle long polls. The [history checker](../docs/guarantees.md#on-your-own-cluster) ran beside it.
+
+| | p50, ms | p99, ms |
+|---|--:|--:|
+| Send | 42 (71) | 263 (367) |
+| Send to receive | 65 (94) | 371 (535) |
+| The machines' floor: one byte from a generator to a node and back | 8 (32) | 36 (197) |
+| The same between two nodes; idle, it is 2.6 and 7 ms | 12 (35) | 53 (158) |
+| A synced write of 4 KiB | 0.8 (1.4) | 10 (33) |
+
+A send needs both round trips and a sync: 21 ms of its median. So at this load the floor alone is over the goal, though it does not explain the whole p99.
+
+71.3 million messages passed the [checks](../docs/benchmarking.md#what-is-checked), at 336 µs of server CPU each, and 1.2% of calls were forwarded, beside those on wide queues. 1,467 attempts failed and were retried.
+**With no fault made, the slowest send took 8.5 s, and the slowest message 36 s to be received or deleted.** Most failures came while one node's machine was starved by its host.
+
+### Faults at that rate
+
+A further run had both faults, 65 s apart. The load called every node, with no health checks but its own and a timeout of 15 s. A probe of 500 messages a second, evenly over 2,000 queues, called six nodes that never failed.
+
+| | The load | The probe's slowest send |
+|---|---|--:|
+| Before, for 10 s | 111,000 a second | 0.4 s |
+| A node loses power | The rate held. Sends took up to 2.2 s, but for about 100 attempts that ran into the timeout. | 0.75 s |
+| It starts after 10 s, and takes clients 27 s later | The rate held. Sends took up to 3.7 s. | 1.1 s |
+| A zone is cut off for 15 s, from the clients too | 94,000 a second for 5 s, then 110,000, at a send p50 of 200 ms. Calls under way to that zone waited for the timeout. | 1.0 s |
+| The zone returns | **57,000 a second for 10 s,** and sends of up to 38 s. It then ran at up to 152,000, and had caught up 55 s after the return. | **17.9 s** |
+
+76,321 attempts failed, and 521 calls needed more than an SDK's three. All 22.9 million messages passed the checks. The history checker recorded 539,052 acknowledged sends over both runs, and found no violation.
+The cause of the slow return is [not established](the-peak-on-27-nodes.md#the-zones-return): the clients' timeouts fell in the same second.

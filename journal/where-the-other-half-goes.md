@@ -88,3 +88,40 @@ At 5 ms the ration of calls, which steered for that very length, cut itself to n
 ## The next question for separate machines
 
 With those mended, does the peak hold through a starved machine, a power cut, a lost zone and a rolling restart? And on top of full disks, while a machine is replaced? Nine nodes of one core each carry a tenth of that load.
+
+## The third run, and what it mended
+
+On `c38e5e35` and other machines, a zone's cut took the rate to 87%, and sends to 47 s. Two survivors with weak tunnels were full, and neither cut its share. A node's figure was the round trip to the quicker member of its worst group,
+and a silent member counted as zero. So with a zone away nobody had a figure. The quickest peer that is heard is now a floor, and only those that are heard vote. Twice the peers' round trip now cuts a share too.
+The same cut, on the same cluster, then kept 95% with sends of 4 s at most.
+
+| Also seen | Cause | |
+|---|---|---|
+| A test of shares settled for only four seeds of eight | Cuts of two quarters overloaded those that took the leads | One at a time settles seven. |
+| Clients' calls ended in doubt, 60 a second | At its limit on files a node closed connections in turn, and so those in use | It prefers one that has been idle for a second. |
+| A queue got 1,300 to 2,500 of its 6,500 a second for 40 s, on nodes with idle cores, and was not widened | Probably the [ration](admission.md), which lingering had cut to eight calls a turn | Not seen after that was mended. Widening still goes by what a shard served, and would miss another such cause. |
+| Ten nodes stopped at their start | We had changed builds under stored data, across an unreleased change to moved messages' records | The first deep backlog was lost to that, and filled again. |
+| A rolling restart stalled for 9 s | Our script stopped nodes of two zones at once | |
+
+## The last run, and what is left
+
+[The manual](../docs/cluster-performance.md) has its figures. The routed ceiling was 220,000 before these changes, and 227,000 to 241,000 after them on other machines. The 261,000 above lasted 12 s, and was not seen again.
+So the ceiling has hardly moved: what was gained is that the cluster stays near it. With any node called it went from 141,000 to 182,000.
+
+- **The tunnel.** It is the fullest thread everywhere. Fewer packets to clients would need fewer, shared connections.
+- **Dials.** Every send of seconds came with thousands of new connections: 60,000 in the ten seconds after the zone's return. Each lead that moves makes its clients dial. That they wait in their handshakes is inferred.
+- **Look-ups.** For five and a half minutes after a widening, a send takes two commits in turn, one of them on the old shard. The p99 of all sends was 153 to 203 ms in those minutes, and 101 to 133 after.
+  A filter of the old part's keys, given to each gateway, would spare nearly all of them. It was not built.
+- **Widening for a weak machine's sake.** The second queue, at 6,500 a second, was widened in three runs of the last four, as its leaders were starved by their hosts. A good machine carries twice that.
+- **Wide parts weigh too much,** since a forwarded call counts like one that came through the leader's own gateway. Their leaders' tunnels were 50 to 58% busy, and the others' 67%.
+- **Trades** still begin when all nodes are saturated alike, since then nobody cuts a share.
+
+## The deep backlog
+
+Trades of shards with 2 GB each began as soon as the rebuilt node had caught up, just as its leads and their clients came back. That was the run's worst minute. They should wait, as they do after a strain.
+
+Until the machine was destroyed, one good machine led the busiest queue alone, at 14,000 a second and a p99 of 133 ms. It was widened only when its leader changed.
+
+**Two checks were botched.** The history checker waited for a healthy cluster as the machine was destroyed, gave up, and recorded nothing. And the backlog was recounted only by adding up the nodes' gauges, which are not of one instant.
+That sum was 7.9 million too high just after the exact count of the fill, which is one shard counted twice. After the rebuild it was 91,708 too low, while at least five leads were moving.
+One shard counted twice and a larger one missed would give that, but so would a loss, and the cluster was gone before we looked. A further run must count through the API.
