@@ -48,3 +48,6 @@ Publishes are a third as many as sends, and so looked like a few clients that wa
 | Direct sends | 222 | 20 |
 
 So both goals are met in that one pair, and the one for CPU narrowly. The price is latency: the p99 had been 12 to 15 ms.
+
+Three more alternated pairs on `03403bb3`, by `benchmarks/topics.sh` with TLS and no pinning, had 40 s of warm-up and 15 s timed. A copy took 223, 210 and 225 µs, and a direct send 223, 228 and 237.
+Publish to receive had a p99 of 29 to 31 ms. So a copy is level or up to 8% cheaper, which is no more than direct sends vary by.
