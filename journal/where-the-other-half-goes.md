@@ -125,3 +125,9 @@ Until the machine was destroyed, one good machine led the busiest queue alone, a
 **Two checks were botched.** The history checker waited for a healthy cluster as the machine was destroyed, gave up, and recorded nothing. And the backlog was recounted only by adding up the nodes' gauges, which are not of one instant.
 That sum was 7.9 million too high just after the exact count of the fill, which is one shard counted twice. After the rebuild it was 91,708 too low, while at least five leads were moving.
 One shard counted twice and a larger one missed would give that, but so would a loss, and the cluster was gone before we looked. A further run must count through the API.
+
+## The deep backlog, counted
+
+**The question:** were those 91,708 messages lost? One machine cannot answer it. It has no room for shards of 2 GB on 27 nodes, and its wipe and drain of 6 million was exact.
+So the same run is made again at the same size. Each queue is counted through the API before the machine is destroyed and after the trades that follow its rebuild, the gauges are summed beside that,
+a part of the backlog is drained and checked message by message, and the history checker starts before the fault.
