@@ -1,4 +1,4 @@
-# docs/containers.md says how to use the image.
+# docs/operations/containers.md says how to use the image.
 # The package holds the native libraries of x86-64 and arm64, so one build serves both.
 FROM --platform=$BUILDPLATFORM maven:3-eclipse-temurin-25 AS build
 WORKDIR /src

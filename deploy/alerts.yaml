@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md has a runbook entry under each name.
+# Prometheus alert rules. docs/operations/alerts.md has a runbook entry under each name.
 groups:
   - name: tideq
     rules:
@@ -8,21 +8,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          runbook: docs/operations.md#tideqnodedown
+          runbook: docs/operations/alerts.md#tideqnodedown
       - alert: TideqNodeNotReady
         expr: tideq_ready == 0
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has not caught up, or is cut off"
-          runbook: docs/operations.md#tideqnodenotready
+          runbook: docs/operations/alerts.md#tideqnodenotready
       - alert: TideqNodesAreNotScraped
         expr: count(up{job="tideq"}) < max(tideq_nodes)
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "The cluster has nodes that Prometheus does not know"
-          runbook: docs/operations.md#tideqnodesarenotscraped
+          runbook: docs/operations/alerts.md#tideqnodesarenotscraped
       # Followers count too, so a leader that is not scraped pages nobody.
       - alert: TideqShardHasNoLeader
         expr: max by (shard, store) (tideq_group_has_leader) == 0
@@ -30,7 +30,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader for its {{ $labels.store }}"
-          runbook: docs/operations.md#tideqshardhasnoleader
+          runbook: docs/operations/alerts.md#tideqshardhasnoleader
       # A shard whose nodes are all down has no series, so the rule above cannot see it.
       - alert: TideqShardsAreMissing
         expr: count(count by (shard) (tideq_group_leading)) < max(tideq_shards) + 1 or absent(tideq_group_leading)
@@ -38,7 +38,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Some shards have no running replica"
-          runbook: docs/operations.md#tideqshardsaremissing
+          runbook: docs/operations/alerts.md#tideqshardsaremissing
       # A cluster of one node misses no replica.
       - alert: TideqShardHasOneVoter
         expr: max by (shard) (tideq_group_voters{store="stream"} == 1 and tideq_group_missing_replicas > 0)
@@ -46,105 +46,105 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Only one replica of shard {{ $labels.shard }} votes, which stops its sends"
-          runbook: docs/operations.md#tideqshardhasonevoter
+          runbook: docs/operations/alerts.md#tideqshardhasonevoter
       - alert: TideqShardLacksAReplica
         expr: max by (shard) (tideq_group_missing_replicas) > 0
         for: 20m
         labels: {severity: ticket}
         annotations:
           summary: "Shard {{ $labels.shard }} is one failure from an outage"
-          runbook: docs/operations.md#tideqshardlacksareplica
+          runbook: docs/operations/alerts.md#tideqshardlacksareplica
       - alert: TideqReplicaLags
         expr: max by (shard) (tideq_group_lag_entries) > 100000
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "A replica of shard {{ $labels.shard }} is far behind"
-          runbook: docs/operations.md#tideqreplicalags
+          runbook: docs/operations/alerts.md#tideqreplicalags
       - alert: TideqLeadersKeepChanging
         expr: max by (shard) (delta(tideq_group_term[15m])) > 10
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "Shard {{ $labels.shard }} keeps holding elections"
-          runbook: docs/operations.md#tideqleaderskeepchanging
+          runbook: docs/operations/alerts.md#tideqleaderskeepchanging
       - alert: TideqCallsFail
         expr: sum(rate(tideq_call_errors_total{fault="server"}[5m])) > 0.01 * sum(rate(tideq_call_duration_seconds_count[5m]))
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "Over 1% of calls fail with a server error"
-          runbook: docs/operations.md#tideqcallsfail
+          runbook: docs/operations/alerts.md#tideqcallsfail
       - alert: TideqSendsAreSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tideq_call_duration_seconds_bucket{action="send"}[5m]))) > 0.25
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "The slowest 1% of sends take over 250 ms"
-          runbook: docs/operations.md#tideqsendsareslow
+          runbook: docs/operations/alerts.md#tideqsendsareslow
       - alert: TideqDedupWindowFillsUp
         expr: tideq_dedup_used_bytes > 0.7 * tideq_dedup_limit_bytes
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is nearly out of memory for dedup keys"
-          runbook: docs/operations.md#tideqdedupwindowfillsup
+          runbook: docs/operations/alerts.md#tideqdedupwindowfillsup
       - alert: TideqCatalogFillsUp
         expr: max(tideq_catalog_used_bytes) > 0.7 * min(tideq_catalog_limit_bytes)
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "The catalog is nearly out of memory for queues, tags and keys"
-          runbook: docs/operations.md#tideqcatalogfillsup
+          runbook: docs/operations/alerts.md#tideqcatalogfillsup
       - alert: TideqDiskFillsUp
         expr: tideq_disk_room_bytes < 0.2 * (tideq_disk_room_bytes + tideq_disk_used_bytes)
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has under 20% of its disk left"
-          runbook: docs/operations.md#tideqdiskfillsup
+          runbook: docs/operations/alerts.md#tideqdiskfillsup
       - alert: TideqDiskIsFull
         expr: tideq_disk_full == 1
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is full, so its replicas fall behind or its shards refuse sends"
-          runbook: docs/operations.md#tideqdiskisfull
+          runbook: docs/operations/alerts.md#tideqdiskisfull
       - alert: TideqDiskStalls
         expr: tideq_log_stall_seconds > 1
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} does not finish its writes"
-          runbook: docs/operations.md#tideqdiskstalls
+          runbook: docs/operations/alerts.md#tideqdiskstalls
       - alert: TideqBodiesAreMissing
         expr: tideq_bodies_missing > tideq_bodies_lost
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} lacks message bodies of shard {{ $labels.shard }}"
-          runbook: docs/operations.md#tideqbodiesaremissing
+          runbook: docs/operations/alerts.md#tideqbodiesaremissing
       - alert: TideqBodiesAreLost
         expr: max by (shard) (tideq_bodies_lost) > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "No replica has the bodies of {{ $value }} messages of shard {{ $labels.shard }}"
-          runbook: docs/operations.md#tideqbodiesarelost
+          runbook: docs/operations/alerts.md#tideqbodiesarelost
       - alert: TideqLogIsDamaged
         expr: tideq_log_damaged_segments > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has damage that it has not repaired"
-          runbook: docs/operations.md#tideqlogisdamaged
+          runbook: docs/operations/alerts.md#tideqlogisdamaged
       - alert: TideqQueueMetricsAreMissing
         expr: max(up{job="tideq"}) == 1 unless max(up{job="tideq-queues"}) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "No node gives its per-queue metrics, so no alert about a queue can fire"
-          runbook: docs/operations.md#tideqqueuemetricsaremissing
+          runbook: docs/operations/alerts.md#tideqqueuemetricsaremissing
       # One alert for each queue, so that it can be routed by tenant, and silenced without hiding the others.
       - alert: TideqLeasesLapse
         expr: sum by (tenant, queue) (increase(tideq_queue_lapsed_leases_total[15m])) > 100
@@ -152,32 +152,32 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Workers of {{ $labels.tenant }}/{{ $labels.queue }} keep taking messages without deleting them"
-          runbook: docs/operations.md#tideqleaseslapse
+          runbook: docs/operations/alerts.md#tideqleaseslapse
       - alert: TideqReceiptsAreRefused
         expr: sum by (tenant, queue) (increase(tideq_queue_refused_receipts_total[15m])) > 10
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "Workers of {{ $labels.tenant }}/{{ $labels.queue }} finish jobs that were already handed to others"
-          runbook: docs/operations.md#tideqreceiptsarerefused
+          runbook: docs/operations/alerts.md#tideqreceiptsarerefused
       - alert: TideqMessagesNearRetention
         expr: sum by (tenant, queue) (tideq_queue_nearing_retention_messages) > 0
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "Messages in {{ $labels.tenant }}/{{ $labels.queue }} will soon expire unprocessed: {{ $value }} so far"
-          runbook: docs/operations.md#tideqmessagesnearretention
+          runbook: docs/operations/alerts.md#tideqmessagesnearretention
       - alert: TideqDeadLetters
         expr: sum by (tenant, queue) (tideq_queue_dead_letters) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.tenant }}/{{ $labels.queue }} holds {{ $value }} dead letters"
-          runbook: docs/operations.md#tideqdeadletters
+          runbook: docs/operations/alerts.md#tideqdeadletters
       # For the whole cluster, since a queue's series may begin with its first loss, which increase() would miss.
       - alert: TideqMessagesExpired
         expr: sum(increase(tideq_expired_messages_total[15m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "Retention has destroyed messages that no worker had finished"
-          runbook: docs/operations.md#tideqmessagesexpired
+          runbook: docs/operations/alerts.md#tideqmessagesexpired

@@ -5,7 +5,7 @@ All three had about five of 16 shared cores for 80 minutes, at loads of 30 to 11
 
 ## Seeds
 
-Each of the [ten families](../docs/simulation.md) ran from 210,000 and from 710,000 into its million, which makes 20 shapes.
+Each of the [ten families](../docs/internals/simulation.md) ran from 210,000 and from 710,000 into its million, which makes 20 shapes.
 
 | Commit | Seeds | Failed |
 |---|---|--:|

@@ -44,7 +44,7 @@ Queues from before the upgrade was finalized left no records, and their notes ar
 **Cost.** About 8 bytes of memory for each purge, for 35 minutes, and a tick every 10 to 20 s on an otherwise quiet shard. A purge needs its name's former shard for 35 minutes, not 315 s, which matters only if that was down at the re-creation.
 A row of notes that overflows now refuses purges of young queues for 35 minutes too. That takes about 130,000 deletions in that time. None of this was measured.
 
-**Built later: notes of changes that are [never dropped](bug-flood-forgot-a-change.md).** They were pushed out past 65,536, and creations past 32,768. To refuse at that size would stop a cluster that creates its 60,000 queues in half an hour.
+**Built later: notes of changes that are [never dropped](bugs/flood-forgot-a-change.md).** They were pushed out past 65,536, and creations past 32,768. To refuse at that size would stop a cluster that creates its 60,000 queues in half an hour.
 A table that grows under the catalog's budget would do, at the price of a new kind of catalog entry.
 
 ## The wait at a re-creation

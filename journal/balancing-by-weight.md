@@ -114,7 +114,7 @@ Weights by a node's speed. Seen from outside, the median machine of a saturated 
 ## The planner's results
 
 The busiest leader's traffic against the mean, for 60,000 Zipf queues. These are the planner's results without cells, on computed weights, over 12 random
-assignments of queues (`WeightedPlannerTest -Dseeds=12`), with the queues that `status` names [widened](../docs/wide-queues.md) once as it advises.
+assignments of queues (`WeightedPlannerTest -Dseeds=12`), with the queues that `status` names [widened](../docs/apps/wide-queues.md) once as it advises.
 
 | Nodes | Shards | By count alone | Balanced | Replicas moved | Replica sets, before and after |
 |---|---|---|---|---|---|

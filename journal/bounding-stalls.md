@@ -1,6 +1,6 @@
 # A bound on stalls in the simulator
 
-**Today.** Three seeds in eight end by striking one node of a sound cluster, and every call through the others must end within [a bound for that fault](../docs/simulation.md#bounds-on-stalls).
+**Today.** Three seeds in eight end by striking one node of a sound cluster, and every call through the others must end within [a bound for that fault](../docs/internals/simulation.md#bounds-on-stalls).
 
 ## Why 100,000 clean seeds missed the stalls
 

@@ -55,7 +55,7 @@ Five other runs listed all eight, and the last of them also checked where the qu
 ## Fixed
 
 **A delete was acknowledged, and its message was delivered again.** A full survivor had a worker's lease on a dead letter, and lacked its arrival. The recovery finished that record and kept its claim,
-so the delete looked like the repeat of one that had won. The source then sent the message again: 10 of 10. Such a receipt was then refused, and [now leads to the message](bug-lost-arrival-lost-its-lease.md).
+so the delete looked like the repeat of one that had won. The source then sent the message again: 10 of 10. Such a receipt was then refused, and [now leads to the message](bugs/lost-arrival-lost-its-lease.md).
 
 **A message was in two queues.** It had moved from A to B to C, and B's survivor lacked its arrival. B asked C only whether the message had ended. The full node was a replica of C too, so that move
 had not settled, and A sent a second copy: 11 in one run. The tests had never let two shards lag at once.
@@ -82,4 +82,4 @@ It now answers once that entry has committed. `GoneNodesTest.anAcceptanceThatWas
 - A survivor whose state store lags while its stream is current, or one full survivor beside a cut-off one. Only simulated tests starve the state store alone.
 - Power cuts, TLS, separate machines, deep backlogs, and a loss amid a replica's move.
 - Wide orphans, forgotten nodes, and backups.
-- From reading: if B is purged or deleted while A waits, the records that prevent a second copy may be retired. The same suspicion for a source that stays down [proved right, and is fixed](bug-moved-message-came-twice.md#the-first-guess-was-a-bug-too).
+- From reading: if B is purged or deleted while A waits, the records that prevent a second copy may be retired. The same suspicion for a source that stays down [proved right, and is fixed](bugs/moved-message-came-twice.md#the-first-guess-was-a-bug-too).

@@ -4,39 +4,39 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
-- [A deletion that got 503 took sends of 45 s later](bug-cut-off-deletion.md)
-- [A source whose shard is down held up a move task that returns messages to several](bug-dead-source-holds-up-a-task.md)
-- [A device with no room stalls its node](bug-device-with-no-room.md)
-- [A node that only offered its bodies stayed unready](bug-drained-node-stayed-unready.md)
-- [The example worker waited on a hung node for longer than its lease](bug-example-worker-outwaited-lease.md)
-- [A bad sector stopped every start, and a failed sync was forgotten](bug-failed-reads-and-syncs.md)
-- [A late change of visibility won once four more had followed its retry](bug-fifth-change-forgets.md)
-- [Forks that all created one queue under one ID waited in line to write a note](bug-forks-queued-for-one-note.md)
-- [Comparing founders shut out nodes of the same cluster](bug-founders-compared-too-strictly.md)
-- [What the harness and the simulator left out](bug-harness-blind-spots.md)
-- [With no invocation ID, a change that the network held undid a newer one](bug-held-change-with-no-id.md)
-- [A deletion that was given up ran 40 s later](bug-late-catalog-write.md)
-- [Markers of deleted queues stay for ever](bug-markers-stay.md)
-- [Starting a move task needed the catalog's majority](bug-move-task-needed-the-catalog.md)
-- [A node that had woken refused new heartbeats as late](bug-new-change-refused-after-pause.md)
-- [A new leader of the catalog let a full tenant send again](bug-new-leader-cleared-a-full-mark.md)
-- [Pages could take every open file](bug-pages-took-the-open-files.md)
-- [After one step of all clocks, every restart of a node failed calls on the others](bug-restarts-after-a-clock-step.md)
-- [A late receive claimed for nobody after a failover](bug-retries-forgotten-at-a-failover.md)
-- [With no ID, a slow client's change gets 503 after a faster client made the same one](bug-slow-clock-change-refused.md)
-- [Five failures of earlier builds that were never explained](bug-stalls-of-earlier-builds.md)
-- [Stalls on starved machines, and when a zone returns](bug-starved-machines.md)
-- [The cluster's tidying after a widening stopped a queue with one shard down](bug-tidying-stopped-a-wide-queue.md)
-- [Calls that reach no shard were not slowed](bug-unrouted-calls-took-no-turns.md)
-- [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
-- [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
-- [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
+- [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
+- [A source whose shard is down held up a move task that returns messages to several](bugs/dead-source-holds-up-a-task.md)
+- [A device with no room stalls its node](bugs/device-with-no-room.md)
+- [A node that only offered its bodies stayed unready](bugs/drained-node-stayed-unready.md)
+- [The example worker waited on a hung node for longer than its lease](bugs/example-worker-outwaited-lease.md)
+- [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
+- [A late change of visibility won once four more had followed its retry](bugs/fifth-change-forgets.md)
+- [Forks that all created one queue under one ID waited in line to write a note](bugs/forks-queued-for-one-note.md)
+- [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
+- [What the harness and the simulator left out](bugs/harness-blind-spots.md)
+- [With no invocation ID, a change that the network held undid a newer one](bugs/held-change-with-no-id.md)
+- [A deletion that was given up ran 40 s later](bugs/late-catalog-write.md)
+- [Markers of deleted queues stay for ever](bugs/markers-stay.md)
+- [Starting a move task needed the catalog's majority](bugs/move-task-needed-the-catalog.md)
+- [A node that had woken refused new heartbeats as late](bugs/new-change-refused-after-pause.md)
+- [A new leader of the catalog let a full tenant send again](bugs/new-leader-cleared-a-full-mark.md)
+- [Pages could take every open file](bugs/pages-took-the-open-files.md)
+- [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
+- [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
+- [With no ID, a slow client's change gets 503 after a faster client made the same one](bugs/slow-clock-change-refused.md)
+- [Five failures of earlier builds that were never explained](bugs/stalls-of-earlier-builds.md)
+- [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
+- [The cluster's tidying after a widening stopped a queue with one shard down](bugs/tidying-stopped-a-wide-queue.md)
+- [Calls that reach no shard were not slowed](bugs/unrouted-calls-took-no-turns.md)
+- [A queue that was widened unasked needs all its shards](bugs/widened-queue-needs-all-shards.md)
+- [After `env`, boto3 could not connect to a balancer with its own certificate](bugs/env-replaced-the-roots.md)
+- [Shards that an earlier release had closed for missing volumes stayed closed](bugs/volumes-of-an-old-release.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
 - [With a visibility timeout of 0 and no added key, a payload that was altered on disk can become a dead letter](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 - When all nodes slow down a quarter of a second apart, the first can pass its leads on for nothing. `SlowNodeTest.overloadOfAllNodesMovesNoLeadAsItBeginsOrEnds` passes with its own seed, and fails with 5 of the first 100. In four of those a throttled peer measured its loops as at most 3 ms late.
 - While 60,000 queues were being set up on 27 nodes, one node stalled, and one call then got an immediate 503 from every node for 55 s. Not traced.
-- Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/cluster.md#old-calls); not traced.
+- Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/operations/cluster.md#old-calls); not traced.
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
 - `QuietGroups` [excuses a leader whose stream is behind for any length of time](tests-changed-after-failing.md#a-second-reading-of-the-checks-of-moves-fairness-and-load), where the manual says "just after a failover".
 
@@ -44,235 +44,235 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 Each has two histories that no node can tell apart, and [the manual](../docs/guarantees.md#where-the-promises-end) has its remedy.
 
-- [Replicas that were named as gone served their old state](bug-gone-replicas-served.md)
-- [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
-- [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
-- [A machine that is restored with its memory can lose sends](bug-restored-with-memory.md)
-- [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bug-named-receive-has-no-order.md)
-- [A receive was empty while a message waited](bug-empty-while-a-message-waited.md)
-- [Three retries that no node can recognise](bug-retries-that-no-header-tells.md)
-- [The SDKs for PHP and Kotlin stored a send twice when a node died](bug-silent-resends.md)
+- [Replicas that were named as gone served their old state](bugs/gone-replicas-served.md)
+- [The AWS CLI retried a purge just as its lock-out ended](bugs/lock-out-ended-as-the-cli-retried.md)
+- [Sequence numbers can fall after a cold restore](bugs/numbers-after-a-restore.md)
+- [A machine that is restored with its memory can lose sends](bugs/restored-with-memory.md)
+- [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bugs/named-receive-has-no-order.md)
+- [A receive was empty while a message waited](bugs/empty-while-a-message-waited.md)
+- [Three retries that no node can recognise](bugs/retries-that-no-header-tells.md)
+- [The SDKs for PHP and Kotlin stored a send twice when a node died](bugs/silent-resends.md)
 
 ## Fixed
 
-- [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
-- [A lost move from before the upgrade brought back a recent purge, or gave a FIFO group two workers](bug-former-moves-were-lost.md#a-recent-purge-returned)
+- [A quiet node took a wide queue's part for down after it was back](bugs/part-stayed-down.md)
+- [A lost move from before the upgrade brought back a recent purge, or gave a FIFO group two workers](bugs/former-moves-were-lost.md#a-recent-purge-returned)
 - [After `accept-loss`, a message that had moved three times was in two queues](chains-of-moves.md)
-- [After `accept-loss`, a message that had moved twice was in two queues](bug-lost-arrival-lost-its-lease.md#a-message-that-had-moved-twice)
-- [Two lost moves through a deleted queue, or a loss on both sides of a move, cost a lease or the message](bug-lost-arrival-lost-its-lease.md#a-deleted-queue-and-a-loss-on-both-sides)
-- [A source with a new leader refused counts for moves that it had never sent](bug-deleted-letter-shown-by-source.md)
+- [After `accept-loss`, a message that had moved twice was in two queues](bugs/lost-arrival-lost-its-lease.md#a-message-that-had-moved-twice)
+- [Two lost moves through a deleted queue, or a loss on both sides of a move, cost a lease or the message](bugs/lost-arrival-lost-its-lease.md#a-deleted-queue-and-a-loss-on-both-sides)
+- [A source with a new leader refused counts for moves that it had never sent](bugs/deleted-letter-shown-by-source.md)
 - [With a visibility timeout of 0, a node that lacked a key made dead letters](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A cluster that had gained a second node still acknowledged on one disk](one-voter.md#a-cluster-that-grows-from-one-node)
-- [A suspended tenant's unmarked repeat was refused though it took effect](bug-suspended-tenants-repeat.md)
-- [After a flood of changes, a retry undid a newer one](bug-flood-forgot-a-change.md)
+- [A suspended tenant's unmarked repeat was refused though it took effect](bugs/suspended-tenants-repeat.md)
+- [After a flood of changes, a retry undid a newer one](bugs/flood-forgot-a-change.md)
 - [After a full survivor's recovery, a moved message came again after its delete, or was in two queues](breaking-the-recovery.md#fixed)
-- [A copy of a cluster talked to the original](bug-copy-reaches-original.md)
-- [A dead letter that a loss had moved again lost its lease](bug-lost-arrival-lost-its-lease.md)
-- [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
-- [The second `join --replaces` after a loss got 503](bug-second-replacement-refused.md)
-- [After `accept-loss`, one undone dead letter brought back a whole purge](bug-undone-move-revived-a-purge.md)
-- [After `accept-loss`, a deleted queue's bodies came back and took room](bug-deleted-bodies-returned.md)
-- [After `accept-loss`, each page with a lost body closed the queue for another 20 s](bug-salvage-waited-for-each-page.md)
-- [After `accept-loss` on disks under their reserve, no queue ever opened](bug-salvage-under-the-reserve.md)
-- [A second loss took messages that its survivor held](bug-second-loss-undid-the-copy.md)
-- [A queue that existed was said not to](bug-absent-after-recreation.md)
-- [A padded URL hid the queue from the audit log](bug-audit-line-hid-queue.md)
-- [A small call wrote a large audit line](bug-audit-log-has-no-budget.md)
-- [A backup that went on at another node could lack queues](bug-backup-switched-nodes.md)
-- [A batch took its own stamp for an earlier attempt's](bug-batch-meets-own-stamp.md)
-- [A batch of dead letters never fitted its target's log](bug-batch-never-fitted.md)
-- [After `accept-loss`, old messages that had been moved were in neither queue](bug-moved-and-lost.md)
-- [A full replica dropped the bodies of moved messages, which `accept-loss` then needed](bug-full-replica-dropped-moved-bodies.md)
-- [A source showed a dead letter that its target had deleted](bug-deleted-letter-shown-by-source.md)
-- [`bench --dead-letter` ended on a 503](bug-bench-ended-on-a-release.md)
-- [A one-way cut of only the bulk link failed all calls between two ready nodes](bug-bulk-link-cut.md)
-- [Bursts of small changes ran nodes out of heap](bug-bursts-of-queue-changes.md)
-- [A flood of changes let a retried purge empty the name's next queue](bug-busy-tenant-forgot-a-deletion.md)
-- [`can-stop` allowed a stop after which every send was refused](bug-can-stop-beside-a-full-disk.md)
-- [`can-stop` said yes though the replicas that would remain could not reach each other](bug-can-stop-beside-cut-followers.md)
-- [A cancelled wide move task went on](bug-cancel-overtook-start.md)
-- [`accept-loss catalog` took a copy that was older than the joins](bug-catalog-older-than-joins.md)
-- [Sends stayed refused after a limit was lowered, or a device enlarged](bug-changed-room-went-unused.md)
-- [Thousands of pending changes on dead shards kept the catalog's leader from all others](bug-chores-starved.md)
-- [Two commands failed for want of a count, and the example worker could call AWS](bug-cli-needed-counts.md)
-- [A Kotlin clone's change of a queue got 200 and did nothing](bug-clones-change-did-nothing.md)
-- [A second press of Purge in the console took newer messages](bug-console-purged-twice.md)
-- [The console repeated an old purge as a new one](bug-console-repeated-old-changes.md)
-- [A node away from the catalog kept old routes, and beside a busy one old keys](bug-copy-not-borrowed.md)
-- [A node cut from a shard's three replicas refused its calls](bug-cut-from-all-replicas.md)
-- [A cut-off node with no replica stayed ready](bug-cut-off-node-stayed-ready.md)
-- [A listed dead letter was called gone](bug-dead-letter-before-its-queue.md)
-- [A dead letter was listed under another ID while its good copy was away](bug-dead-letter-listed-under-another-id.md)
-- [Dead letters went to a subject that no queue had](bug-dead-letters-to-nowhere.md)
-- [Changes on a dead shard held up their tenant's other changes](bug-dead-shard-held-turns.md)
-- [Dead letters for a dead shard held up others](bug-dead-shard-held-up-moves.md)
-- [Calls for a dead shard got a healthy queue's calls refused](bug-dead-shard-refused-healthy-calls.md)
-- [One dead shard stopped the `stored-mb` meter for all tenants](bug-dead-shard-stopped-the-meter.md)
-- [`AddPermission` answered 500 after a deeply nested policy](bug-deep-policy.md)
-- [Delayed messages expired with no warning](bug-delayed-messages-not-nearing.md)
-- [`tideq dev` exited once its first tenant's key was revoked](bug-dev-needed-its-first-tenant.md)
-- [The SDK for .NET repeats a call as attempt 1](bug-dotnet-unnumbered-repeats.md)
-- [A long poll that its leader had dropped was not sent again](bug-dropped-poll-not-sent-again.md)
-- [Checks that were eased after failing](bug-eased-checks.md)
-- [Accepting the catalog's loss reopened an empty one](bug-empty-catalog-reopened.md)
-- [The last good copy of a body was deleted on the word of an empty replica, or with no word at all](bug-empty-replica-vouched-for-bodies.md)
-- [A nearly full disk and one crash closed a stream](bug-exhausted-replica-left-out.md)
-- [A leader whose stream lagged delivered an expired message](bug-expired-message-delivered.md)
-- [An expiry under a new leader was not counted](bug-expiry-uncounted.md)
-- [A FIFO receive claimed messages for nobody](bug-fifo-claimed-for-nobody.md)
-- [A FIFO move task completed with nothing moved](bug-fifo-redrive-completed-early.md)
-- [A FIFO redrive moved messages past their group's first](bug-fifo-redrive-overtook.md)
-- [On a FIFO queue, an unmarked repeat of a release got a final 400](bug-fifo-repeat-of-a-release.md)
-- [A power cut in an empty node's first start left a half-made database in `damaged/`](bug-first-start-set-pages-aside.md)
-- [The survivor of an earlier acceptance overwrote that of a later one](bug-first-survivor-outranked-the-second.md)
-- [The copy of the catalog's first survivor looked newer than the second one's catalog](bug-first-survivors-copy-looked-newer.md)
-- [A disk that came back was trusted by a follower that had helped to replace it](bug-follower-missed-the-empty-run.md)
-- [One start on another cluster's data closed every shard](bug-foreign-data-directory.md)
-- [A forked worker's heartbeat was refused for a dead worker's call](bug-fork-met-a-dead-workers-stamp.md)
-- [A founder took a joined node's old data for its own, and `join` admitted a node that it could not create](bug-founder-adopted-joined-data.md)
-- [A full target was sent a whole batch of moves every second](bug-full-target-sent-every-batch.md)
-- [Grants outlived a suspension, and passed to an account's next tenant](bug-grants-outlived-tenants.md)
-- [In a cluster that grew from one node, a shard with one replica raised no alert](bug-grown-cluster-missed-no-replicas.md)
-- [A purge that was cut off was never finished, or was finished late](bug-half-done-purge.md)
-- [A restoration that lost its donor left a mixture of two catalogs](bug-half-restored-catalog.md)
-- [A client with no key shut out every tenant's sends](bug-half-sent-bodies.md)
-- [The shipped HAProxy file never recovered from a burst of connections](bug-haproxy-collapsed.md)
-- [A request that was held for over five minutes was taken for a new call](bug-held-past-its-key.md)
-- [A held refusal kept a copy of its request](bug-held-refusal-kept-its-request.md)
-- [A hold stopped a queue and its workers for as long as a link was cut](bug-hold-outlasted-a-cut.md)
-- [A leader's last entry was lost though a follower had told it of that](bug-holder-died-before-it-could-win.md)
-- [Honest large uploads cut each other off](bug-honest-uploads-cut-off.md)
-- [`inspect` and a start disagreed on damage](bug-inspect-and-start-disagree.md)
-- [`join` was refused after a founder had moved](bug-join-after-a-move.md)
-- [`join` put back an old cluster file, and so destroyed the only admin key](bug-join-lost-admin-key.md)
-- [A survivor that was the newcomer of a move stayed the only voter](bug-joining-survivor.md)
-- [Lapsed leases stayed charged](bug-lapsed-leases-stayed-charged.md)
-- [A late send or purge reached the name's next queue](bug-late-call-reached-next-queue.md)
-- [A refused or repeated start of a move task moved messages](bug-late-move-task.md)
-- [A late order to accept a loss overwrote a sound majority](bug-late-order-to-accept-a-loss.md)
-- [A purge's late first attempt emptied the name's next queue](bug-late-purge-beside-a-deletion.md)
-- [A receive's late first attempt claimed from the name's next queue](bug-late-receive-beside-a-deletion.md)
-- [A removal that got 503 took later sends](bug-late-removal-took-sends.md)
-- [A held start of a move task began a second task on the name's next queue](bug-late-task-reached-next-queue.md)
-- [A late heartbeat undid the worker's next extension](bug-late-visibility-change.md)
-- [A late word on an earlier move let a node delete the last good copy of a body](bug-late-word-spared-bodies.md)
-- [Leases ran out while a shard's disks were stalled](bug-leases-ran-out-in-a-stall.md)
-- [A survivor that was being drained stayed the only voter for ten minutes](bug-leaving-survivor.md)
-- [The smallest node refused a legal message for ever](bug-legal-message-never-fitted.md)
-- [One listing had an ID twice](bug-listed-twice-in-a-cycle.md)
-- [A message that went round a cycle during its own move was listed twice](bug-listed-twice-while-moving.md)
-- [A command's log lines broke its JSON](bug-log-lines-in-output.md)
-- [A restarted leader set log time back](bug-log-time-lost-at-a-restart.md)
-- [A node exited with "log time would fall"](bug-loop-clock-fell.md)
-- [`accept-loss` could go on from a replica that had been replaced](bug-loss-accepted-by-replaced-node.md)
-- [`accept-loss` could keep another replica than it had shown](bug-loss-accepted-unlike-its-preview.md)
-- [`accept-loss` kept an empty replica while the whole one was starting](bug-loss-accepted-while-survivor-started.md)
-- [`delete-lost` trusted what a silent replica had once said](bug-lost-on-an-old-word.md)
-- [A leader that had not heard of an accepted loss lost messages](bug-leader-had-not-heard-of-the-loss.md)
-- [A malformed receipt for an absent queue got 404, not 400](bug-malformed-receipt-for-absent-queue.md)
-- [Delays or leases that ended together stalled other tenants](bug-mass-deadlines-stalled-a-loop.md)
-- [A node took more memory than `memoryMb`](bug-memory-off-the-heap.md)
-- [A move between two dead nodes never ended](bug-move-between-dead-nodes.md)
-- [After a step of the clocks, a retried start began a second move task](bug-move-task-after-a-clock-step.md)
-- [A move task moved expired messages](bug-move-task-moved-expired.md)
-- [A held-up move task spent its count on newer messages](bug-move-task-took-newer-messages.md)
-- [Move tasks ran nodes out of heap](bug-move-tasks-stopped-nodes.md)
-- [One group kept another from catching up, and after an accepted loss a message came twice](bug-moved-message-came-twice.md)
-- [An accepted loss took messages that had moved before the upgrade was finalized](bug-former-moves-were-lost.md)
-- [After a move, discovery and new certificates named a node's old host](bug-moved-node-kept-old-host.md)
-- [Moves filled the disks that they went to, and then never ended](bug-moves-filled-their-targets.md)
-- [A dead letter that arrived after its source was created again failed every move task](bug-nameless-dead-letter.md)
-- [Just after an outage, a new change of visibility was refused as late](bug-new-change-refused-after-outage.md)
-- [A new purge with an ID and no number was refused](bug-new-purge-with-no-number-refused.md)
-- [No queue could be created on slow links, and no wide one beside eight dead shards](bug-no-shard-for-a-new-queue.md)
-- [An unreadable old segment stopped every start once the size of segments had changed](bug-old-bad-sector-stopped-starts.md)
-- [A damaged node deleted the last good copy of a body](bug-old-log-deleted-for-room.md)
-- [Late calls for an ended wide move task spoiled a newer one's count, or ran it again](bug-old-task-reached-other-parts.md)
-- [A shard with one replica raised no alert](bug-one-replica-no-alert.md)
-- [The catalog's survivor obeyed an order that had waited through its sleep](bug-order-waited-through-a-sleep.md)
-- [A late first attempt brought back a deleted queue, or a withdrawn grant](bug-overtaken-catalog-change.md)
-- [A first attempt was stored after its own retry](bug-overtaken-first-attempt.md)
-- [After a short freeze, messages waited 20 s beside a waiting worker](bug-parted-link-stranded-polls.md)
-- [`tideq peek` called a queue of 5,000 messages empty](bug-peek-said-empty.md)
-- [A long poll got 503 after 32 changes of its queue](bug-poll-outlived-changes.md)
-- [A move task never ended while polls kept trying an unreadable message](bug-polls-kept-a-task-running.md)
-- [A purge took sends that followed its answer](bug-purge-after-its-answer.md)
-- [A jump of the wall clock let a late purge reach the name's next queue](bug-purge-lock-out-by-wall-clocks.md)
-- [A purged message appeared later in its move's target](bug-purged-message-appeared-in-target.md)
-- [`queue set --dead-letter` silently reset `maxReceiveCount`](bug-queue-set-reset-deliveries.md)
-- [Two racing move tasks on a wide queue both started](bug-racing-move-tasks.md)
-- [A node back from a long cut was ready while it refused every call](bug-ready-while-refusing.md)
-- [A redrive said that its source did not exist](bug-redrive-to-recreated-source.md)
-- [A refusal can follow an unmarked attempt that took effect](bug-refusal-after-unmarked-attempt.md)
-- [A shorter retention that the catalog had no room for stopped its queue for 2.5 s](bug-refused-change-left-its-hold.md)
-- [A refused purge of a wide queue took newer messages](bug-refused-wide-purge-took-messages.md)
-- [CreateQueue took another region in an ARN for other settings](bug-region-made-settings-differ.md)
-- [A relayed poll claimed for a dead gateway](bug-relayed-poll-claimed-for-nobody.md)
-- [A node that had missed very many deletions stopped at each start](bug-reload-outgrew-a-record.md)
-- [A partner's retried purge emptied the queue of a tenant that was removed and created again](bug-removed-tenants-queue-left-no-note.md)
-- [Eight repeated calls with no ID let a retried deletion take a new queue](bug-repeats-filled-a-row.md)
-- [A dead host's replacement, with an equal and empty disk, never got a large shard](bug-replacement-got-no-large-shard.md)
-- [`join --replaces` on a cluster of one node never ended](bug-replacing-the-only-node.md)
-- [A replayed FIFO receive left out a message](bug-replay-cut-short.md)
-- [A replayed receive hid a message for over 12 hours](bug-replay-past-twelve-hours.md)
-- [After a change of scope, a resend got another message's ID](bug-resend-got-another-groups-id.md)
-- [The resend of a stored message was refused](bug-resend-refused.md)
-- [After a restart, new purges of an often reused name are refused](bug-restart-refuses-purges.md)
-- [A restart of a quiet shard added up to a minute to its leases](bug-restart-lengthened-leases.md)
-- [A restore revived revoked keys, and missed a page that was cut out](bug-restore-revived-keys.md)
-- [Records were retired late](bug-retired-late.md)
-- [The retry of a cancellation that took effect got 404](bug-retried-cancellation-refused.md)
-- [A retried start of a move task began a second task](bug-retried-start-began-a-second-task.md)
-- [A replaced node deleted the last good copy of a body on its return](bug-returning-node-deleted-last-copy.md)
-- [Sends under one invocation ID froze every replica](bug-reused-invocation-id.md)
-- [Going back to 0.1.0 by the manual's install ran a mixture of both builds](bug-rollback-mixed-jars.md)
-- [A power cut after a rotation brought back the expired admin key](bug-rotation-not-durable.md)
-- [Every first attempt of the current SDK for Ruby was taken for a retry](bug-ruby-first-attempts.md)
-- [After `accept-loss`, moves hung or were made twice, and delays were forgotten](bug-salvage-forgot-what-was-under-way.md)
-- [`accept-loss` never ended for a deep queue, or one with an unreadable dead letter](bug-salvage-never-ended.md)
-- [After a loss, a wide move task started again on the salvaged part](bug-salvaged-part-restarted-its-task.md)
-- [Just after a salvage, a dead-letter queue had no sources](bug-salvaged-queue-had-no-sources.md)
-- [After a loss, a wide move task was listed as COMPLETED with messages left](bug-salvaged-wide-task-completed.md)
-- [A loss that was accepted twice brought back a message that had moved](bug-second-acceptance-revived-messages.md)
-- [`tideq send` exited with 0, having mangled an attribute or sent nothing](bug-send-command-mangled.md)
-- [A short poll seemed up to 20 s younger than it was](bug-short-poll-seemed-young.md)
-- [A suspended node woke to a restarted peer, and ran its old calls](bug-sleeper-met-a-restarted-node.md)
-- [With commits of over 3 s, receives claimed messages and got 503](bug-slow-commits-failed-receives.md)
-- [A deleter's slow clock let a repeated purge empty the next queue](bug-slow-deleter-unguarded-purge.md)
-- [One tenant's slow uploads got a neighbour's sends refused](bug-slow-uploads-refused-prompt-ones.md)
-- [A snapshot on a slow disk outgrew the heap](bug-snapshot-outgrew-the-heap.md)
-- [`accept-loss` overwrote a complete replica with a stale one](bug-stale-survivor-chosen.md)
-- [A stalled shard failed large receives on its leader's other shards](bug-stalled-shard-holds-large-replies.md)
-- [A new heartbeat was taken for a late attempt at another](bug-stamps-collided.md)
-- [A start deleted its own copy of RocksDB's library](bug-start-deleted-its-library.md)
-- [One turn's state writes outgrew a simulated link](bug-state-entry-outgrew-its-link.md)
-- [`status` said that every queue was served while a shard committed nothing](bug-status-called-a-stuck-shard-served.md)
-- [`status` gave wrong advice on lost bodies, and after an accepted loss](bug-status-gave-wrong-advice.md)
-- [`can-stop` and `status` called a replica up to date that was not](bug-status-missed-stalls-and-cuts.md)
-- [A stuck dead letter blocked its queue for a tenant past its memory share](bug-stuck-moves-blocked-receives.md)
-- [After `accept-loss catalog`, one tenant's queue could show another's messages](bug-tail-took-subjects.md)
-- [A move task counted messages that a purge had taken](bug-task-counted-purged-messages.md)
-- [A move task waited for a dead letter, or slept on an empty queue](bug-task-waited-for-a-dead-letter.md)
-- [`accept-loss catalog` preferred a survivor's uncommitted writes to newer copies](bug-uncommitted-tail-outranked-the-copies.md)
-- [An unnumbered repeat of a purge emptied the name's next queue](bug-unnumbered-purge-hit-next-queue.md)
-- [A directory that could not be read was taken for missing](bug-unreadable-directory-taken-for-missing.md)
-- [Shards stayed closed after their volumes came back](bug-volumes-brought-back.md)
-- [A rolled-back replica voted before its witness was heard](bug-vote-before-the-witness.md)
-- [A wide move task began with a burst](bug-wide-move-task-burst.md)
-- [A wide move task ran on its first part only, and showed COMPLETED](bug-wide-move-task-half-started.md)
-- [On a wide queue a long poll outlived its retry](bug-wide-poll-outlived-its-retry.md)
-- [Long polls on wide queues got a neighbour's calls refused](bug-wide-polls-shut-out-neighbours.md)
-- [With one part's shard down, three SDKs received nothing from a wide queue](bug-wide-receive-needed-every-part.md)
-- [A wide move task did not end while its first part's leader was cut off from another part](bug-wide-task-never-ended.md)
-- [After widenings, idle small nodes refused a large send](bug-widened-refuses-large-send.md)
-- [Replicas that shared a zone were never moved apart](bug-zones-never-parted.md)
+- [A copy of a cluster talked to the original](bugs/copy-reaches-original.md)
+- [A dead letter that a loss had moved again lost its lease](bugs/lost-arrival-lost-its-lease.md)
+- [Queues that an earlier release had salvaged stayed broken after the upgrade](bugs/queues-of-an-old-salvage.md)
+- [The second `join --replaces` after a loss got 503](bugs/second-replacement-refused.md)
+- [After `accept-loss`, one undone dead letter brought back a whole purge](bugs/undone-move-revived-a-purge.md)
+- [After `accept-loss`, a deleted queue's bodies came back and took room](bugs/deleted-bodies-returned.md)
+- [After `accept-loss`, each page with a lost body closed the queue for another 20 s](bugs/salvage-waited-for-each-page.md)
+- [After `accept-loss` on disks under their reserve, no queue ever opened](bugs/salvage-under-the-reserve.md)
+- [A second loss took messages that its survivor held](bugs/second-loss-undid-the-copy.md)
+- [A queue that existed was said not to](bugs/absent-after-recreation.md)
+- [A padded URL hid the queue from the audit log](bugs/audit-line-hid-queue.md)
+- [A small call wrote a large audit line](bugs/audit-log-has-no-budget.md)
+- [A backup that went on at another node could lack queues](bugs/backup-switched-nodes.md)
+- [A batch took its own stamp for an earlier attempt's](bugs/batch-meets-own-stamp.md)
+- [A batch of dead letters never fitted its target's log](bugs/batch-never-fitted.md)
+- [After `accept-loss`, old messages that had been moved were in neither queue](bugs/moved-and-lost.md)
+- [A full replica dropped the bodies of moved messages, which `accept-loss` then needed](bugs/full-replica-dropped-moved-bodies.md)
+- [A source showed a dead letter that its target had deleted](bugs/deleted-letter-shown-by-source.md)
+- [`bench --dead-letter` ended on a 503](bugs/bench-ended-on-a-release.md)
+- [A one-way cut of only the bulk link failed all calls between two ready nodes](bugs/bulk-link-cut.md)
+- [Bursts of small changes ran nodes out of heap](bugs/bursts-of-queue-changes.md)
+- [A flood of changes let a retried purge empty the name's next queue](bugs/busy-tenant-forgot-a-deletion.md)
+- [`can-stop` allowed a stop after which every send was refused](bugs/can-stop-beside-a-full-disk.md)
+- [`can-stop` said yes though the replicas that would remain could not reach each other](bugs/can-stop-beside-cut-followers.md)
+- [A cancelled wide move task went on](bugs/cancel-overtook-start.md)
+- [`accept-loss catalog` took a copy that was older than the joins](bugs/catalog-older-than-joins.md)
+- [Sends stayed refused after a limit was lowered, or a device enlarged](bugs/changed-room-went-unused.md)
+- [Thousands of pending changes on dead shards kept the catalog's leader from all others](bugs/chores-starved.md)
+- [Two commands failed for want of a count, and the example worker could call AWS](bugs/cli-needed-counts.md)
+- [A Kotlin clone's change of a queue got 200 and did nothing](bugs/clones-change-did-nothing.md)
+- [A second press of Purge in the console took newer messages](bugs/console-purged-twice.md)
+- [The console repeated an old purge as a new one](bugs/console-repeated-old-changes.md)
+- [A node away from the catalog kept old routes, and beside a busy one old keys](bugs/copy-not-borrowed.md)
+- [A node cut from a shard's three replicas refused its calls](bugs/cut-from-all-replicas.md)
+- [A cut-off node with no replica stayed ready](bugs/cut-off-node-stayed-ready.md)
+- [A listed dead letter was called gone](bugs/dead-letter-before-its-queue.md)
+- [A dead letter was listed under another ID while its good copy was away](bugs/dead-letter-listed-under-another-id.md)
+- [Dead letters went to a subject that no queue had](bugs/dead-letters-to-nowhere.md)
+- [Changes on a dead shard held up their tenant's other changes](bugs/dead-shard-held-turns.md)
+- [Dead letters for a dead shard held up others](bugs/dead-shard-held-up-moves.md)
+- [Calls for a dead shard got a healthy queue's calls refused](bugs/dead-shard-refused-healthy-calls.md)
+- [One dead shard stopped the `stored-mb` meter for all tenants](bugs/dead-shard-stopped-the-meter.md)
+- [`AddPermission` answered 500 after a deeply nested policy](bugs/deep-policy.md)
+- [Delayed messages expired with no warning](bugs/delayed-messages-not-nearing.md)
+- [`tideq dev` exited once its first tenant's key was revoked](bugs/dev-needed-its-first-tenant.md)
+- [The SDK for .NET repeats a call as attempt 1](bugs/dotnet-unnumbered-repeats.md)
+- [A long poll that its leader had dropped was not sent again](bugs/dropped-poll-not-sent-again.md)
+- [Checks that were eased after failing](bugs/eased-checks.md)
+- [Accepting the catalog's loss reopened an empty one](bugs/empty-catalog-reopened.md)
+- [The last good copy of a body was deleted on the word of an empty replica, or with no word at all](bugs/empty-replica-vouched-for-bodies.md)
+- [A nearly full disk and one crash closed a stream](bugs/exhausted-replica-left-out.md)
+- [A leader whose stream lagged delivered an expired message](bugs/expired-message-delivered.md)
+- [An expiry under a new leader was not counted](bugs/expiry-uncounted.md)
+- [A FIFO receive claimed messages for nobody](bugs/fifo-claimed-for-nobody.md)
+- [A FIFO move task completed with nothing moved](bugs/fifo-redrive-completed-early.md)
+- [A FIFO redrive moved messages past their group's first](bugs/fifo-redrive-overtook.md)
+- [On a FIFO queue, an unmarked repeat of a release got a final 400](bugs/fifo-repeat-of-a-release.md)
+- [A power cut in an empty node's first start left a half-made database in `damaged/`](bugs/first-start-set-pages-aside.md)
+- [The survivor of an earlier acceptance overwrote that of a later one](bugs/first-survivor-outranked-the-second.md)
+- [The copy of the catalog's first survivor looked newer than the second one's catalog](bugs/first-survivors-copy-looked-newer.md)
+- [A disk that came back was trusted by a follower that had helped to replace it](bugs/follower-missed-the-empty-run.md)
+- [One start on another cluster's data closed every shard](bugs/foreign-data-directory.md)
+- [A forked worker's heartbeat was refused for a dead worker's call](bugs/fork-met-a-dead-workers-stamp.md)
+- [A founder took a joined node's old data for its own, and `join` admitted a node that it could not create](bugs/founder-adopted-joined-data.md)
+- [A full target was sent a whole batch of moves every second](bugs/full-target-sent-every-batch.md)
+- [Grants outlived a suspension, and passed to an account's next tenant](bugs/grants-outlived-tenants.md)
+- [In a cluster that grew from one node, a shard with one replica raised no alert](bugs/grown-cluster-missed-no-replicas.md)
+- [A purge that was cut off was never finished, or was finished late](bugs/half-done-purge.md)
+- [A restoration that lost its donor left a mixture of two catalogs](bugs/half-restored-catalog.md)
+- [A client with no key shut out every tenant's sends](bugs/half-sent-bodies.md)
+- [The shipped HAProxy file never recovered from a burst of connections](bugs/haproxy-collapsed.md)
+- [A request that was held for over five minutes was taken for a new call](bugs/held-past-its-key.md)
+- [A held refusal kept a copy of its request](bugs/held-refusal-kept-its-request.md)
+- [A hold stopped a queue and its workers for as long as a link was cut](bugs/hold-outlasted-a-cut.md)
+- [A leader's last entry was lost though a follower had told it of that](bugs/holder-died-before-it-could-win.md)
+- [Honest large uploads cut each other off](bugs/honest-uploads-cut-off.md)
+- [`inspect` and a start disagreed on damage](bugs/inspect-and-start-disagree.md)
+- [`join` was refused after a founder had moved](bugs/join-after-a-move.md)
+- [`join` put back an old cluster file, and so destroyed the only admin key](bugs/join-lost-admin-key.md)
+- [A survivor that was the newcomer of a move stayed the only voter](bugs/joining-survivor.md)
+- [Lapsed leases stayed charged](bugs/lapsed-leases-stayed-charged.md)
+- [A late send or purge reached the name's next queue](bugs/late-call-reached-next-queue.md)
+- [A refused or repeated start of a move task moved messages](bugs/late-move-task.md)
+- [A late order to accept a loss overwrote a sound majority](bugs/late-order-to-accept-a-loss.md)
+- [A purge's late first attempt emptied the name's next queue](bugs/late-purge-beside-a-deletion.md)
+- [A receive's late first attempt claimed from the name's next queue](bugs/late-receive-beside-a-deletion.md)
+- [A removal that got 503 took later sends](bugs/late-removal-took-sends.md)
+- [A held start of a move task began a second task on the name's next queue](bugs/late-task-reached-next-queue.md)
+- [A late heartbeat undid the worker's next extension](bugs/late-visibility-change.md)
+- [A late word on an earlier move let a node delete the last good copy of a body](bugs/late-word-spared-bodies.md)
+- [Leases ran out while a shard's disks were stalled](bugs/leases-ran-out-in-a-stall.md)
+- [A survivor that was being drained stayed the only voter for ten minutes](bugs/leaving-survivor.md)
+- [The smallest node refused a legal message for ever](bugs/legal-message-never-fitted.md)
+- [One listing had an ID twice](bugs/listed-twice-in-a-cycle.md)
+- [A message that went round a cycle during its own move was listed twice](bugs/listed-twice-while-moving.md)
+- [A command's log lines broke its JSON](bugs/log-lines-in-output.md)
+- [A restarted leader set log time back](bugs/log-time-lost-at-a-restart.md)
+- [A node exited with "log time would fall"](bugs/loop-clock-fell.md)
+- [`accept-loss` could go on from a replica that had been replaced](bugs/loss-accepted-by-replaced-node.md)
+- [`accept-loss` could keep another replica than it had shown](bugs/loss-accepted-unlike-its-preview.md)
+- [`accept-loss` kept an empty replica while the whole one was starting](bugs/loss-accepted-while-survivor-started.md)
+- [`delete-lost` trusted what a silent replica had once said](bugs/lost-on-an-old-word.md)
+- [A leader that had not heard of an accepted loss lost messages](bugs/leader-had-not-heard-of-the-loss.md)
+- [A malformed receipt for an absent queue got 404, not 400](bugs/malformed-receipt-for-absent-queue.md)
+- [Delays or leases that ended together stalled other tenants](bugs/mass-deadlines-stalled-a-loop.md)
+- [A node took more memory than `memoryMb`](bugs/memory-off-the-heap.md)
+- [A move between two dead nodes never ended](bugs/move-between-dead-nodes.md)
+- [After a step of the clocks, a retried start began a second move task](bugs/move-task-after-a-clock-step.md)
+- [A move task moved expired messages](bugs/move-task-moved-expired.md)
+- [A held-up move task spent its count on newer messages](bugs/move-task-took-newer-messages.md)
+- [Move tasks ran nodes out of heap](bugs/move-tasks-stopped-nodes.md)
+- [One group kept another from catching up, and after an accepted loss a message came twice](bugs/moved-message-came-twice.md)
+- [An accepted loss took messages that had moved before the upgrade was finalized](bugs/former-moves-were-lost.md)
+- [After a move, discovery and new certificates named a node's old host](bugs/moved-node-kept-old-host.md)
+- [Moves filled the disks that they went to, and then never ended](bugs/moves-filled-their-targets.md)
+- [A dead letter that arrived after its source was created again failed every move task](bugs/nameless-dead-letter.md)
+- [Just after an outage, a new change of visibility was refused as late](bugs/new-change-refused-after-outage.md)
+- [A new purge with an ID and no number was refused](bugs/new-purge-with-no-number-refused.md)
+- [No queue could be created on slow links, and no wide one beside eight dead shards](bugs/no-shard-for-a-new-queue.md)
+- [An unreadable old segment stopped every start once the size of segments had changed](bugs/old-bad-sector-stopped-starts.md)
+- [A damaged node deleted the last good copy of a body](bugs/old-log-deleted-for-room.md)
+- [Late calls for an ended wide move task spoiled a newer one's count, or ran it again](bugs/old-task-reached-other-parts.md)
+- [A shard with one replica raised no alert](bugs/one-replica-no-alert.md)
+- [The catalog's survivor obeyed an order that had waited through its sleep](bugs/order-waited-through-a-sleep.md)
+- [A late first attempt brought back a deleted queue, or a withdrawn grant](bugs/overtaken-catalog-change.md)
+- [A first attempt was stored after its own retry](bugs/overtaken-first-attempt.md)
+- [After a short freeze, messages waited 20 s beside a waiting worker](bugs/parted-link-stranded-polls.md)
+- [`tideq peek` called a queue of 5,000 messages empty](bugs/peek-said-empty.md)
+- [A long poll got 503 after 32 changes of its queue](bugs/poll-outlived-changes.md)
+- [A move task never ended while polls kept trying an unreadable message](bugs/polls-kept-a-task-running.md)
+- [A purge took sends that followed its answer](bugs/purge-after-its-answer.md)
+- [A jump of the wall clock let a late purge reach the name's next queue](bugs/purge-lock-out-by-wall-clocks.md)
+- [A purged message appeared later in its move's target](bugs/purged-message-appeared-in-target.md)
+- [`queue set --dead-letter` silently reset `maxReceiveCount`](bugs/queue-set-reset-deliveries.md)
+- [Two racing move tasks on a wide queue both started](bugs/racing-move-tasks.md)
+- [A node back from a long cut was ready while it refused every call](bugs/ready-while-refusing.md)
+- [A redrive said that its source did not exist](bugs/redrive-to-recreated-source.md)
+- [A refusal can follow an unmarked attempt that took effect](bugs/refusal-after-unmarked-attempt.md)
+- [A shorter retention that the catalog had no room for stopped its queue for 2.5 s](bugs/refused-change-left-its-hold.md)
+- [A refused purge of a wide queue took newer messages](bugs/refused-wide-purge-took-messages.md)
+- [CreateQueue took another region in an ARN for other settings](bugs/region-made-settings-differ.md)
+- [A relayed poll claimed for a dead gateway](bugs/relayed-poll-claimed-for-nobody.md)
+- [A node that had missed very many deletions stopped at each start](bugs/reload-outgrew-a-record.md)
+- [A partner's retried purge emptied the queue of a tenant that was removed and created again](bugs/removed-tenants-queue-left-no-note.md)
+- [Eight repeated calls with no ID let a retried deletion take a new queue](bugs/repeats-filled-a-row.md)
+- [A dead host's replacement, with an equal and empty disk, never got a large shard](bugs/replacement-got-no-large-shard.md)
+- [`join --replaces` on a cluster of one node never ended](bugs/replacing-the-only-node.md)
+- [A replayed FIFO receive left out a message](bugs/replay-cut-short.md)
+- [A replayed receive hid a message for over 12 hours](bugs/replay-past-twelve-hours.md)
+- [After a change of scope, a resend got another message's ID](bugs/resend-got-another-groups-id.md)
+- [The resend of a stored message was refused](bugs/resend-refused.md)
+- [After a restart, new purges of an often reused name are refused](bugs/restart-refuses-purges.md)
+- [A restart of a quiet shard added up to a minute to its leases](bugs/restart-lengthened-leases.md)
+- [A restore revived revoked keys, and missed a page that was cut out](bugs/restore-revived-keys.md)
+- [Records were retired late](bugs/retired-late.md)
+- [The retry of a cancellation that took effect got 404](bugs/retried-cancellation-refused.md)
+- [A retried start of a move task began a second task](bugs/retried-start-began-a-second-task.md)
+- [A replaced node deleted the last good copy of a body on its return](bugs/returning-node-deleted-last-copy.md)
+- [Sends under one invocation ID froze every replica](bugs/reused-invocation-id.md)
+- [Going back to 0.1.0 by the manual's install ran a mixture of both builds](bugs/rollback-mixed-jars.md)
+- [A power cut after a rotation brought back the expired admin key](bugs/rotation-not-durable.md)
+- [Every first attempt of the current SDK for Ruby was taken for a retry](bugs/ruby-first-attempts.md)
+- [After `accept-loss`, moves hung or were made twice, and delays were forgotten](bugs/salvage-forgot-what-was-under-way.md)
+- [`accept-loss` never ended for a deep queue, or one with an unreadable dead letter](bugs/salvage-never-ended.md)
+- [After a loss, a wide move task started again on the salvaged part](bugs/salvaged-part-restarted-its-task.md)
+- [Just after a salvage, a dead-letter queue had no sources](bugs/salvaged-queue-had-no-sources.md)
+- [After a loss, a wide move task was listed as COMPLETED with messages left](bugs/salvaged-wide-task-completed.md)
+- [A loss that was accepted twice brought back a message that had moved](bugs/second-acceptance-revived-messages.md)
+- [`tideq send` exited with 0, having mangled an attribute or sent nothing](bugs/send-command-mangled.md)
+- [A short poll seemed up to 20 s younger than it was](bugs/short-poll-seemed-young.md)
+- [A suspended node woke to a restarted peer, and ran its old calls](bugs/sleeper-met-a-restarted-node.md)
+- [With commits of over 3 s, receives claimed messages and got 503](bugs/slow-commits-failed-receives.md)
+- [A deleter's slow clock let a repeated purge empty the next queue](bugs/slow-deleter-unguarded-purge.md)
+- [One tenant's slow uploads got a neighbour's sends refused](bugs/slow-uploads-refused-prompt-ones.md)
+- [A snapshot on a slow disk outgrew the heap](bugs/snapshot-outgrew-the-heap.md)
+- [`accept-loss` overwrote a complete replica with a stale one](bugs/stale-survivor-chosen.md)
+- [A stalled shard failed large receives on its leader's other shards](bugs/stalled-shard-holds-large-replies.md)
+- [A new heartbeat was taken for a late attempt at another](bugs/stamps-collided.md)
+- [A start deleted its own copy of RocksDB's library](bugs/start-deleted-its-library.md)
+- [One turn's state writes outgrew a simulated link](bugs/state-entry-outgrew-its-link.md)
+- [`status` said that every queue was served while a shard committed nothing](bugs/status-called-a-stuck-shard-served.md)
+- [`status` gave wrong advice on lost bodies, and after an accepted loss](bugs/status-gave-wrong-advice.md)
+- [`can-stop` and `status` called a replica up to date that was not](bugs/status-missed-stalls-and-cuts.md)
+- [A stuck dead letter blocked its queue for a tenant past its memory share](bugs/stuck-moves-blocked-receives.md)
+- [After `accept-loss catalog`, one tenant's queue could show another's messages](bugs/tail-took-subjects.md)
+- [A move task counted messages that a purge had taken](bugs/task-counted-purged-messages.md)
+- [A move task waited for a dead letter, or slept on an empty queue](bugs/task-waited-for-a-dead-letter.md)
+- [`accept-loss catalog` preferred a survivor's uncommitted writes to newer copies](bugs/uncommitted-tail-outranked-the-copies.md)
+- [An unnumbered repeat of a purge emptied the name's next queue](bugs/unnumbered-purge-hit-next-queue.md)
+- [A directory that could not be read was taken for missing](bugs/unreadable-directory-taken-for-missing.md)
+- [Shards stayed closed after their volumes came back](bugs/volumes-brought-back.md)
+- [A rolled-back replica voted before its witness was heard](bugs/vote-before-the-witness.md)
+- [A wide move task began with a burst](bugs/wide-move-task-burst.md)
+- [A wide move task ran on its first part only, and showed COMPLETED](bugs/wide-move-task-half-started.md)
+- [On a wide queue a long poll outlived its retry](bugs/wide-poll-outlived-its-retry.md)
+- [Long polls on wide queues got a neighbour's calls refused](bugs/wide-polls-shut-out-neighbours.md)
+- [With one part's shard down, three SDKs received nothing from a wide queue](bugs/wide-receive-needed-every-part.md)
+- [A wide move task did not end while its first part's leader was cut off from another part](bugs/wide-task-never-ended.md)
+- [After widenings, idle small nodes refused a large send](bugs/widened-refuses-large-send.md)
+- [Replicas that shared a zone were never moved apart](bugs/zones-never-parted.md)
 
 ## Not bugs
 
-- [A count had one message more than were live](bug-counted-after-its-target-deleted-it.md)
-- [`CreateQueue` got 503 just after two nodes paused](bug-creation-just-after-a-pause.md)
-- [`join --replaces` cannot reuse the dead node's address in a cluster of three](bug-join-at-a-dead-nodes-address.md)
-- [Long walks in the queue engine, and two leads apart](bug-long-walks.md)
-- [Two statements that the engine did not keep to the letter](bug-past-max-receive-count.md)
-- [Three pages of the manual left a case out](bug-three-pages-said-too-little.md)
-- [Two failures of the fault harness that nobody had judged](bug-unjudged-harness-failures.md)
+- [A count had one message more than were live](bugs/counted-after-its-target-deleted-it.md)
+- [`CreateQueue` got 503 just after two nodes paused](bugs/creation-just-after-a-pause.md)
+- [`join --replaces` cannot reuse the dead node's address in a cluster of three](bugs/join-at-a-dead-nodes-address.md)
+- [Long walks in the queue engine, and two leads apart](bugs/long-walks.md)
+- [Two statements that the engine did not keep to the letter](bugs/past-max-receive-count.md)
+- [Three pages of the manual left a case out](bugs/three-pages-said-too-little.md)
+- [Two failures of the fault harness that nobody had judged](bugs/unjudged-harness-failures.md)

@@ -5,7 +5,7 @@
 
 ## The problem
 
-[Three repairs](bug-lost-arrival-lost-its-lease.md) had each rebuilt one more link of a message's path, backwards from the last inbox row. A sweep of 234 chains still doubled 16.
+[Three repairs](bugs/lost-arrival-lost-its-lease.md) had each rebuilt one more link of a message's path, backwards from the last inbox row. A sweep of 234 chains still doubled 16.
 All three assumed that a stale copy must retrace its path. That needs the whole path, which has no bound. But the copy need only get to *some* later point of it, and for that two copies must be comparable.
 
 ## Options

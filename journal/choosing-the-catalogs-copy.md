@@ -5,7 +5,7 @@
 ## The problem
 
 A survivor commits its whole log, and its tail may have been overruled. Revisions cannot tell: an uncommitted write takes the next one like any other.
-The first fix compared the two page by page, and [missed a tail that had rewritten every key in dispute](bug-uncommitted-tail-outranked-the-copies.md). A test with 40 such writes now shows that: a suspended tenant came back active.
+The first fix compared the two page by page, and [missed a tail that had rewritten every key in dispute](bugs/uncommitted-tail-outranked-the-copies.md). A test with 40 such writes now shows that: a suspended tenant came back active.
 
 ## Which term
 
@@ -39,4 +39,4 @@ The survivor of one acceptance may go on alone, and be given up in a second. Its
 Now a stamp's term has the number of the loss, and a copy from before a later acceptance is never chosen or borrowed.
 
 Revisions must still rise from one history to the next, since shards refuse a lower version. The 48 bits of a subject have no room for the number of the loss.
-So a restoration goes on from the log's own [epoch](bug-numbers-after-a-restore.md), like every other counter, plus 2^32 for each number. That keeps numbers apart, and no longer decides between copies.
+So a restoration goes on from the log's own [epoch](bugs/numbers-after-a-restore.md), like every other counter, plus 2^32 for each number. That keeps numbers apart, and no longer decides between copies.

@@ -1,9 +1,9 @@
 # 0.1.0 on separate machines
 
-**A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance on separate machines](../docs/cluster-performance.md) has today's figures.
+**A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance on separate machines](../docs/performance/separate-machines.md) has today's figures.
 Depth, growth, upgrades, 81 nodes and 1,000 nodes were last measured here.
 
-Each figure is one run, with TLS on both ports. Every run in the tables passed the [generator's checks](../docs/benchmarking.md#what-is-checked), unless it says otherwise.
+Each figure is one run, with TLS on both ports. Every run in the tables passed the [generator's checks](../docs/internals/benchmarking.md#what-is-checked), unless it says otherwise.
 [Another entry](separate-machines.md) names the builds, and the runs that failed.
 
 | Goal | Verdict |
@@ -32,7 +32,7 @@ Virtual machines with 4 AMD EPYC cores, 16 GB and 24 GB of free disk. Their pack
 
 ## Throughput
 
-4 KB JSON bodies over 60,000 Zipf queues of 3,000 tenants, the busiest [widened](../docs/wide-queues.md) (`--width` 2 for every 9 nodes). These are closed loops of 20 to 30 s after at least 100 s of warm-up.
+4 KB JSON bodies over 60,000 Zipf queues of 3,000 tenants, the busiest [widened](../docs/apps/wide-queues.md) (`--width` 2 for every 9 nodes). These are closed loops of 20 to 30 s after at least 100 s of warm-up.
 The smaller clusters ran on an even sample of the 81 machines.
 
 | Messages a second | Window a node | 3 nodes | 9 | 27 | 81 | 81 against 9 |
@@ -108,7 +108,7 @@ no failed attempt and a send p99 of 63 ms. The pace of snapshots bound it, at fo
 | 1 minute, and the next two | 90 to 120% | 87 to 108% |
 | 30 s after six more queues were widened to 2, and the next 90 s | 91 to 107% | 91 to 109% |
 
-These are the catalog's [weights](../docs/cluster.md#balancing), as `nodes list` shows them. `status` named no queue, since none had 1,000 sends a second in a part. No attempt failed. Send p99 was 73 ms, and the longest stall 6.0 s.
+These are the catalog's [weights](../docs/operations/cluster.md#balancing), as `nodes list` shows them. `status` named no queue, since none had 1,000 sends a second in a part. No attempt failed. Send p99 was 73 ms, and the longest stall 6.0 s.
 
 | Change | Result |
 |---|---|

@@ -1,6 +1,6 @@
 # Dividing the heap
 
-**Decision.** `NodeMemory` gives every structure on the heap a share, and a test holds their sum under nine tenths of the heap at every size. [Budgets](../docs/budgets.md#memory) has the table.
+**Decision.** `NodeMemory` gives every structure on the heap a share, and a test holds their sum under nine tenths of the heap at every size. [Budgets](../docs/internals/budgets.md#memory) has the table.
 A node whose memory is lowered keeps its old heap as a ceiling until its data is seen to fit.
 
 ## The problem

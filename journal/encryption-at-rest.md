@@ -1,6 +1,6 @@
 # Encryption at rest
 
-`grep` found message bodies in `data/`, and the usual Terraform module failed on `SqsManagedSseEnabled=true`. [The manual](../docs/encryption.md) has the result.
+`grep` found message bodies in `data/`, and the usual Terraform module failed on `SqsManagedSseEnabled=true`. [The manual](../docs/operations/encryption.md) has the result.
 The demands were no allocation on the data path, at most 3% on the main job, no repeated nonce after any restore, and no message made unreadable by a lost catalog.
 
 ## Where keys live

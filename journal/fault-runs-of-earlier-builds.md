@@ -4,7 +4,7 @@
 
 Each row is one run on AMD EPYC virtual machines. A run holds for its commit only.
 
-In [simulation](../docs/simulation.md), seeds 1 to 100,100 pass on `0ce8757`. All 64 planted bugs are caught on `6dd1801`. There 4 of 107,200 seeds failed:
+In [simulation](../docs/internals/simulation.md), seeds 1 to 100,100 pass on `0ce8757`. All 64 planted bugs are caught on `6dd1801`. There 4 of 107,200 seeds failed:
 [one for a send that was wrongly refused](what-the-simulator-found.md#a-new-leader-that-took-its-followers-for-full), and three through a fault of the simulator.
 
 ## At full size
@@ -30,7 +30,7 @@ A process has at most 90% of its limit on open files in calls, in equal shares f
 Three nodes of `0ce8757`, with TLS and `bufferedWrites: true`, had an 8-core machine each. In 360 s they met two power cuts of all, one of a single node and one of a starting node, a pause of 16 s,
 a full and a one-way cut, and a wiped disk. In a further 65 s a wiped node was killed twice while it installed snapshots. `bin/faults` recorded 327,508 acknowledged sends
 with no violation, and `tideq bench` beside it passed 1,245,936 messages, with a longest stall of 17.7 s. In the first run a checker that shares no code with the harness found none either.
-It saw five messages stored twice under a [doubtful ID](../docs/retries.md#sends).
+It saw five messages stored twice under a [doubtful ID](../docs/apps/retries.md#sends).
 
 Two clusters of `e6dd33b` with TLS shared four 4-core machines, and so their faults. One had three nodes with `bufferedWrites: true`, and the other
 four with `O_DIRECT`. Each was recorded from a machine of its own, for 420 s at `--rate 400`. A power cut ends the process without closing its
@@ -69,4 +69,4 @@ before the point that it had reported as synced, and no send is acknowledged aga
 `random --seed 1`, at the test suite's size, broke `CHANGES_HOLD` once on the product of `757266d1`. The same test had passed in the suite's three runs before.
 Node 1 restarted on damaged pages at 34.4 s. A queue was deleted at about 40.9 s, to be created again. What node 1 sent was cut from 43.2 to 46.25 s.
 Four calls that began through it from 45.4 s on were told at 46.4 s that the queue did not exist, and no recorded re-creation overlaps them.
-The check reported nothing else. [The likely cause](bug-absent-after-recreation.md) is fixed.
+The check reported nothing else. [The likely cause](bugs/absent-after-recreation.md) is fixed.

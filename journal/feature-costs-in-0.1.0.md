@@ -1,6 +1,6 @@
 # What features cost in 0.1.0
 
-**A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance](../docs/performance.md) has today's figures, and [Benchmarking](../docs/benchmarking.md) the method.
+**A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance](../docs/performance/one-machine.md) has today's figures, and [Benchmarking](../docs/internals/benchmarking.md) the method.
 
 The goal is that each feature keeps 75% of the main job's rate. Each does; dead-lettering has the least to spare.
 

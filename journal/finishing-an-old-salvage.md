@@ -53,4 +53,4 @@ Here the copier answers as 0.2 would have, and keeps the message.
 - A source with an undone move, and a message with no record. Fifty purged messages and one move look like fifty moves whose records were retired, and then one more.
 - The last moves that a target's stream has: a finished record does not keep its move's number.
 
-A second reader checked these on paper. The first holds, and so does the last wherever other writes hide which revisions were moves. The second needs a lag of five minutes, or no record could have been retired. But [a short lag under 0.2 looks like a long one](bug-former-moves-were-lost.md#what-no-node-can-know).
+A second reader checked these on paper. The first holds, and so does the last wherever other writes hide which revisions were moves. The second needs a lag of five minutes, or no record could have been retired. But [a short lag under 0.2 looks like a long one](bugs/former-moves-were-lost.md#what-no-node-can-know).

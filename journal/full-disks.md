@@ -2,7 +2,7 @@
 
 **Decision.** A shard has the room that a sound majority has. Near the end of that, the tenants that hold the most are refused first. A replica
 without room falls behind, and stops nobody. A write that finds no room is repeated, with a ballast file to work in. A damaged node's old log is
-deleted as its refill needs the room, while the other replicas are a majority. [Storage format](../docs/budgets.md#a-full-disk) has the thresholds.
+deleted as its refill needs the room, while the other replicas are a majority. [Storage format](../docs/internals/budgets.md#a-full-disk) has the thresholds.
 
 ## The problem
 

@@ -50,7 +50,7 @@ The simulator's 100,000 clean seeds could not see this. They gave each call 128 
 | JavaScript 2, Go 1 | None | No such header in the former's `lib/`, nor in the latter's default handlers |
 
 Java 2 does not use the system's randomness. We trust it since each call's generator is seeded from the nanosecond clock, so a snapshot has no state to copy.
-PHP, Kotlin and Java 1 were [read later](bug-silent-resends.md). Other clients need no entry: the list names whom we trust, so an SDK that nobody has checked is safe by default.
+PHP, Kotlin and Java 1 were [read later](bugs/silent-resends.md). Other clients need no entry: the list names whom we trust, so an SDK that nobody has checked is safe by default.
 
 | For a doubtful ID | Outcome |
 |---|---|
@@ -67,7 +67,7 @@ the first one's own retry. A first attempt that arrives after its retry is store
 
 That is not rare under faults. With pauses and a 2 s client timeout, 22 of 509 retried messages of doubtful senders were stored twice in one 150 s recording, while the manual still
 called their retries safe. Matching a late first attempt with a lone stored retry would end most of those, but it could be a fork's message, and a merge loses what a duplicate does not.
-We kept the rule at first. [A third answer](bug-overtaken-first-attempt.md) ended it.
+We kept the rule at first. [A third answer](bugs/overtaken-first-attempt.md) ended it.
 
 ## A change of `DeduplicationScope`
 The scope is part of a named key, so a change forgot the last five minutes. For 35 minutes after a change, a send now first looks for its key of the other scope,

@@ -2,7 +2,7 @@
 
 **Decision.** The catalog notes each deletion, change of settings and removal of a tenant in the same write as the change, and a retry that finds its note does nothing.
 A call that would destroy something, and cannot be told from a retry, is refused: for 60 s if it has no ID, and for 315 s under a
-[doubtful one](implicit-dedup-keys.md). [Retries](../docs/retries.md) has the rules as a user sees them.
+[doubtful one](implicit-dedup-keys.md). [Retries](../docs/apps/retries.md) has the rules as a user sees them.
 
 ## The problem
 We had dropped both of SQS's 60-second lock-outs, since exact purges and fresh subjects seemed to make them needless. They also guard against retries.

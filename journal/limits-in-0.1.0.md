@@ -1,9 +1,9 @@
 # 0.1.0 at the limits
 
-**A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance](../docs/performance.md) has today's figures, and [Benchmarking](../docs/benchmarking.md) the method.
+**A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance](../docs/performance/one-machine.md) has today's figures, and [Benchmarking](../docs/internals/benchmarking.md) the method.
 
 How a node behaves with a deep backlog, with nothing to do, and while a backlog drains. The main job's figures and the stalls
-in failures are in [another entry](main-job-in-0.1.0.md), and the method is in [benchmarking.md](../docs/benchmarking.md).
+in failures are in [another entry](main-job-in-0.1.0.md), and the method is in [benchmarking.md](../docs/internals/benchmarking.md).
 
 Nodes and generator shared a 32-core AMD EPYC virtual machine with 128 GB and one disk, on a shared host. It ran nothing else,
 except where "shared cores" says that builds and tests ran beside them. Settings were the defaults, and each figure is one run.
@@ -35,7 +35,7 @@ them in at 788,602 a second, with `memoryMb: 16384` for so large a dedup window,
 | Deep node, two runs of 20 s | 236 and 225 µs | 2.6 / 14 and 3.1 / 14 ms | 3,768 MiB |
 
 The deep node waited beside the empty one while that was measured. Their highest rates were not compared. The backlog itself only
-fills caches of fixed size, and the dedup window [is capped](../docs/deployment.md#memory).
+fills caches of fixed size, and the dedup window [is capped](../docs/operations/deployment.md#memory).
 
 On the deepest queue, of 19 million messages, a count took 1.4 ms and the purge 11 ms.
 

@@ -1,11 +1,11 @@
 # The main job in 0.1.0
 
-**A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance](../docs/performance.md) defines the main job, and has today's figures.
+**A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance](../docs/performance/one-machine.md) defines the main job, and has today's figures.
 
 ## Hardware and method
 
 Three nodes with default settings and the generator share one 32-core AMD EPYC virtual machine, with 125 GiB and one virtual disk,
-and talk over loopback. [Benchmarking](../docs/benchmarking.md) says what is counted and checked. No run lost, duplicated or changed a message.
+and talk over loopback. [Benchmarking](../docs/internals/benchmarking.md) says what is counted and checked. No run lost, duplicated or changed a message.
 
 **The host is shared, and its speed varies twofold within an hour.** The generator's own CPU time shows which state it was in: in a closed loop it took
 51 µs a message on the *quiet* host, and 92 to 104 on the *busy* one. The quiet runs are of `bfd8471`. The busy ones are of `dac365c`, which
@@ -74,7 +74,7 @@ Where the host was never quiet for this build, the verdict also gives an earlier
 |---|---|
 | Main job: 100,000 a second at 200 µs, send p99 20 ms, send-to-receive p99 50 ms | On the quiet host, three of four are met, and **send p99 is missed**: the collector stops one of the four processes for some 6 ms about eight times a second. On the busy host rate and CPU are **missed**. |
 | Batches: 150,000 a second at 100 µs | **Missed** on the busy host. `20b68b2` did 149,165 at 90 µs. |
-| One queue in batches: 80,000 a second | **Missed,** but for [one run](one-busy-queue.md). One loop does all of a shard's work. [Widen](../docs/wide-queues.md) such a queue. |
+| One queue in batches: 80,000 a second | **Missed,** but for [one run](one-busy-queue.md). One loop does all of a shard's work. [Widen](../docs/apps/wide-queues.md) such a queue. |
 | At 10,000 a second: p99 of 3 ms and 6 ms | **Missed.** A second run on the busy host had 6.8 and 9.4 ms, and `20b68b2` 3.6 and 5.6. |
 | Stall of 0.5 s after a kill | **Missed** in five runs of seven |
 | Stall of 1.5 s in a pause or a cut | Met, but the other shards' p99 is **missed** |

@@ -6,7 +6,7 @@ until every replica of the source has the move as finished. After a loss, each s
 ## The problem
 
 A move is four writes to three Raft groups, and an accepted loss cuts each group's log at a place of its own. Three bugs came of that:
-[old messages in neither queue](bug-moved-and-lost.md), [a full replica that dropped their bodies](bug-full-replica-dropped-moved-bodies.md), and [a purge that came back](bug-undone-move-revived-a-purge.md).
+[old messages in neither queue](bugs/moved-and-lost.md), [a full replica that dropped their bodies](bugs/full-replica-dropped-moved-bodies.md), and [a purge that came back](bugs/undone-move-revived-a-purge.md).
 The repair of the time kept one high-water mark on each side, and guessed which messages lay between them.
 
 We listed what a survivor can lack, and what then still knows the truth.

@@ -42,7 +42,7 @@ stands still in an outage. A batch leaves only within 1 s of a barrier, or a dep
 That is one more round trip a batch. The purge waits 4.5 s from the last attempt. A target that answers still gets the message, as before.
 
 What remains is an attempt that is in the target's log, uncommitted, when it loses its majority. That may commit later. But it does so
-before the target answers any other call, so clients see a move that ended before the purge. [That was wrong while its disks stalled](bug-purged-message-appeared-in-target.md).
+before the target answers any other call, so clients see a move that ended before the purge. [That was wrong while its disks stalled](bugs/purged-message-appeared-in-target.md).
 
 The first test of a late attempt failed for a wrong reason: it delayed the link to the target's leader, and the router passed the call on
 through another replica, in time.
@@ -72,7 +72,7 @@ up the others once. A redrive task still makes no progress past an unreadable me
   group's next message.
 - **A redrive task has no cursor.** It takes visible messages as a receive would, and its count is written
   in the same turn as the moves. The count is for display and for the stopping point. The two
-  [win or lose together](bug-fifo-redrive-overtook.md).
+  [win or lose together](bugs/fifo-redrive-overtook.md).
 - **Retention starts again** for a dead letter. SQS counts from the first send on standard queues. Ours
   expires a prefix of the stream, and moved messages do not arrive in the order of their sends. We err
   on the side of keeping them.

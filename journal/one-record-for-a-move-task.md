@@ -6,9 +6,9 @@
 ## The problem
 
 A wide task was a copy on every part. Gateways, the first part's leader and wall clocks kept the copies in step, which is a home-made atomic commit.
-It was behind [half-started tasks](bug-wide-move-task-half-started.md), [racing starts](bug-racing-move-tasks.md), [a cancellation that overtook its start](bug-cancel-overtook-start.md),
-[late calls that ran a task again](bug-old-task-reached-other-parts.md), [a burst](bug-wide-move-task-burst.md) and [a task that never ended](bug-wide-task-never-ended.md). Each fix added a rule.
-The last, [keeping a task for its retries](bug-retried-start-began-a-second-task.md), could not be made for wide queues without changing the others.
+It was behind [half-started tasks](bugs/wide-move-task-half-started.md), [racing starts](bugs/racing-move-tasks.md), [a cancellation that overtook its start](bugs/cancel-overtook-start.md),
+[late calls that ran a task again](bugs/old-task-reached-other-parts.md), [a burst](bugs/wide-move-task-burst.md) and [a task that never ended](bugs/wide-task-never-ended.md). Each fix added a rule.
+The last, [keeping a task for its retries](bugs/retried-start-began-a-second-task.md), could not be made for wide queues without changing the others.
 The copies bought parallelism, which a limit of 500 messages a second does not need.
 
 ## Options

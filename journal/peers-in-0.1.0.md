@@ -1,6 +1,6 @@
 # Tideq 0.1.0 beside other queues
 
-**A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance](../docs/performance.md) has today's figures, and [Benchmarking](../docs/benchmarking.md) the method.
+**A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance](../docs/performance/one-machine.md) has today's figures, and [Benchmarking](../docs/internals/benchmarking.md) the method.
 
 On 1,000 queues Tideq is faster than every peer that syncs its writes. Kafka without syncs is faster than Tideq, batched or not.
 
@@ -28,7 +28,7 @@ benchmarks/peers/all.sh WORK --warmup 20 --duration 10    # ROWS=pattern picks r
 ```
 
 Every system gets incompressible 4 KB bodies on 1,000 Zipf queues, on a fresh cluster, with 20 s of warm-up before each 10 s phase.
-A message counts once it is acknowledged and deleted. [Benchmarking](../docs/benchmarking.md#comparing-with-other-queues) gives each set-up.
+A message counts once it is acknowledged and deleted. [Benchmarking](../docs/internals/benchmarking.md#comparing-with-other-queues) gives each set-up.
 The peers, [tuned for rate](tuning-the-peers.md), are NATS 2.15.1, RabbitMQ 4.2.5, Kafka 4.4.0 and ElasticMQ 1.7.1, which is
 one node in memory. Each cell is one run, and `all.sh` leaves out the empty ones. RabbitMQ ran while the host was busy.
 

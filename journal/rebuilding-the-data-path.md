@@ -2,7 +2,7 @@
 
 **Decision.** Every layer works in place on pooled slots and borrowed bytes, and runs what it can over many calls at once. The seams between the layers stay.
 
-**At saturation a core carries 1.44 times the messages, where the goal was 2.5.** At 17,000 a second it carries 1.91 times, and 99% of the allocation is gone. [The manual](../docs/performance.md) has those final, alternated runs.
+**At saturation a core carries 1.44 times the messages, where the goal was 2.5.** At 17,000 a second it carries 1.91 times, and 99% of the allocation is gone. [The manual](../docs/performance/one-machine.md) has those final, alternated runs.
 It took two rounds: the first changed the representation and reached 1.24 times, and the second went after [each item that was left](#where-the-rest-is).
 
 Three results are not explained:

@@ -5,8 +5,8 @@
 ## The problem
 
 A move's steps were chosen in three places: a class of cases in `cluster`, the steering of leads, and four calls in `raft` with refusals of their own. Each waited for another.
-A leaving leader waited for an heir, an heir needed a vote, and the vote needed the leader gone. Three bugs came of it: [the only node](bug-replacing-the-only-node.md),
-[a joining survivor](bug-joining-survivor.md) and [a leaving one](bug-leaving-survivor.md). Each left a group with one voter, and no test could list the cases.
+A leaving leader waited for an heir, an heir needed a vote, and the vote needed the leader gone. Three bugs came of it: [the only node](bugs/replacing-the-only-node.md),
+[a joining survivor](bugs/joining-survivor.md) and [a leaving one](bugs/leaving-survivor.md). Each left a group with one voter, and no test could list the cases.
 
 ## Options
 

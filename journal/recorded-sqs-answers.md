@@ -1,7 +1,7 @@
 # Matching what AWS was recorded to answer
 
 **Decision.** We match SQS's codes, and its words where a library reads them. We keep our own answer where a promise needs it, and list each such case in
-`docs/sqs-compatibility.md`. `RecordedAnswersTest` has our cases.
+`docs/reference/sqs-compatibility.md`. `RecordedAnswersTest` has our cases.
 
 ## How we knew
 

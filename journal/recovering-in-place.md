@@ -5,7 +5,7 @@
 ## The problem
 
 [The first design](accepting-a-loss.md) copied each queue to a fresh subject, only so that no number was used twice. That gave one fact, how far the copy had come, three owners: the stream,
-the state store and the catalog. A second loss could roll back each of them. Every fix added a record to reconcile them by, and one of those [brought back a whole purge](bug-undone-move-revived-a-purge.md).
+the state store and the catalog. A second loss could roll back each of them. Every fix added a record to reconcile them by, and one of those [brought back a whole purge](bugs/undone-move-revived-a-purge.md).
 The copy also forgot leases, receive counts and dedup keys, and could not start on full disks.
 
 The simulator had missed all this. It cut off a whole node, so the survivor's two stores hardly differed, and it then excused every earlier message.

@@ -1,7 +1,7 @@
 # Refusals after a repeat
 
 **Decision.** A refusal means that no attempt at the call did anything. Once a call has been repeated, by a node or by an SDK that says so, a refusal
-that an earlier attempt may have escaped becomes a 503 that names it. A delete still gets its exact outcome. [Retries](../docs/retries.md#refusals) has the table.
+that an earlier attempt may have escaped becomes a 503 that names it. A delete still gets its exact outcome. [Retries](../docs/apps/retries.md#refusals) has the table.
 
 ## The problem
 

@@ -29,7 +29,7 @@ Only the last was built. The others were reasoned about.
 
 Tenants' secrets were sealed already, but names, policies and tags were not, and a changed file could feed the shards settings that no client could.
 Each page is therefore sealed whole by the node. To restore elsewhere, the command sends the key that is derived for sealing, and not the old cluster's secret,
-which would open that cluster too. Pages were not chained at first: [they are now](bug-restore-revived-keys.md).
+which would open that cluster too. Pages were not chained at first: [they are now](bugs/restore-revived-keys.md).
 
 ## A wrong guess
 

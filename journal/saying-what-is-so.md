@@ -24,7 +24,7 @@ about every new zone, and the diagnosis guesses only where one name ends with an
 
 A shorter retention asks whenever the queue holds messages. Asking only if some are already too old would destroy one of 59 s unasked. The API cannot ask, so it audits.
 A purge takes constant time and does not know its count, so the gateway counts first, and goes on without after a second: an audit line must not keep a purge from a sick shard.
-The leader tells an expiry from a purge by the age of what it closes, so no format changed. [It first went by the floor that it had asked for](bug-expiry-uncounted.md).
+The leader tells an expiry from a purge by the age of what it closes, so no format changed. [It first went by the floor that it had asked for](bugs/expiry-uncounted.md).
 
 ## Prometheus
 

@@ -60,7 +60,7 @@ A client thread's 130 to 150 µs hardly fall with load. About a quarter is the k
 We meant to remove the links on every thread, which had gained nothing. With only two threads for shards they are needed: batches ran at 47,000 a second without them, and 72,000 with.
 The shard's thread is then 84% busy. About a third of that is copying bodies, and 9% the dedup table's cache misses. A sync takes 0.9 of a send's 10 ms.
 
-**Single calls on one queue are still slower than in 0.2.0.** Trials gave 32,000 to 41,000 a second against its 40,000, which we took for noise. The [alternated runs](../docs/performance.md) then showed 18% less.
+**Single calls on one queue are still slower than in 0.2.0.** Trials gave 32,000 to 41,000 a second against its 40,000, which we took for noise. The [alternated runs](../docs/performance/one-machine.md) then showed 18% less.
 The cause was not traced. The suspect is that its calls and appends wait behind clients on the threads that carry links, where 0.2.0 spreads its clients over more.
 
 ## HAProxy

@@ -206,12 +206,12 @@ An independent tester read every change to an existing test, rule or planted bug
 
 | Change | Verdict |
 |---|---|
-| The simulator recorded an overtaken change of visibility as unknown, after 4 of 400 seeds failed | **Weaker:** a valid receipt could be refused without limit. `ChangeOrder` replaces it: such a change did nothing, and must have had a rival. That found [a bug](bug-new-change-refused-after-outage.md) at once, whose seed is now an expected failure. |
-| `ClusterClockTest.aRestartCostsTheOthersNothing` has 0.9 s of skew, not 600 | Rightly narrower. Such a restart [cannot be told from a sleep](bug-sleeper-met-a-restarted-node.md). |
+| The simulator recorded an overtaken change of visibility as unknown, after 4 of 400 seeds failed | **Weaker:** a valid receipt could be refused without limit. `ChangeOrder` replaces it: such a change did nothing, and must have had a rival. That found [a bug](bugs/new-change-refused-after-outage.md) at once, whose seed is now an expected failure. |
+| `ClusterClockTest.aRestartCostsTheOthersNothing` has 0.9 s of skew, not 600 | Rightly narrower. Such a restart [cannot be told from a sleep](bugs/sleeper-met-a-restarted-node.md). |
 | `RepairTest.anInterruptedSnapshot...` allows 756, not 700 | The old bound left out the second donor. Its exact count of copies stays. |
 | `Repeaters` has a new story | `sendAndRepeat` runs half as often, and the new story passes on any failure. |
 | `old-catalog-job-writes`, `revocation-retry-rejected` and `change-retry-undoes-newer` remove more | Easier to catch. `dropped-replica-reads-profile` no longer covers the guard in `Stores.updateProfile`. |
-| `ConnectionTest.halfReadHeads...` no longer said which heads are kept | [Put back](bug-half-sent-bodies.md) as it was. |
+| `ConnectionTest.halfReadHeads...` no longer said which heads are kept | [Put back](bugs/half-sent-bodies.md) as it was. |
 
 `SharedKeyTest`, `StreamWritesTest`, `StandardQueueTest`, `SuspensionTest`, `RetriesTest` and `RepeatedCallTest` changed too, and are as strict or stricter.
 
@@ -239,7 +239,7 @@ What the review of 0.2.0 called weaker:
 | `dropped-replica-reads-profile` | The old patch is back as `dropped-replica-updates-profile`. **It survived** `MovesTest`, which now has a case for it. |
 | `old-catalog-job-writes` | Rightly wider. The old patch survives, since the write now carries a deadline, which `catalog-write-without-deadline` guards. |
 
-[Other eased checks](bug-eased-checks.md) have a page of their own.
+[Other eased checks](bugs/eased-checks.md) have a page of their own.
 
 ## The changes after `af301ed1`
 
@@ -252,7 +252,7 @@ An independent reviewer, who wrote none of them, read every changed or removed l
 | `History` keeps `OVERTAKEN_IN_DOUBT` as an open call | Yes: it left out a change that was made. | Rightly looser. It takes an unanswered attempt and a rival. |
 | The gateway's `WideQueueTest` counts only purges that may begin | Outdated by the note. | **Weaker than needed:** other purges went uncounted. It names all four calls now. |
 | `LateChangeTest` no longer demands the refusal of a held-up heartbeat with no ID | Yes: it refused a new call for nothing. | As strict. The refusal that matters, after a release, has its own test, and three known bugs pass. |
-| `DeadLettersWithoutCatalogTest` demands 503 for the listing | Yes: [a copy's list could be wrong](bug-move-task-needed-the-catalog.md). | The opposite demand, and as exact. Nothing was fixed for the listing. |
+| `DeadLettersWithoutCatalogTest` demands 503 for the listing | Yes: [a copy's list could be wrong](bugs/move-task-needed-the-catalog.md). | The opposite demand, and as exact. Nothing was fixed for the listing. |
 | `RetriesTest` tells its fake catalog of the deleted queue's purge | Its fake lacked what the fix asks for. | Same assertion. `LatePurgeTest` holds the real catalog to that answer. |
 | `SharedKeyTest`'s known bug is that of a doubtful ID | No. | The old case passes over 30 minutes and a power cut, with the tag that `DedupKeyTest` demands of the gateway. |
 | `CutOffChangeTest` and `PurgeAndMovesTest` cut the relay too | The relay undid their premise. | Same assertions. Neither has a relayed call that is held back. |
@@ -276,9 +276,9 @@ Someone who wrote none of these changes reviewed them.
 | Change | Was the old one wrong? | Verdict |
 |---|---|---|
 | `fe1fbd89`: in three cases of `MeshTest`, a node has reached its peer once before its dialling goes silent | Yes. They demanded a link with a process that nothing tells from a copy. | The same assertions. **But the dropped case had no test of its new outcome.** `CallBackTest` now demands no link while the address is silent, and one afterwards. |
-| `fe1fbd89`: `CopiedClusterTest` gives the founder `movedNodes`, and restarts it | Yes for the setting, which the manual asked for. | **Weaker than needed.** The restart hid [that a move took an outage](bug-copy-reaches-original.md#what-the-call-back-broke-or-missed). It is gone again. |
+| `fe1fbd89`: `CopiedClusterTest` gives the founder `movedNodes`, and restarts it | Yes for the setting, which the manual asked for. | **Weaker than needed.** The restart hid [that a move took an outage](bugs/copy-reaches-original.md#what-the-call-back-broke-or-missed). It is gone again. |
 | `b7f850e5`: `ClusterClockTest` no longer demands a leap | Yes. The leap aged only new calls. | **Weaker than needed.** One of its two assertions always held, since any call of 120 s ago is too old, and a gap could have ended 15 s early. It now asks for the gap and for closed connections at 134 s, for neither at 136 s, and for the exact time. |
-| `ee6dc045`: a case of `ReclaimTest` keeps a third of its data, not half | **No.** | **It hid [a bug](bug-changed-room-went-unused.md).** The half is back beside the third. |
+| `ee6dc045`: a case of `ReclaimTest` keeps a third of its data, not half | **No.** | **It hid [a bug](bugs/changed-room-went-unused.md).** The half is back beside the third. |
 
 ## Tests of a node's data and addresses
 
@@ -286,9 +286,9 @@ Someone who wrote none of these changes reviewed them.
 |---|---|---|
 | `DataOwnershipTest`: a founder that has met nobody | It demanded that one of two equal directories start and the other not, which no code can do. | Both are refused until they are adopted, and a declined adoption changes nothing. |
 | `DataOwnershipTest`: a run ends with a checkpoint | It failed once on busy cores. The run was ended as by a crash before it had written anything, and such a directory rightly starts. | The same assertions, on a directory that has surely run. |
-| `CopiedClusterTest`: a join with an unedited `founding.yaml` | It demanded [the refusal that was the bug](bug-join-after-a-move.md). | The new node has the founder's new address, nowhere the old one, and links. |
+| `CopiedClusterTest`: a join with an unedited `founding.yaml` | It demanded [the refusal that was the bug](bugs/join-after-a-move.md). | The new node has the founder's new address, nowhere the old one, and links. |
 | `SiteTest`: a copy that changed one `peer` | It demanded that the original refuse the very greeting that its neighbouring test has it accept from a node behind proxies. | The copy refuses the original, and `CopiedClusterTest` shows on real processes that the two get no link. |
-| `ConsoleTest`: three stories no longer look for the word "failed" | They demanded it for a recognised retry and for an unknown outcome, which [was the bug](bug-console-repeated-old-changes.md). | They demand the new words. `purgeResent` pressed once more in the open dialog, and now demands that it has closed. The checks of the queue are the same. |
+| `ConsoleTest`: three stories no longer look for the word "failed" | They demanded it for a recognised retry and for an unknown outcome, which [was the bug](bugs/console-repeated-old-changes.md). | They demand the new words. `purgeResent` pressed once more in the open dialog, and now demands that it has closed. The checks of the queue are the same. |
 
 ## Tests that rested on one draw of chance
 
@@ -297,7 +297,7 @@ Both failed once each creation of a queue drew one random number, for its ID.
 | Change | Why | Now |
 |---|---|---|
 | `BalancingTest.tradesFollowAGrowthWithoutARest` | It counted on the growth leaving five rounds of trades to do. This time it left six, which came 6 s apart as before. | Each round must lighten the busiest node within 7 s, until the load is even. |
-| `RoomForMovesTest.moveToANodeThatFillsUpGoesToAnother` | The move went to the other node, but the full one had [no room for the sync](bug-device-with-no-room.md) that comes before a drop. | **Weaker in one point:** the move must end while that node is full, and its replica must go within 5 s of its having room. |
+| `RoomForMovesTest.moveToANodeThatFillsUpGoesToAnother` | The move went to the other node, but the full one had [no room for the sync](bugs/device-with-no-room.md) that comes before a drop. | **Weaker in one point:** the move must end while that node is full, and its replica must go within 5 s of its having room. |
 
 ## Tests of retries
 
@@ -348,13 +348,13 @@ They changed with [the task's one record](one-record-for-a-move-task.md).
 
 | Change | Why | Now |
 |---|---|---|
-| `CopyOlderThanJoinsTest`: the marked case is gone | It demanded a refusal that [no node can know to give](bug-catalog-older-than-joins.md). | `ForgottenNodeTest` demands that the forgotten nodes stop and keep their replicas, and that their messages can be served again. |
+| `CopyOlderThanJoinsTest`: the marked case is gone | It demanded a refusal that [no node can know to give](bugs/catalog-older-than-joins.md). | `ForgottenNodeTest` demands that the forgotten nodes stop and keep their replicas, and that their messages can be served again. |
 | `BackupTest`, in `acceptance`: the move to a new cluster resumes its tenant | It demanded that the keys work at once, which was the bug. | The tenant must be suspended first. |
 | The simulator's loss that no copy covers waits only for voters to be level | Its first draft waited for learners too, and failed in 3 of 300 seeds. A replica was moving to a node that the fault kept from hearing of it. | Those seeds go on to the loss, with the move under way. |
 
 ## Tests that counted a message whose move was in doubt
 
-They failed once a source [no longer showed what its target may have deleted](bug-deleted-letter-shown-by-source.md).
+They failed once a source [no longer showed what its target may have deleted](bugs/deleted-letter-shown-by-source.md).
 
 | Change | Why | Now |
 |---|---|---|
@@ -370,9 +370,9 @@ These live outside the repository. All were run on `3cbb4f23` by someone who wro
 
 | Script | Why it failed | Now |
 |---|---|---|
-| `status` beside a replica that its leader cannot reach | It cut two nodes apart by giving each a wrong address for the other. Such an edit now [shuts a node out from all](bug-copy-reaches-original.md#a-copy-that-changed-only-one-peer), so the cluster lost its majority. | A packet filter cuts that one link. The steps and the demand are the same, and `can-stop` must also refuse. |
+| `status` beside a replica that its leader cannot reach | It cut two nodes apart by giving each a wrong address for the other. Such an edit now [shuts a node out from all](bugs/copy-reaches-original.md#a-copy-that-changed-only-one-peer), so the cluster lost its majority. | A packet filter cuts that one link. The steps and the demand are the same, and `can-stop` must also refuse. |
 | An upgrade from 0.2.0 keeps everything | Its last check demanded that 0.2.0 refuse the data, though a node may now go back until the upgrade is finalized. The other 29 held. | It finalizes before that check, and also demands that this succeeds and changes no queue. |
-| Dead letters for a dead shard hold up no other tenant | Its set-up counts their sources. In two runs on starved cores a node stalled and lost its leads, and the new leaders [answered 503](bug-deleted-letter-shown-by-source.md). It passed on 0.2.0, and unchanged on quiet cores. | It stands. A variant for busy machines goes on receiving after a 503, with the same verdict. Its one run met none. |
+| Dead letters for a dead shard hold up no other tenant | Its set-up counts their sources. In two runs on starved cores a node stalled and lost its leads, and the new leaders [answered 503](bugs/deleted-letter-shown-by-source.md). It passed on 0.2.0, and unchanged on quiet cores. | It stands. A variant for busy machines goes on receiving after a 503, with the same verdict. Its one run met none. |
 
 The independent checker once reported 72 answers from a node whose packets it had cut. Its filter began to track connections only after they had opened, and took whichever end spoke next for the dialler.
 So a one-way cut ran the wrong way on some links, which one plain connection showed too. With tracking on from the start, none of 1,253 calls to a cut-off node got an answer.
@@ -428,11 +428,11 @@ They failed once payloads were [encrypted by default](encryption-at-rest.md). A 
 
 Seed 3001283 failed with "the queue serves". To leave a survivor behind, the run cuts it off, and meanwhile makes calls through nodes that it draws at random. The cut-off node rightly refuses each after 10 s.
 All 30 refusals of that phase came from it, and the last six in a row spent the 60 s that a call may take. So the test was wrong. A first replacement added the refusals' time to the deadline. A second reader, a model, found that less strict, and proposed to go on through the other nodes within the same 60 s.
-That one is in the tree. It changed the draws, and seed 3000032 then [showed a bug in the product](bug-moved-message-came-twice.md). Both seeds are kept.
+That one is in the tree. It changed the draws, and seed 3000032 then [showed a bug in the product](bugs/moved-message-came-twice.md). Both seeds are kept.
 
 ## A receipt that had to be refused
 
-`UndoneMovesTest` demanded that the receipt of a lost arrival be refused, since its message came again as visible. That was [the bug](bug-lost-arrival-lost-its-lease.md).
+`UndoneMovesTest` demanded that the receipt of a lost arrival be refused, since its message came again as visible. That was [the bug](bugs/lost-arrival-lost-its-lease.md).
 Its replacement demands that the message stay hidden, that the receipt delete it, and that it stay deleted.
 A second reader, a model, found it as strict. It has the same four cases, and still accounts for each message once: ten by the count and their receipts, two by their bodies. Its neighbour demands that a replaced receipt be refused.
 
@@ -443,7 +443,7 @@ With encryption on by default they cannot set themselves up. They pass with `Sqs
 
 ## A test that demanded a forgotten call
 
-`RetriedChangeTest.anotherAccountsFloodOfChangesPushesOutOnlyItsOwnNotes` ended by demanding that the flood's first call be made again, which was [the bug](bug-flood-forgot-a-change.md).
+`RetriedChangeTest.anotherAccountsFloodOfChangesPushesOutOnlyItsOwnNotes` ended by demanding that the flood's first call be made again, which was [the bug](bugs/flood-forgot-a-change.md).
 It now runs twice: unchanged on a cluster that is not finalized, and on a current one, where that call must be remembered.
 A second reader, a model, found it as strict: the flood and every other assertion are unchanged, and the new one is an equality.
 
@@ -460,14 +460,14 @@ A second reader, a model, found the first as strict, since each assertion is sti
 | Change | Why | Now |
 |---|---|---|
 | `RetriedReceiveTest`, `ReceiveOrderTest` | They demanded `UNAVAILABLE` for an attempt that its retry had ended, whose text blames the majority. | They demand `OVERTAKEN`, which is a 503 too. |
-| `lateAttemptOfANamedReceiveWithNoIdClaimsNothing` | It was expected to fail, and demanded [the impossible](bug-named-receive-has-no-order.md). | Its successor demands the remedy. |
+| `lateAttemptOfANamedReceiveWithNoIdClaimsNothing` | It was expected to fail, and demanded [the impossible](bugs/named-receive-has-no-order.md). | Its successor demands the remedy. |
 | `RetriedReceivesTest` | It tested the merging of lists that are gone. | Deleted. |
 
 ## Tests that a fix outdated
 
 | Test | Why it failed | Now |
 |---|---|---|
-| `PeerTest` | It demanded a gap from a new process's late first frame, which [is now dropped](bug-late-first-frame-makes-a-gap.md). | It demands the drop, and a gap from a frame that is ahead. The known process's frames must cause neither. |
+| `PeerTest` | It demanded a gap from a new process's late first frame, which [is now dropped](bugs/late-first-frame-makes-a-gap.md). | It demands the drop, and a gap from a frame that is ahead. The known process's frames must cause neither. |
 | `SilentCatalogTest`, under a stale route | The node now borrows a route from the queue's leader, so no call waited. | Borrowing is cut off too. The assertions are unchanged. |
 | `PurgeAndMovesTest`, a move that is held back | The source's leader now [finds its links slow](slow-nodes.md) and hands over. Its heir made the move before the purge was answered, which is allowed. | Links are not timed in that test, whose assertions are unchanged. Each seed catches `purged-move-arrives-late`. A second test demands the heir's move in the first count after the purge. Stopping the probes only after the set-up did not do, since they then looked overdue. |
 | `CreditTest.belowSaturationNothingWaits` | Its start is saturated. With no ration at all, turns take 15 ms at first and stay large for 2.3 s. A [first ration of 32](admission.md) binds then, as it is meant to. | No call may wait for a turn in the 25 s after a start of 5 s. That excuses such waits at the start. Waits for credit and refusals count throughout. |
@@ -497,7 +497,7 @@ A second reader, a model, found that it excused a failure of any kind. It now ex
 
 ## A FIFO group after a lost move
 
-`UndoneFormerMovesTest.fifoGroupGetsThemBackInOrderAndALaterLeaseIsKept` demanded that ten returned messages be delivered while a worker held the eleventh. That was [the bug](bug-former-moves-were-lost.md#a-fifo-group-had-two-workers).
+`UndoneFormerMovesTest.fifoGroupGetsThemBackInOrderAndALaterLeaseIsKept` demanded that ten returned messages be delivered while a worker held the eleventh. That was [the bug](bugs/former-moves-were-lost.md#a-fifo-group-had-two-workers).
 `fifoGroupGetsThemBackInOrderOnceALaterLeaseHasEnded` has the same history and both assertions, with the delete first, and demands an empty receive before it.
 A second reader, a model, found it stricter, and so are the three tests that lost their marks beside it. None returned more messages than a group remembers. One now does, and passes.
 
@@ -574,5 +574,5 @@ A model that wrote none of them compared old and new in git. It ran nothing, and
 | `LeadShareTest` | It follows a changed rule, a quarter at a time, and each assertion is still an equality. The share may take 13 s to reach zero, where it had 9. |
 | `LingerTest` | **Weaker,** on purpose: calls of 20 ms may now take 32, where they had 22.5. It also demands the long turns that this pays for. |
 
-The limit that came with `QuietGroups` in [the manual](../docs/fair-queues.md#limits) hides no fault: nothing is lost or answered wrongly, and the only cure is a barrier before each receive of a fair queue.
+The limit that came with `QuietGroups` in [the manual](../docs/apps/fair-queues.md#limits) hides no fault: nothing is lost or answered wrongly, and the only cure is a barrier before each receive of a fair queue.
 So it is a choice, and no impossibility. It names only a failover, but holds whenever the serving node's stream is behind.

@@ -1,7 +1,7 @@
 # The catalog's budget
 
 **Decision.** A write that makes a tenant hold more is judged at apply, in bytes, against the smallest node's budget, which the write carries.
-Tenants share the budget by `FairShare`. [Budgets](../docs/budgets.md#the-catalog) has the figures. Those below are from before the budget [was cut](dividing-the-heap.md).
+Tenants share the budget by `FairShare`. [Budgets](../docs/internals/budgets.md#the-catalog) has the figures. Those below are from before the budget [was cut](dividing-the-heap.md).
 
 ## The problem
 

@@ -91,8 +91,8 @@ The power cut dropped unsynced writes, but not those made with `O_DIRECT`, so it
 | Machines | Virtual, with 4 AMD EPYC cores and 16 GB. Their speed differs up to twofold. Packets pass through a tunnel on those same cores, so expect more of a real network. |
 | Nodes | Default settings, but for `memoryMb: 10240`. 108 shards. |
 | Load | Unbatched 4 KB JSON bodies over 60,000 Zipf queues of 3,000 tenants, from 23 generators on machines of the same kind. A message is a send, a receive and a delete. |
-| The busiest queue | Its 8.65% of the load is too much for one generator, so two share it. It is [6 wide](../docs/wide-queues.md), and the next two queues 3 and 2, all set beforehand. |
-| Routing | The generators route [as the shipped HAProxy does](../docs/deployment.md#routing). No proxy is in the path. |
+| The busiest queue | Its 8.65% of the load is too much for one generator, so two share it. It is [6 wide](../docs/apps/wide-queues.md), and the next two queues 3 and 2, all set beforehand. |
+| Routing | The generators route [as the shipped HAProxy does](../docs/operations/deployment.md#routing). No proxy is in the path. |
 | Percentiles | The median generator's, with the worst one's in brackets. |
 
 ### Ceiling
@@ -123,7 +123,7 @@ An open loop at 85% of the ceiling, with about 300,000 client connections, of wh
 
 A send needs both round trips and a sync: 21 ms of its median. So at this load the floor alone is over the goal, though it does not explain the whole p99.
 
-71.3 million messages passed the [checks](../docs/benchmarking.md#what-is-checked), at 336 µs of server CPU each, and 1.2% of calls were forwarded, beside those on wide queues. 1,467 attempts failed and were retried.
+71.3 million messages passed the [checks](../docs/internals/benchmarking.md#what-is-checked), at 336 µs of server CPU each, and 1.2% of calls were forwarded, beside those on wide queues. 1,467 attempts failed and were retried.
 **With no fault made, the slowest send took 8.5 s, and the slowest message 36 s to be received or deleted.** Most failures came while one node's machine was starved by its host.
 
 ### Faults at that rate

@@ -15,7 +15,7 @@ Only the first was built; the others were reasoned about.
 | Our own binary protocol | The cheapest calls | A client to write and keep up for each language |
 | AMQP | Clients exist | A delivery belongs to a connection, so a node's death redelivers all that its clients held |
 
-Where SQS is weaker we are stricter, and `docs/sqs-compatibility.md` lists each case. No framework
+Where SQS is weaker we are stricter, and `docs/reference/sqs-compatibility.md` lists each case. No framework
 that we tried minds.
 
 ## How it is built, and why

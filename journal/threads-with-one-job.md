@@ -58,7 +58,7 @@ The first form (`29f81ceb`) lengthened turns with the node's load, and had 14 ms
 - **Threads stayed too full** once latency was spent. How full they may be now follows the latency too.
 - **One busy queue** paid two more changes of thread. In haste every thread now carries links.
 
-Those three changes were not timed one by one. [Performance](../docs/performance.md) has the result, and only the first did what we hoped:
+Those three changes were not timed one by one. [Performance](../docs/performance/one-machine.md) has the result, and only the first did what we hoped:
 
 | CPU over the generator's | 0.2.0 | First form | Second form |
 |---|---|---|---|

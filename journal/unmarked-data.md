@@ -5,7 +5,7 @@
 ## The problem
 
 Formats 1 and 2 record neither the cluster nor the node. The check looked for proof that a directory was another's, and started on everything else.
-Two rounds of review each found directories with no such proof ([one](bug-foreign-data-directory.md), [two](bug-founder-adopted-joined-data.md)), and each added a rule. What remained was called impossible: two founders that have met nobody write the same bytes.
+Two rounds of review each found directories with no such proof ([one](bugs/foreign-data-directory.md), [two](bugs/founder-adopted-joined-data.md)), and each added a rule. What remained was called impossible: two founders that have met nobody write the same bytes.
 
 It is impossible to tell them apart, but not to be safe. The default was the wrong way round.
 

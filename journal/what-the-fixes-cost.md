@@ -14,4 +14,4 @@
 | | `d6e3ec8a` | 83,386; 94,755; 87,414 | 218; 200; 212 | 31; 27; 28 |
 
 The host was shared. In the first series it grew quicker with every run, and the newer build always ran second, so its lead is no gain. In the second it was steady, and the medians differ by 0.2%. In the third it was unsteady again, and the runs of each build differ by more than the builds do.
-Runs so short retire no records, so the sweeper's [extra reads](bug-retired-late.md) are not measured. The job changes no visibility and retries nothing, so neither are those paths.
+Runs so short retire no records, so the sweeper's [extra reads](bugs/retired-late.md) are not measured. The job changes no visibility and retries nothing, so neither are those paths.

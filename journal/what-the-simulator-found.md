@@ -163,7 +163,7 @@ between a backup and its restore. One seen before the backup, or since the last 
 Both were traced on that commit. On later code the same numbers tell other stories.
 
 **Seed 7882: calls failed when a killed node came back.** The storm had suspended all three founders at overlapping times, so no clock had counted 3.4 s of them.
-The returning node had the right time. Its peers [cannot tell that from a sleep of their own](bug-sleeper-met-a-restarted-node.md), and failed their calls, as the manual says.
+The returning node had the right time. Its peers [cannot tell that from a sleep of their own](bugs/sleeper-met-a-restarted-node.md), and failed their calls, as the manual says.
 The check was wrong to call such a cluster sound. `StallBound` now first demands that the nodes agree on their count, and restarts each that was suspended and is still over 0.9 s behind. The bounds are the same. Stepping the wall clocks would not do: a recent step makes a gap too.
 
 **Seed 3001750: a valid receipt seemed to be refused.** A release was made, its answer was lost, and the router's repeat was told that it had been overtaken.

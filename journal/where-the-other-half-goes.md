@@ -105,7 +105,7 @@ The same cut, on the same cluster, then kept 95% with sends of 4 s at most.
 
 ## The last run, and what is left
 
-[The manual](../docs/cluster-performance.md) has its figures. The routed ceiling was 220,000 before these changes, and 227,000 to 241,000 after them on other machines. The 261,000 above lasted 12 s, and was not seen again.
+[The manual](../docs/performance/separate-machines.md) has its figures. The routed ceiling was 220,000 before these changes, and 227,000 to 241,000 after them on other machines. The 261,000 above lasted 12 s, and was not seen again.
 So the ceiling has hardly moved: what was gained is that the cluster stays near it. With any node called it went from 141,000 to 182,000.
 
 - **The tunnel.** It is the fullest thread everywhere. Fewer packets to clients would need fewer, shared connections.

@@ -4,7 +4,7 @@
 
 ## The problem
 
-A subject is the revision of the write that made it. After `accept-loss catalog`, a survivor's uncommitted creations took revisions that the majority had given to another tenant's queues, and [8 of 8 messages went to the wrong tenant](bug-tail-took-subjects.md).
+A subject is the revision of the write that made it. After `accept-loss catalog`, a survivor's uncommitted creations took revisions that the majority had given to another tenant's queues, and [8 of 8 messages went to the wrong tenant](bugs/tail-took-subjects.md).
 The shard could not object: all it knew of a queue was a version and some rules, and the versions were equal too.
 
 ## Options

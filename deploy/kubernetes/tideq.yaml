@@ -1,4 +1,4 @@
-# A cluster of three nodes, for Kubernetes 1.31 or later. docs/containers.md has the steps.
+# A cluster of three nodes, for Kubernetes 1.31 or later. docs/operations/containers.md has the steps.
 apiVersion: v1
 kind: Service
 metadata: {name: tideq, namespace: tideq}

@@ -1,5 +1,5 @@
 # Makes and formats the volume of a node that has never run. Replace ORDINAL and ZONE, and use it
-# once, by hand: docs/containers.md. Keep it from any tool that applies files again and again,
+# once, by hand: docs/operations/containers.md. Keep it from any tool that applies files again and again,
 # which would found a new, empty cluster once the volumes were lost.
 apiVersion: v1
 kind: PersistentVolumeClaim

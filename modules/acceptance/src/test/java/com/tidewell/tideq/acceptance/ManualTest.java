@@ -37,7 +37,8 @@ class ManualTest {
   @Test
   void everyPageIsLinkedFromTheReadmeOrTheArchitecture() throws IOException {
     String indexes =
-        Files.readString(README) + Files.readString(README.resolveSibling("docs/architecture.md"));
+        Files.readString(README)
+            + Files.readString(README.resolveSibling("docs/internals/architecture.md"));
 
     assertThat(pagesIn("docs"))
         .isNotEmpty()

@@ -104,7 +104,7 @@ class MetricsTest {
             .collect(Collectors.toSet());
 
     for (String file :
-        List.of("deploy/alerts.yaml", "deploy/dashboard.json", "docs/operations.md")) {
+        List.of("deploy/alerts.yaml", "deploy/dashboard.json", "docs/operations/alerts.md")) {
       var named = names(read(file)).filter(name -> !name.endsWith("_")).toList();
       assertThat(named).as(file).isNotEmpty().isSubsetOf(exported);
     }
@@ -114,7 +114,7 @@ class MetricsTest {
   void everyAlertHasARunbookEntry() throws IOException {
     assertThat(found("(?<=- alert: )\\w+", read("deploy/alerts.yaml")))
         .isNotEmpty()
-        .isEqualTo(found("(?<=### )\\w+", read("docs/operations.md")));
+        .isEqualTo(found("(?<=### )\\w+", read("docs/operations/alerts.md")));
   }
 
   static List<String> found(String pattern, String text) {

@@ -61,7 +61,7 @@ class PackageTest {
     assertThat(home.resolve("deploy/tideq@.service"))
         .content()
         .contains("/opt/tideq/bin/tideq node");
-    assertThat(home.resolve("docs/deployment.md")).exists();
+    assertThat(home.resolve("docs/operations/deployment.md")).exists();
     assertThat(linkedFiles(home)).isNotEmpty().allSatisfy(file -> assertThat(file).exists());
     // An earlier release that is unpacked over this one loads every jar there.
     assertThat(home.resolve("lib")).isDirectoryNotContaining("glob:**.jar");

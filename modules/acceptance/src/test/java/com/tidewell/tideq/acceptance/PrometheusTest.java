@@ -76,7 +76,7 @@ class PrometheusTest {
 
   @Test
   void aTenantsPrometheusAnswersTheQueriesOfTheManual(Tenant tenant) throws Exception {
-    String manual = Files.readString(DevCluster.ROOT.resolve("docs/watching-queues.md"));
+    String manual = Files.readString(DevCluster.ROOT.resolve("docs/apps/watching-queues.md"));
     var empty = new ArrayList<>(MetricsTest.found("(?<=\\| `)(sum|max|min) by [^`]+", manual));
     assertThat(empty).hasSize(4);
     String url = tenant.createQueue("careless");

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a run, a fill or a drain. Rates, CPU and latencies leave the warm-up out; counts
- * and checks cover every message. docs/benchmarking.md explains each member.
+ * and checks cover every message. docs/internals/benchmarking.md explains each member.
  */
 record LoadReport(
     double seconds,

@@ -21,7 +21,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The contents of {@code node.yaml}; docs/configuration.md explains each setting.
+ * The contents of {@code node.yaml}; docs/reference/configuration.md explains each setting.
  *
  * @param secret the cluster's permanent secret, in Base64; {@link #readFile} takes it from {@code
  *     secretFile} if that is given

@@ -1,6 +1,6 @@
 package com.tidewell.tideq.harness.load;
 
-/** The kinds of client in docs/retries.md, by what a node can make of their invocation IDs. */
+/** The kinds of client in docs/apps/retries.md, by what a node can make of their invocation IDs. */
 public enum Sdk {
   UNIQUE_ID("Boto3/1.35.0 md/Botocore#1.35.0 Botocore/1.35.0"),
   DOUBTFUL_ID("aws-sdk-cpp/1.11.400"),

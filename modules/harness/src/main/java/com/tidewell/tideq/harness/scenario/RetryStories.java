@@ -48,7 +48,7 @@ final class RetryStories {
     this.name = name;
   }
 
-  /** The stories in which docs/retries.md promises this kind of client a safe retry. */
+  /** The stories in which docs/apps/retries.md promises this kind of client a safe retry. */
   static Map<String, Function<RetryStories, Story>> promisedTo(Sdk sdk) {
     Map<String, Function<RetryStories, Story>> stories = new HashMap<>();
     stories.put("send", RetryStories::send);

@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Locale;
 
-/** Every scenario that runs on real processes. docs/fault-tests.md describes them. */
+/** Every scenario that runs on real processes. docs/internals/fault-tests.md describes them. */
 public enum Scenario {
   RANDOM(RandomFaults::run),
   TOPICS(RandomFaults::runOnTopics),

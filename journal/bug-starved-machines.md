@@ -1,18 +1,0 @@
-# Stalls on starved machines, and when a zone returns
-
-**Open for the retry storm, whose stall ends by itself. Not reproduced for the zone's return, nor for the stalls of earlier builds.**
-
-**Found by** the project's own [timed faults](timing-faults.md) and [run on 27 nodes](the-peak-on-27-nodes.md#the-zones-return). We tried each on real processes, pinned to 8 cores of a machine with a load average of 45 to 125 from other work.
-
-**A zone's return.** Nine nodes in three zones, with TLS, took 6,000 messages a second, which was near their limit. One zone was paused for 15 s, as long as the clients' timeout.
-Sends through the healthy nodes took at most 0.2 s in the pause and 0.6 s after it, and none failed. All 456,132 messages passed the checks. Only 2,183 attempts gave up, where 60,000 had, so this neither shows nor rules out the storm of handshakes that we suspect.
-
-A run with no zones did stall for 10 s. That was our mistake: balancing had put two replicas of some shards on the three nodes that we paused. Its slowest answer took 10.1 s, which is the time that a call is given.
-
-**A retry storm.** `bin/faults retry-storm` at full size, which is 19 JVMs and 100,000 connections, showed it. The first send after the kill was acknowledged after 11.4 s and the last after 64 s.
-Loops stood still for up to 4.9 s, which is longer than any election's timeout, and the shard had 11 elections. The run missed its goal of no further election. No promise was broken: 100,000 clients made 100,000 messages.
-We did not separate the loops' own work from their wait for a core, and tried no fix. On 32 quiet cores the first acknowledgement had taken 0.5 s.
-
-**A slow replica** that takes under 75% of the load stays behind [by choice](catching-up-under-load.md#right-of-way): it can gain only if writes fall to its pace. We did not run that again.
-
-**Test.** None is marked as expected to fail, since what a starved run shows differs each time.

@@ -1,0 +1,14 @@
+# A device with no room stalls its node
+
+**Open.** No fix was built. Nothing is lost, and the node goes on when there is room.
+
+**Found by** the fault tests: see [full disks](../full-disks.md).
+
+**Cause.** The ballast gives room back to the file system, where a program that takes every byte gets it first.
+
+A node can also take the last byte itself. It measures its room once a tick, so a move's bodies that come just after another program's write can overrun the ballast. It then keeps that replica until it has room.
+
+**What a fix needs.** The log could overwrite the ballast in place. But no segment is freed without a checkpoint, and RocksDB makes new files for that, as it does at a start. So that would only put the stall off by 32 MiB.
+A file system of its own for `data/` rules it out.
+
+**Test.** `FullDeviceTest.smallRecordIsSyncedBesideAProgramThatTakesEachByteAsItIsFreed` is expected to fail.

@@ -1,0 +1,11 @@
+# Long walks in the queue engine, and two leads apart
+
+**Not bugs at the sizes tried.** All three were [leads](../leads.md). The first two were timed once, on three real nodes that shared eight busy cores, beside a client that sent to another queue of the same shard.
+
+| Lead | Trial | Result |
+|---|---|---|
+| A raised floor walks every lease in one turn | A purge of 1.5 million messages in flight; then 500,000 FIFO groups in flight that expired over half a minute | The neighbour's slowest sends took 0.24 and 0.36 s. None of 13,056 failed. |
+| `GetMessage` for an absent ID scans a dead-letter queue | 1.5 million messages | 0.32 s. It takes 50,000 a turn, so it holds nobody up. By that rate the call itself would time out past 45 million, which stays a lead. |
+| With a cut link and a slow third disk, a shard's two leads stayed apart for 90 s | Twelve simulated clusters, with the leader cut from one follower and syncs of 30 ms to 1.5 s on the other | The leads never parted, and all 360 calls were served. By design a shard serves while they are apart. |
+
+No test was kept, since nothing failed.

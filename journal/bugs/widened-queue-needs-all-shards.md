@@ -1,0 +1,23 @@
+# A queue that was widened unasked needs all its shards
+
+**Fixed for receives. Impossible for sends, once a queue is wide.**
+
+**Found by** the authors of [the widening](../widening-unasked.md), who accepted it. It takes the loss of a shard's majority, which is two nodes.
+
+**Receives.** One asked the parts in turn, and waited 10 s at a dead one though others had messages. On five real nodes with two killed, four workers got 5 messages in 20 s.
+Now a part whose shard is silent is asked last, and the router keeps a call of its own there to notice its return. The same workers got 987. A receive that finds the other parts empty still waits and gets 503, since it may not answer empty.
+A marked retry still asks every part first, as its earlier claim may be at any.
+
+**Sends.** A send's dedup key picks its part. Take two histories in which that part's shard goes silent and a send arrives: in one the part has stored that key and its answer was lost, and in the other it has not.
+The other shards see the same in both. Storing the send elsewhere duplicates it in the first, and acknowledging it unstored loses it in the second. So it must wait, as every send does on a narrow queue whose shard is down.
+Widening nothing unasked would avoid the case. We kept it: a send's chance to meet a dead shard is the same at any width, and the busiest queue would be left to one node.
+
+**Tests.** `WideQueueTest.aSilentPartHoldsUpNoReceiveUntilTheOthersAreEmpty` of the gateway failed before, and `SlowShardTest.aShardIsSilentUntilItIsBackThoughCallersKeepAway` holds the router's half.
+`AutoWideningTest.itGoesOnTakingEverySendWhileTheShardThatItBeganOnIsServed` is expected to fail.
+
+**Wrong guess.** At first a shard was silent only once a call had stalled there. Each loop then lost a worker for 10 s to each dead shard, and the workers got 13 messages.
+
+**A regression.** We then took a shard that had not been heard for 8 s for silent. An independent tester of the fix found that a worker with jobs of 10 s so stuck to the part of its last delete, and starved the rest.
+Now only an unknown leader or a stall counts, which the router's test holds too.
+
+**Cost.** One small call to each silent part. A shard that falls silent with its links open still holds up the first receives that meet it.
