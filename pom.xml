@@ -18,6 +18,7 @@
     <module>modules/stream</module>
     <module>modules/state</module>
     <module>modules/api</module>
+    <module>modules/wide</module>
     <module>modules/queue</module>
     <module>modules/cluster</module>
     <module>modules/transport</module>
@@ -93,6 +94,11 @@
       <dependency>
         <groupId>com.tidewell.tideq</groupId>
         <artifactId>tideq-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.tidewell.tideq</groupId>
+        <artifactId>tideq-wide</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -6,7 +6,7 @@
 
 **Cause.** A node judged whether it was cut off by its replicas' leaders, and this one has none.
 
-**Fix.** Such a node pings one peer twice a second, and searches among the others when that falls silent (`Lookout`). After 3 s with no answer it turns unready.
+**Fix.** Such a node pings one peer twice a second, and searches among the others when that falls silent (`IsolationDetector`). After 3 s with no answer it turns unready.
 The catalog's feed would not do as the sign, since nodes serve on while the catalog has no majority.
 
 **Test.** `SteeringTest.nodeWithNoReplicaIsReadyOnlyWhileItReachesAnother`.

@@ -6,7 +6,7 @@
 
 **Cause.** That choice is right, but deleting the data unasked did not follow from it. A move away from a dead node skips the reading of the other copies, and nothing made up for it.
 
-**Fix.** A node that finds that a replica has moved, and was not told that the move passed its check, keeps the replica running and offers its bodies (`Bequests`).
+**Fix.** A node that finds that a replica has moved, and was not told that the move passed its check, keeps the replica running and offers its bodies (`RetainedReplicas`).
 The shard's replicas read all of theirs, and fetch from it what they lack. It deletes its data once a majority need nothing from it. While it offers, `delete-lost` counts it as a replica.
 
 **Test.** `MoveSafetyTest.aReplacedNodeThatReturnsPassesOnTheLastCopyBeforeItDeletesItsData`.

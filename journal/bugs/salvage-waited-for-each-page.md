@@ -8,7 +8,7 @@ Then: fixed, if every replica answers.
 
 **Cause.** The 20 s were counted for each page of 256 KiB, from when the copy reached it.
 
-**Fix.** A body is also passed over once every replica has lacked it for 20 s. `Mender` keeps that time, asks again all the while, and starts it anew at each new gap. Any other body waits as before. No other walk waits by the page.
+**Fix.** A body is also passed over once every replica has lacked it for 20 s. `BodyRepair` keeps that time, asks again all the while, and starts it anew at each new gap. Any other body waits as before. No other walk waits by the page.
 
 **Not chosen.** One timer for the whole queue would drop a later body at its first failed read. So would reading ahead, in effect: two reads 20 s apart can both fail at a busy replica that has the body.
 

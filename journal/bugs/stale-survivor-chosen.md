@@ -7,7 +7,7 @@
 **Cause.** Replicas were ranked by trust first, and then by what they knew to be committed, which after a start can be far behind their logs.
 A suspect replica may have forgotten entries, but those that it has are as good as any other's.
 
-**Fix.** `LastResort` ranks by the term and index at which each log ends, as an election does. Missing bodies and trust only break ties.
+**Fix.** `UnsafeRecovery` ranks by the term and index at which each log ends, as an election does. Missing bodies and trust only break ties.
 The command lists the replicas and its choice before it asks for confirmation. We added no `--keep`: a log that is less recent holds no committed entry that the kept one lacks.
 
 **Test.** `LossTest.completeReplicaThatIsSuspectIsKeptBeforeATrustedOneThatIsBehind`. Its first version expected the same survivor for both stores, though it wrote nothing to the state store, where the replicas rightly tied. It now deletes messages too.

@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-wide</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
       <artifactId>tideq-simkit</artifactId>
       <scope>test</scope>
     </dependency>

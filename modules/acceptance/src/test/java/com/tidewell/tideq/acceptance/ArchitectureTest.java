@@ -27,9 +27,10 @@ class ArchitectureTest {
     "stream, base storage raft",
     "state, base storage raft",
     "api, base",
+    "wide, base api",
     "queue, base api raft stream state",
     "transport, base",
-    "gateway, base api transport",
+    "gateway, base api wide transport",
     "client, client",
     "bench, client"
   })

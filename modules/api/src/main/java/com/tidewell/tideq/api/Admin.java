@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.ClusterVersion;
 import java.util.List;
 import java.util.Set;

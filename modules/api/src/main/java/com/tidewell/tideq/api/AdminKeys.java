@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.retry.CallStamp;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

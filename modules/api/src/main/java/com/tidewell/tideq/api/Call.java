@@ -1,5 +1,8 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.retry.AttemptStamp;
+import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.api.retry.TaskRequest;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;

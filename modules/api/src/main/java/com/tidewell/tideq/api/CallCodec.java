@@ -1,5 +1,7 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.api.retry.TaskRequest;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import java.util.ArrayList;

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.retry.CallStamp;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Prefetchable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -136,7 +138,7 @@ public interface Directory {
    * A shard that does not answer is not waited for long, and counts as knowing of none.
    *
    * @param attemptFor gives its attempt in the queue with that first subject, during this call
-   * @param stamp see {@link AttemptStamp}
+   * @param stamp see {@code AttemptStamp}
    */
   CompletableFuture<Boolean> wasRetriedOnFormer(
       long account, String name, LongUnaryOperator attemptFor, long stamp);

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.api;
 
 import com.google.common.hash.Hashing;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -71,7 +72,7 @@ public record Queue(
   }
 
   /** Where it went at that width. Widening moves keys only to the new parts. */
-  Part partFor(DedupKey key, int width) {
+  public Part partFor(DedupKey key, int width) {
     return parts.get(partIndex(key.low(), width));
   }
 

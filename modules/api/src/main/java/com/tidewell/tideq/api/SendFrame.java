@@ -1,6 +1,7 @@
 package com.tidewell.tideq.api;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;

@@ -2,6 +2,7 @@ package com.tidewell.tideq.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import java.util.List;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.api.metrics.Period;
 import com.tidewell.tideq.api.metrics.Sample;
+import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.api.retry.TaskRequest;
 import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;

@@ -5,14 +5,14 @@ import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.NodeMemory.Share;
-import com.tidewell.tideq.cluster.catalog.Admission;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.CatalogSizes;
+import com.tidewell.tideq.cluster.catalog.PeerAdmission;
 import com.tidewell.tideq.cluster.control.AutoWidener;
 import com.tidewell.tideq.cluster.control.Control;
 import com.tidewell.tideq.cluster.control.LaneAdmin;
+import com.tidewell.tideq.cluster.control.PlacementController;
 import com.tidewell.tideq.cluster.control.SetAsideWatch;
-import com.tidewell.tideq.cluster.control.Steward;
 import com.tidewell.tideq.cluster.directory.LaneDirectory;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.directory.TenantIndex;
@@ -24,17 +24,20 @@ import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.hosting.ShardSizes;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.cluster.recovery.LaneOrphans;
+import com.tidewell.tideq.cluster.recovery.OrphanSearch;
+import com.tidewell.tideq.cluster.recovery.OrphanWatch;
 import com.tidewell.tideq.cluster.routing.Budget;
 import com.tidewell.tideq.cluster.routing.FlowControl;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.routing.ShardTransport;
 import com.tidewell.tideq.cluster.rpc.Lobby;
-import com.tidewell.tideq.queue.QueueMemory;
+import com.tidewell.tideq.queue.view.QueueMemory;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.storage.Storage;
-import com.tidewell.tideq.stream.DedupBudget;
+import com.tidewell.tideq.stream.retry.DedupBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +93,7 @@ public final class Node {
     var home = loops.getFirst();
     var raft = new RaftNode(spec.id(), storage, home, raftSettings);
     var founders = asMembers(spec.founders());
-    var admission = new Admission(spec.id(), founders, spec.isReaddressed(), raft.greeter());
+    var admission = new PeerAdmission(spec.id(), founders, spec.isReaddressed(), raft.greeter());
     var gate = new VersionGate(storage, admission);
     var peers = IntStream.range(0, loops.size()).mapToObj(network.join(gate)).toList();
     long requestBytes = spec.memory().bytes(Share.REQUESTS);
@@ -138,7 +141,7 @@ public final class Node {
     home.execute(() -> {
       catalog.start(storage);
       hosting.start(storage);
-      raft.startPulse(peers.getFirst(), hosting::partners);
+      raft.startLatencyProbes(peers.getFirst(), hosting::partners);
       new SetAsideWatch(spec.id(), home, catalog, hosting, control, storage).start();
       control.start();
       new Historian(
@@ -150,22 +153,26 @@ public final class Node {
               storage.version())
           .start();
       var widener = new AutoWidener(catalog, index, directories.getFirst());
-      new Steward(catalog, control, spec.replaceAfterMillis(), spec.weighing(), widener).start();
-      directories.getFirst().startChores(control::noteOrphans);
+      new PlacementController(catalog, control, spec.replaceAfterMillis(), spec.weighing(), widener)
+          .start();
+      var orphans = new OrphanSearch(catalog, index, routers.getFirst());
+      new OrphanWatch(home, catalog, orphans, control::noteOrphans).start();
+      directories.getFirst().startPeriodicTasks();
     });
 
     var backends = new ArrayList<Backend>();
     for (var directory : directories) {
       var loop = loops.get(backends.size());
+      var router = routers.get(backends.size());
+      var orphans = new LaneOrphans(loop, catalog, index, router, directory.steps());
       backends.add(
           new Backend(
               loop,
-              routers.get(backends.size()),
+              router,
               directory.queues(),
               directory.directory(),
               directory.tenants(),
-              new LaneAdmin(
-                  loop, catalog, index, control, directory.backups(), directory.orphans()),
+              new LaneAdmin(loop, catalog, index, control, directory.backups(), orphans),
               storage.version()));
     }
     return new Node(catalog, hosting, control, backends, sizes, flow);

@@ -10,26 +10,26 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Keeps one node's orders of one kind in the network, until the test lets them arrive. */
-final class HeldOrders {
-  static final int ACCEPT_LOSS = 4;
-  static final int DELETE_LOST = 7;
-  static final int SPARE_BODIES = 13;
-  static final int RECOMMEND = 30;
+public final class HeldOrders {
+  public static final int ACCEPT_LOSS = 4;
+  public static final int DELETE_LOST = 7;
+  public static final int SPARE_BODIES = 13;
+  public static final int RECOMMEND = 30;
 
   private final List<Runnable> held = new ArrayList<>();
   private int sender;
   private int code;
 
-  void hold(int node, int orderCode) {
+  public void hold(int node, int orderCode) {
     sender = node;
     code = orderCode;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return held.isEmpty();
   }
 
-  void release() {
+  public void release() {
     sender = 0;
     held.forEach(Runnable::run);
     held.clear();

@@ -8,7 +8,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.ClusterStatus;
-import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
@@ -16,6 +15,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
@@ -45,14 +45,14 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Whole nodes of two loops each, on simulated disks and a simulated network. */
-final class TestCluster {
-  static final long ACCOUNT = 7;
-  static final long REPLACE_AFTER_MILLIS = 30_000;
+public final class TestCluster {
+  public static final long ACCOUNT = 7;
+  public static final long REPLACE_AFTER_MILLIS = 30_000;
 
   /** As by default, but for the little traffic and data that a test can afford. */
   static final Weighing WEIGHING = new Weighing(4_000, 200, 2, 64 << 10);
 
-  static final QueueSettings SETTINGS = settings(30);
+  public static final QueueSettings SETTINGS = settings(30);
 
   private static final class Machine {
     final SimDisk disk;
@@ -65,45 +65,45 @@ final class TestCluster {
   }
 
   /** How long the second loop of a node that starts is busy, while its home loop answers. */
-  long replayMillis;
+  public long replayMillis;
 
   /** Of the nodes that start from now on. */
-  long memoryBytes = 64 << 20;
+  public long memoryBytes = 64 << 20;
 
-  final Simulation simulation;
-  final SimNetwork network;
-  final HeldOrders orders = new HeldOrders();
+  public final Simulation simulation;
+  public final SimNetwork network;
+  public final HeldOrders orders = new HeldOrders();
 
   /** How many messages each node has sent to each other. */
-  final Multiset<List<Integer>> messages = HashMultiset.create();
+  public final Multiset<List<Integer>> messages = HashMultiset.create();
 
   private final Set<List<Integer>> starved = new HashSet<>();
   private final int shards;
   private final int cellSize;
   private final int foundingVersion;
-  List<Founder> founders;
+  public List<Founder> founders;
   private final Map<Integer, Machine> machines = new TreeMap<>();
 
-  TestCluster(long seed, int nodes, int shards) {
+  public TestCluster(long seed, int nodes, int shards) {
     this(seed, shards, IntStream.rangeClosed(1, nodes).mapToObj(id -> founder(id, "")).toList());
   }
 
-  TestCluster(long seed, int shards, List<Founder> founders) {
+  public TestCluster(long seed, int shards, List<Founder> founders) {
     this(seed, shards, Cells.UNBOUNDED, founders);
   }
 
-  TestCluster(long seed, int shards, int cellSize, List<Founder> founders) {
+  public TestCluster(long seed, int shards, int cellSize, List<Founder> founders) {
     this(seed, shards, cellSize, founders, ClusterVersion.CURRENT);
   }
 
   /** As if every node had been upgraded from the last release, and none finalized. */
-  static TestCluster unfinalized(long seed, int nodes, int shards) {
+  public static TestCluster unfinalized(long seed, int nodes, int shards) {
     var founders = IntStream.rangeClosed(1, nodes).mapToObj(id -> founder(id, "")).toList();
     return new TestCluster(seed, shards, Cells.UNBOUNDED, founders, ClusterVersion.PREVIOUS);
   }
 
   /** Starts on the disks that the founders had at that time of another simulation. */
-  TestCluster(long seed, int shards, long stoppedMillis, List<SimDisk.Image> disks) {
+  public TestCluster(long seed, int shards, long stoppedMillis, List<SimDisk.Image> disks) {
     foundingVersion = ClusterVersion.PREVIOUS;
     this.shards = shards;
     cellSize = Cells.UNBOUNDED;
@@ -129,32 +129,32 @@ final class TestCluster {
     awaitReady();
   }
 
-  static Founder founder(int id, String zone) {
+  public static Founder founder(int id, String zone) {
     return new Founder(id, "peer" + id, "http://node" + id, zone, "");
   }
 
-  static QueueSettings settings(int visibilitySeconds) {
+  public static QueueSettings settings(int visibilitySeconds) {
     return QueueSettings.plain(
         new Rules(false, 345_600, 120_000, null), visibilitySeconds, 1 << 20);
   }
 
-  Node node(int id) {
+  public Node node(int id) {
     return machines.get(id).node;
   }
 
-  SimProcess process(int id) {
+  public SimProcess process(int id) {
     return machines.get(id).process;
   }
 
-  List<Integer> running() {
+  public List<Integer> running() {
     return machines.keySet().stream().filter(id -> process(id).isRunning()).toList();
   }
 
-  boolean isSlow(int id) {
+  public boolean isSlow(int id) {
     return node(id) != null && node(id).backend(0).admin().isSlow();
   }
 
-  void awaitReady() {
+  public void awaitReady() {
     eventually(
         60_000,
         () ->
@@ -163,7 +163,7 @@ final class TestCluster {
   }
 
   /** Returns once every running node has the current version. */
-  void finalizeUpgrade() {
+  public void finalizeUpgrade() {
     var down =
         Set.copyOf(machines.keySet().stream().filter(id -> !process(id).isRunning()).toList());
     on(running().getFirst(), node -> node.admin().finalizeUpgrade(down));
@@ -171,39 +171,39 @@ final class TestCluster {
         10_000, () -> running().stream().allMatch(id -> node(id).backend(0).version().isCurrent()));
   }
 
-  void kill(int... ids) {
+  public void kill(int... ids) {
     for (int id : ids) process(id).kill();
   }
 
-  void cutPower(int id) {
+  public void cutPower(int id) {
     machines.get(id).disk.cutPower();
   }
 
-  SimDisk disk(int id) {
+  public SimDisk disk(int id) {
     return machines.get(id).disk;
   }
 
-  void wipe(int id) {
+  public void wipe(int id) {
     kill(id);
     machines.get(id).disk.wipe();
   }
 
   /** Registers a node through node {@code via}, and starts it. */
-  void join(int via, int id, String zone) {
+  public void join(int via, int id, String zone) {
     on(via, node -> node.admin().addNode(founder(id, zone).asMember()));
     boot(id, true);
     simulation.runUntil(() -> node(id) != null);
   }
 
   /** Adds a node that only takes calls. */
-  void joinWithNoReplica(int id) {
+  public void joinWithNoReplica(int id) {
     join(1, id, "");
     on(1, node -> node.admin().setDraining(id, true));
     eventually(30_000, () -> node(id).replicas().isEmpty());
     awaitReady();
   }
 
-  void start(int... ids) {
+  public void start(int... ids) {
     for (int id : ids) boot(id, false);
     simulation.runUntil(() -> Arrays.stream(ids).allMatch(id -> node(id) != null));
   }
@@ -252,20 +252,20 @@ final class TestCluster {
   }
 
   /** That replica hears its leader and votes, but gets no entries, as while it takes a snapshot. */
-  void starve(int id, int group) {
+  public void starve(int id, int group) {
     starvePort(id, Ports.raft(group));
   }
 
-  void feedAll() {
+  public void feedAll() {
     starved.clear();
   }
 
-  void starvePort(int id, int port) {
+  public void starvePort(int id, int port) {
     starved.add(List.of(id, port));
   }
 
   /** Whether that node hears requests for the shard's bodies, and answers to its own. */
-  void setBodyTraffic(int id, int shard, boolean passes) {
+  public void setBodyTraffic(int id, int shard, boolean passes) {
     var key = List.of(id, Ports.bodies(Groups.stream(shard)));
     if (passes) starved.remove(key);
     else starved.add(key);
@@ -293,39 +293,39 @@ final class TestCluster {
   }
 
   /** Begins a call on the node's second loop, so that it has to cross to the home loop. */
-  <T> CompletableFuture<T> begin(int id, Function<Backend, CompletableFuture<T>> call) {
+  public <T> CompletableFuture<T> begin(int id, Function<Backend, CompletableFuture<T>> call) {
     var backend = node(id).backend(1);
     return simulation.await(
         started -> backend.loop().execute(() -> started.accept(call.apply(backend))));
   }
 
   @CanIgnoreReturnValue
-  <T> T finish(CompletableFuture<T> future) {
+  public <T> T finish(CompletableFuture<T> future) {
     simulation.runUntil(future::isDone);
     return future.join();
   }
 
   @CanIgnoreReturnValue
-  <T> T on(int id, Function<Backend, CompletableFuture<T>> call) {
+  public <T> T on(int id, Function<Backend, CompletableFuture<T>> call) {
     return finish(begin(id, call));
   }
 
-  <T> Refusal refusal(int id, Function<Backend, CompletableFuture<T>> call) {
+  public <T> Refusal refusal(int id, Function<Backend, CompletableFuture<T>> call) {
     return refusal(begin(id, call));
   }
 
-  Refusal refusal(CompletableFuture<?> future) {
+  public Refusal refusal(CompletableFuture<?> future) {
     simulation.runUntil(future::isDone);
     return ((RefusedException) future.exceptionNow()).refusal();
   }
 
   @CanIgnoreReturnValue
-  Queue create(int id, String name) {
+  public Queue create(int id, String name) {
     return on(id, backend -> backend.directory().create(ACCOUNT, name, SETTINGS));
   }
 
   /** One queue on each shard, in the shards' order. */
-  List<Queue> queueOnEachShard(int id) {
+  public List<Queue> queueOnEachShard(int id) {
     var byShard = new TreeMap<Integer, Queue>();
     for (int i = 0; byShard.size() < shards; i++) {
       var queue = create(id, "queue-" + i);
@@ -334,25 +334,25 @@ final class TestCluster {
     return List.copyOf(byShard.values());
   }
 
-  Queue lookUp(int id, String name) {
+  public Queue lookUp(int id, String name) {
     return on(id, backend -> backend.directory().queue(ACCOUNT, name));
   }
 
-  <R extends Reply> CompletableFuture<R> call(int id, Queue queue, Call<R> call) {
+  public <R extends Reply> CompletableFuture<R> call(int id, Queue queue, Call<R> call) {
     return begin(id, backend -> backend.queues().call(queue, queue.parts().getFirst(), call));
   }
 
-  Call.Send sendOf(String body) {
+  public Call.Send sendOf(String body) {
     var key = new DedupKey(simulation.random().nextLong(), simulation.random().nextLong(), 0);
     return new Call.Send(List.of(new Call.Outgoing(key, 0, 0, Bytes.utf8(body))));
   }
 
   @CanIgnoreReturnValue
-  long send(int id, Queue queue, String body) {
+  public long send(int id, Queue queue, String body) {
     return finish(call(id, queue, sendOf(body))).sequences().getFirst();
   }
 
-  CompletableFuture<Reply.Messages> poll(int id, Queue queue, int waitMillis) {
+  public CompletableFuture<Reply.Messages> poll(int id, Queue queue, int waitMillis) {
     return call(
         id,
         queue,
@@ -360,37 +360,37 @@ final class TestCluster {
   }
 
   /** Receives until the queue gives no more. */
-  List<String> drain(int id, Queue queue) {
+  public List<String> drain(int id, Queue queue) {
     var all = new ArrayList<String>();
     while (all.addAll(bodies(finish(poll(id, queue, 0))))) {}
     return all;
   }
 
-  static List<String> bodies(Reply.Messages reply) {
+  public static List<String> bodies(Reply.Messages reply) {
     return reply.messages().stream().map(message -> message.payload().asUtf8()).toList();
   }
 
-  static int shardOf(Queue queue) {
+  public static int shardOf(Queue queue) {
     return queue.parts().getFirst().shard();
   }
 
-  ClusterStatus status(int id) {
+  public ClusterStatus status(int id) {
     return on(id, backend -> backend.admin().status());
   }
 
   /** The running nodes that hold a replica of the shard, or of the catalog. */
-  List<Integer> hosts(int shard) {
+  public List<Integer> hosts(int shard) {
     return running().stream()
         .filter(id -> node(id).replicas().containsKey(Groups.state(shard)))
         .toList();
   }
 
-  int leader(int shard) {
+  public int leader(int shard) {
     simulation.runUntil(() -> !leaders(Groups.state(shard)).isEmpty());
     return leaders(Groups.state(shard)).getFirst();
   }
 
-  List<Integer> leaders(int group) {
+  public List<Integer> leaders(int group) {
     return running().stream()
         .filter(id -> {
           var replica = node(id).replicas().get(group);
@@ -400,7 +400,7 @@ final class TestCluster {
   }
 
   /** Has the shard's leader hand both of its groups over. */
-  void passLead(int shard, int to) {
+  public void passLead(int shard, int to) {
     var node = node(leader(shard));
     for (int group : List.of(Groups.stream(shard), Groups.state(shard))) {
       node.backend(0).loop().execute(() -> node.replicas().get(group).transferLeadership(to));
@@ -409,11 +409,11 @@ final class TestCluster {
   }
 
   /** Looks now and then, for conditions that are too costly to test after every event. */
-  void eventually(long limitMillis, BooleanSupplier condition) {
+  public void eventually(long limitMillis, BooleanSupplier condition) {
     eventually(limitMillis, 100, condition);
   }
 
-  void eventually(long limitMillis, long stepMillis, BooleanSupplier condition) {
+  public void eventually(long limitMillis, long stepMillis, BooleanSupplier condition) {
     long deadline = simulation.nowMillis() + limitMillis;
     while (!condition.getAsBoolean()) {
       assertThat(simulation.nowMillis())

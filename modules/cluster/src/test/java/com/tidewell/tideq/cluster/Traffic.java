@@ -18,7 +18,7 @@ import java.util.Set;
  * Sends to a queue on every shard all the time, and checks at the end that each acknowledged send
  * is there once.
  */
-final class Traffic {
+public final class Traffic {
   private final TestCluster cluster;
   private final List<Queue> queues;
   private final Set<String> acknowledged = new HashSet<>();
@@ -30,27 +30,27 @@ final class Traffic {
   private long gapMicros = 20_000;
   private final List<Long> tookMicros = new ArrayList<>();
 
-  Traffic(TestCluster cluster) {
+  public Traffic(TestCluster cluster) {
     this.cluster = cluster;
     queues = cluster.queueOnEachShard(1);
     cluster.simulation.afterMillis(0, this::send);
   }
 
-  int failed() {
+  public int failed() {
     return failed;
   }
 
   /** Those of the failed sends that were refused for overload. */
-  int shed() {
+  public int shed() {
     return shed;
   }
 
-  void setRate(int perSecond) {
+  public void setRate(int perSecond) {
     gapMicros = 1_000_000 / perSecond;
   }
 
   /** Runs for that long, and gives the 90th percentile of the sends that ended meanwhile. */
-  double p90MillisOver(long millis) {
+  public double p90MillisOver(long millis) {
     tookMicros.clear();
     cluster.simulation.runFor(millis);
     return Quantiles.percentiles().index(90).compute(tookMicros) / 1000;
@@ -89,7 +89,7 @@ final class Traffic {
         && refused.refusal() == Refusal.OVERLOADED) shed++;
   }
 
-  void stopAndCheck() {
+  public void stopAndCheck() {
     stopped = true;
     drainAndCheckAfter(1_000);
     // A send that was still held can be acknowledged after its queue has been drained.

@@ -10,7 +10,7 @@ import com.tidewell.tideq.gateway.http.HttpService;
 import com.tidewell.tideq.gateway.http.MemoryBudget;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
-import com.tidewell.tideq.gateway.message.Invocation;
+import com.tidewell.tideq.gateway.retry.Invocation;
 import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Callers;
 import com.tidewell.tideq.gateway.tenancy.QuotaGate;

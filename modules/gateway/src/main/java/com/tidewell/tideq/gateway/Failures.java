@@ -10,7 +10,7 @@ import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.gateway.auth.Service;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
-import com.tidewell.tideq.gateway.message.Invocation;
+import com.tidewell.tideq.gateway.retry.Invocation;
 import com.tidewell.tideq.gateway.topic.SnsErrors;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsError;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.settings.Policy;

@@ -3,7 +3,7 @@ package com.tidewell.tideq.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

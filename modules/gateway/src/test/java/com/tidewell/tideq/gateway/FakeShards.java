@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Payloads;
@@ -14,6 +13,7 @@ import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.retry.DedupKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.AccessKey;
-import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
@@ -12,6 +11,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.gateway.tenancy.Vault;
 import java.util.HashMap;
 import java.util.List;

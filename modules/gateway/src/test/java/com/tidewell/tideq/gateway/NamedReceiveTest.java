@@ -2,8 +2,8 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import org.junit.jupiter.api.Test;
 
 class NamedReceiveTest {

@@ -2,10 +2,10 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.retry.AttemptStamp;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
 import java.util.List;

@@ -1,6 +1,8 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.base.SharedQuota;
+import com.tidewell.tideq.queue.lease.BodyMemory;
+import com.tidewell.tideq.queue.view.QueueMemory;
 
 /**
  * How much one shard's engine takes on before it refuses calls.

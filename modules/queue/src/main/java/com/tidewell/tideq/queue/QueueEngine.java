@@ -7,7 +7,24 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.queue.call.Management;
+import com.tidewell.tideq.queue.call.Operation;
+import com.tidewell.tideq.queue.call.ShardExchange;
 import com.tidewell.tideq.queue.history.History;
+import com.tidewell.tideq.queue.metrics.Census;
+import com.tidewell.tideq.queue.metrics.CensusTaker;
+import com.tidewell.tideq.queue.move.Arrivals;
+import com.tidewell.tideq.queue.move.MoveMemory;
+import com.tidewell.tideq.queue.move.Standings;
+import com.tidewell.tideq.queue.recovery.Discards;
+import com.tidewell.tideq.queue.recovery.FormerCopy;
+import com.tidewell.tideq.queue.recovery.Reconciler;
+import com.tidewell.tideq.queue.retry.LookUps;
+import com.tidewell.tideq.queue.search.Inspection;
+import com.tidewell.tideq.queue.search.Removal;
+import com.tidewell.tideq.queue.search.Search;
+import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.task.TaskSteps;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Stream;
 import java.util.List;
@@ -80,7 +97,7 @@ public final class QueueEngine implements Engine {
           case DELETE, CHANGE_VISIBILITY -> work.receipts.take().read(head, call, work);
           default -> {
             var rare = Call.decode(head, call);
-            yield new Exchange(head.arrivedMillis(), exchange -> dispatch(exchange, rare));
+            yield new ShardExchange(head.arrivedMillis(), exchange -> dispatch(exchange, rare));
           }
         };
     return operation.run(
@@ -165,7 +182,7 @@ public final class QueueEngine implements Engine {
         && !FormerCopy.letsThrough(kind);
   }
 
-  private void dispatch(Exchange exchange, Call<?> rare) {
+  private void dispatch(ShardExchange exchange, Call<?> rare) {
     switch (rare) {
       case Call.Send _, Call.Receive _, Call.Delete _, Call.ChangeVisibility _ ->
           throw Invariant.broken("a common call was read as a record");

@@ -2,9 +2,32 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Quota;
+import com.tidewell.tideq.queue.call.MemoryAdmission;
+import com.tidewell.tideq.queue.cleanup.Retention;
+import com.tidewell.tideq.queue.cleanup.Sweeper;
+import com.tidewell.tideq.queue.lease.BodyBudget;
+import com.tidewell.tideq.queue.lease.Offers;
+import com.tidewell.tideq.queue.lease.WaitingRooms;
+import com.tidewell.tideq.queue.metrics.Sampler;
+import com.tidewell.tideq.queue.move.DeadLetters;
+import com.tidewell.tideq.queue.move.Departed;
+import com.tidewell.tideq.queue.move.InboxSweeper;
+import com.tidewell.tideq.queue.move.MoveCalls;
+import com.tidewell.tideq.queue.move.MoveMemory;
+import com.tidewell.tideq.queue.move.Mover;
+import com.tidewell.tideq.queue.move.Settler;
+import com.tidewell.tideq.queue.recovery.Recall;
+import com.tidewell.tideq.queue.recovery.StrandedLeases;
+import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.task.Redriver;
+import com.tidewell.tideq.queue.task.TaskCalls;
+import com.tidewell.tideq.queue.topic.Fanouts;
+import com.tidewell.tideq.queue.view.QueueView;
+import com.tidewell.tideq.queue.view.Views;
+import com.tidewell.tideq.queue.view.Waker;
 
 /** The parts of one shard's engine, and the wiring by which a committed change reaches them. */
-final class Shard implements Views.Observer {
+public final class Shard implements Views.Observer {
   private final int id;
   private final Stores stores;
   private final Engine.Courier courier;
@@ -15,7 +38,7 @@ final class Shard implements Views.Observer {
   private final Retention retention;
   private final BodyBudget bodyBytes;
   private final Offers offers;
-  private final Admission admission;
+  private final MemoryAdmission admission;
   private final WaitingRooms waitingRooms;
   private final Workspace workspace;
   private final Sweeper sweeper;
@@ -51,7 +74,7 @@ final class Shard implements Views.Observer {
     this.names = names;
     bodyBytes = new BodyBudget(stores.loop(), limits.bodyBytes());
     offers = new Offers(stores.loop());
-    admission = new Admission(id, stores.loop(), courier, limits.memory());
+    admission = new MemoryAdmission(id, stores.loop(), courier, limits.memory());
     views = new Views(stores, this, limits, subject -> names.awaitsCopy(id, subject));
     retention = new Retention(stores);
     waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
@@ -91,37 +114,37 @@ final class Shard implements Views.Observer {
     admission.close();
   }
 
-  boolean leads() {
+  public boolean leads() {
     return !closed && stores.isLeader();
   }
 
   /** See {@link Stores#areAheadOf}. */
-  boolean missesALoss() {
+  public boolean missesALoss() {
     return stores.areAheadOf(names, id);
   }
 
   /** See {@link Engine.Names#awaitsCopy}. */
-  boolean awaitsCopy(long subject) {
+  public boolean awaitsCopy(long subject) {
     return names.awaitsCopy(id, subject);
   }
 
-  Part part(long subject) {
+  public Part part(long subject) {
     return new Part(id, subject);
   }
 
-  Stores stores() {
+  public Stores stores() {
     return stores;
   }
 
-  Engine.Courier courier() {
+  public Engine.Courier courier() {
     return courier;
   }
 
-  Engine.Names names() {
+  public Engine.Names names() {
     return names;
   }
 
-  Quota openReceives() {
+  public Quota openReceives() {
     return openReceives;
   }
 
@@ -129,43 +152,43 @@ final class Shard implements Views.Observer {
     return openOtherCalls;
   }
 
-  Views views() {
+  public Views views() {
     return views;
   }
 
-  Retention retention() {
+  public Retention retention() {
     return retention;
   }
 
-  Offers offers() {
+  public Offers offers() {
     return offers;
   }
 
-  BodyBudget bodyBytes() {
+  public BodyBudget bodyBytes() {
     return bodyBytes;
   }
 
-  Admission admission() {
+  public MemoryAdmission admission() {
     return admission;
   }
 
-  WaitingRooms waitingRooms() {
+  public WaitingRooms waitingRooms() {
     return waitingRooms;
   }
 
-  Workspace workspace() {
+  public Workspace workspace() {
     return workspace;
   }
 
-  DeadLetters deadLetters() {
+  public DeadLetters deadLetters() {
     return deadLetters;
   }
 
-  Waker waker() {
+  public Waker waker() {
     return waker;
   }
 
-  Redriver redriver() {
+  public Redriver redriver() {
     return redriver;
   }
 
@@ -173,11 +196,11 @@ final class Shard implements Views.Observer {
     return tasks;
   }
 
-  Fanouts fanouts() {
+  public Fanouts fanouts() {
     return fanouts;
   }
 
-  MoveMemory moveMemory() {
+  public MoveMemory moveMemory() {
     return moveMemory;
   }
 
@@ -185,7 +208,7 @@ final class Shard implements Views.Observer {
     return sampler;
   }
 
-  Mover mover() {
+  public Mover mover() {
     return mover;
   }
 
@@ -193,24 +216,24 @@ final class Shard implements Views.Observer {
     return settler;
   }
 
-  Departed departed() {
+  public Departed departed() {
     return departed;
   }
 
-  InboxSweeper inboxSweeper() {
+  public InboxSweeper inboxSweeper() {
     return inboxSweeper;
   }
 
-  Recall recall() {
+  public Recall recall() {
     return recall;
   }
 
-  StrandedLeases strandedLeases() {
+  public StrandedLeases strandedLeases() {
     return strandedLeases;
   }
 
   /** Ends a reservation. If the message is still visible, a waiting receive can now have it. */
-  void unreserve(QueueView view, long sequence) {
+  public void unreserve(QueueView view, long sequence) {
     view.unreserve(sequence);
     waitingRooms.stir(view);
   }
@@ -233,7 +256,7 @@ final class Shard implements Views.Observer {
   @Override
   public void adopted(QueueView view) {
     view.resetCounters();
-    view.chores().sweptThrough = 0;
+    view.sweepState().sweptThrough = 0;
     if (led) {
       mover.inherit(view);
       strandedLeases.sweep(view.subject());

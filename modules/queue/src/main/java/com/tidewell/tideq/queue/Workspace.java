@@ -7,6 +7,16 @@ import com.tidewell.tideq.api.SendFrame;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Pool;
+import com.tidewell.tideq.queue.call.Send;
+import com.tidewell.tideq.queue.lease.Claim;
+import com.tidewell.tideq.queue.lease.Delivery;
+import com.tidewell.tideq.queue.lease.ReceiptUse;
+import com.tidewell.tideq.queue.lease.Receipts;
+import com.tidewell.tideq.queue.lease.Receive;
+import com.tidewell.tideq.queue.lease.WaitingRooms;
+import com.tidewell.tideq.queue.search.SearchLine;
+import com.tidewell.tideq.queue.store.MessageRecord;
+import com.tidewell.tideq.queue.view.Candidate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -23,29 +33,29 @@ public final class Workspace {
   /** About what one slot of each pool takes together. */
   private static final int SLOTS_BYTES = 1200;
 
-  final Pool<Send> sends;
-  final Pool<Receive> receives;
-  final Pool<Delivery> deliveries;
-  final Pool<Claim> claims;
-  final Pool<Receipts> receipts;
-  final Pool<ReceiptUse> receiptUses;
+  public final Pool<Send> sends;
+  public final Pool<Receive> receives;
+  public final Pool<Delivery> deliveries;
+  public final Pool<Claim> claims;
+  public final Pool<Receipts> receipts;
+  public final Pool<ReceiptUse> receiptUses;
   final Pool<WaitingRooms.Room> rooms;
-  final SearchLine searches;
+  public final SearchLine searches;
 
   // Each of these is filled and read within one step, which calls no other operation.
   final CallHead head = new CallHead();
-  final SendFrame.Reader sendReader = new SendFrame.Reader();
-  final ReceiptsFrame.Reader receiptsReader = new ReceiptsFrame.Reader();
-  final MessageRecord record = new MessageRecord();
-  final Decoder payload = new Decoder();
-  final LongList picked = new LongArrayList();
-  final List<Candidate> exhausted = new ArrayList<>();
+  public final SendFrame.Reader sendReader = new SendFrame.Reader();
+  public final ReceiptsFrame.Reader receiptsReader = new ReceiptsFrame.Reader();
+  public final MessageRecord record = new MessageRecord();
+  public final Decoder payload = new Decoder();
+  public final LongList picked = new LongArrayList();
+  public final List<Candidate> exhausted = new ArrayList<>();
 
   /** The messages that come before the one at hand in its reply. */
-  final LongList ahead = new LongArrayList();
+  public final LongList ahead = new LongArrayList();
 
   /** Never read. See {@link com.tidewell.tideq.base.Prefetchable}. */
-  long prefetched;
+  public long prefetched;
 
   public Workspace(long spareBytes, Matcher matcher) {
     searches = new SearchLine(matcher);

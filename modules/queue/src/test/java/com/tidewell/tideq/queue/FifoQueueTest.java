@@ -11,6 +11,7 @@ import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.queue.view.GroupOrder;
 import com.tidewell.tideq.simkit.Simulation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

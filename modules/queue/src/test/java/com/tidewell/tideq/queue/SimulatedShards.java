@@ -11,6 +11,7 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.queue.view.QueueMemory;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.SimulatedNodes;
 import com.tidewell.tideq.simkit.Simulation;
@@ -31,9 +32,9 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Two shards on three simulated nodes, and a router that repeats a call until it is answered. */
-final class SimulatedShards {
-  static final Rules STANDARD = new Rules(false, 345_600, 2_000_000, null);
-  static final Rules FIFO = new Rules(true, 345_600, 2_000_000, null);
+public final class SimulatedShards {
+  public static final Rules STANDARD = new Rules(false, 345_600, 2_000_000, null);
+  public static final Rules FIFO = new Rules(true, 345_600, 2_000_000, null);
 
   private static final Engine.Names NO_NAMES =
       new Engine.Names() {
@@ -92,66 +93,66 @@ final class SimulatedShards {
   private static final long RETRY_MILLIS = 20;
 
   /** {@code drop} ends the replica and deletes its data, as the end of a shard's move does. */
-  record Local(Loop loop, Stream stream, StateStore state, Engine engine, Runnable drop) {}
+  public record Local(Loop loop, Stream stream, StateStore state, Engine engine, Runnable drop) {}
 
-  final SimulatedNodes<List<Local>> nodes;
-  final Simulation simulation;
+  public final SimulatedNodes<List<Local>> nodes;
+  public final Simulation simulation;
 
   /** Whether moves fail to reach their target, and whether the target's replies are lost. */
-  boolean aGoodCopyIsAway;
+  public boolean aGoodCopyIsAway;
 
-  boolean courierIsCut;
+  public boolean courierIsCut;
 
-  boolean courierLosesReplies;
+  public boolean courierLosesReplies;
 
   /** The same for calls that carry messages, while questions are answered. */
-  boolean losesRepliesToMoves;
+  public boolean losesRepliesToMoves;
 
   /** The shards that refuse moves for lack of room, and how many messages they have refused. */
-  final Set<Integer> fullShards = new HashSet<>();
+  public final Set<Integer> fullShards = new HashSet<>();
 
-  int refusedMoves;
+  public int refusedMoves;
 
   /** A batch with more moves is refused as too large for its target's log. */
-  int largestBatch = Integer.MAX_VALUE;
+  public int largestBatch = Integer.MAX_VALUE;
 
   /** How long a call to another shard is under way. */
-  long courierDelayMillis;
+  public long courierDelayMillis;
 
   /** Sequence numbers that the engines of shard 0 cannot read, from their next start on. */
-  final Set<Long> unreadable = new HashSet<>();
+  public final Set<Long> unreadable = new HashSet<>();
 
   /** How long the engines of shard 0 take to read a body, from their next start on. */
-  long coldReadMillis;
+  public long coldReadMillis;
 
   /** How many such reads are under way, and the most that ever were. */
-  int coldReads;
+  public int coldReads;
 
-  int mostColdReads;
+  public int mostColdReads;
 
   /** Calls to these shards get no answer until their time is up. */
-  final Set<Integer> silentShards = new HashSet<>();
+  public final Set<Integer> silentShards = new HashSet<>();
 
   /** How many pages each state store caches, from its next start on. */
-  int statePages = ReplicatedStateStore.DEFAULT_CACHED_PAGES;
+  public int statePages = ReplicatedStateStore.DEFAULT_CACHED_PAGES;
 
   private long lastNumber;
 
   /** A queue's account, by subject. It is 0 unless a test says otherwise. */
-  final Long2LongMap accounts = new Long2LongOpenHashMap();
+  public final Long2LongMap accounts = new Long2LongOpenHashMap();
 
   private final Map<Integer, QueueMemory> memories = new TreeMap<>();
 
   /** What the limits of each boot are made from. */
-  record Sizes(int receives, int loadSteps, IntToLongFunction memoryBytesOfNode) {
+  public record Sizes(int receives, int loadSteps, IntToLongFunction memoryBytesOfNode) {
     static final Sizes AMPLE = new Sizes(200_000, 8192, _ -> 256 << 20);
   }
 
-  SimulatedShards(long seed) {
+  public SimulatedShards(long seed) {
     this(seed, Sizes.AMPLE);
   }
 
-  SimulatedShards(long seed, Sizes sizes) {
+  public SimulatedShards(long seed, Sizes sizes) {
     nodes =
         new SimulatedNodes<>(
             seed,
@@ -169,55 +170,55 @@ final class SimulatedShards {
   }
 
   /** The most that any node has charged. */
-  long chargedBytes() {
+  public long chargedBytes() {
     return memories.values().stream().mapToLong(QueueMemory::usedBytes).max().orElseThrow();
   }
 
-  TestQueue queue(Rules rules) {
+  public TestQueue queue(Rules rules) {
     return queueOn(0, rules);
   }
 
-  TestQueue queueOn(int shard, Rules rules) {
+  public TestQueue queueOn(int shard, Rules rules) {
     var queue = new TestQueue(this, new Part(shard, freshNumber()));
     queue.configure(rules);
     return queue;
   }
 
-  long freshNumber() {
+  public long freshNumber() {
     return ++lastNumber;
   }
 
-  static int streamGroup(int shard) {
+  public static int streamGroup(int shard) {
     return 2 * shard + 1;
   }
 
-  static int stateGroup(int shard) {
+  public static int stateGroup(int shard) {
     return 2 * shard + 2;
   }
 
-  int leader(int shard) {
+  public int leader(int shard) {
     return nodes.leader(stateGroup(shard));
   }
 
-  Local local(int node, int shard) {
+  public Local local(int node, int shard) {
     return nodes.get(node).get(shard);
   }
 
   /** Cuts the state leader's power, and boots it again once another node has taken over. */
-  void failOver(int shard) {
+  public void failOver(int shard) {
     int old = leader(shard);
     nodes.powerCut(old);
     leader(shard);
     nodes.restart(old);
   }
 
-  void restartAll() {
+  public void restartAll() {
     nodes.ids().forEach(nodes::powerCut);
     nodes.ids().forEach(nodes::restart);
   }
 
   /** Moves a group's leadership to that node. */
-  void steer(int group, int node) {
+  public void steer(int group, int node) {
     while (nodes.leader(group) != node) {
       var leader = nodes.replica(nodes.leader(group), group);
       local(nodes.leader(group), 0).loop.execute(() -> leader.transferLeadership(node));
@@ -231,7 +232,7 @@ final class SimulatedShards {
    * @return what cancels it, if it has not been answered
    */
   @CanIgnoreReturnValue
-  Runnable attempt(int node, Part part, long version, Call<?> call, Consumer<Reply> done) {
+  public Runnable attempt(int node, Part part, long version, Call<?> call, Consumer<Reply> done) {
     byte[] bytes = call.toBytes().toArray();
     var pending =
         local(node, part.shard())

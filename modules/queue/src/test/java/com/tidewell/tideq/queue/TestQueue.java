@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Receipt;
@@ -13,122 +12,126 @@ import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.queue.metrics.Census;
+import com.tidewell.tideq.queue.store.Spaces;
+import com.tidewell.tideq.queue.support.SequenceSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One queue as a client sees it. Each call runs the simulation until it is answered. */
-final class TestQueue {
+public final class TestQueue {
   private final SimulatedShards shards;
-  final Part part;
-  long version;
-  Rules rules;
+  public final Part part;
+  public long version;
+  public Rules rules;
 
   /** The exact counts. */
-  record Tally(long visible, long inFlight, long delayed) {
-    static final Tally EMPTY = new Tally(0, 0, 0);
+  public record Tally(long visible, long inFlight, long delayed) {
+    public static final Tally EMPTY = new Tally(0, 0, 0);
   }
 
-  TestQueue(SimulatedShards shards, Part part) {
+  public TestQueue(SimulatedShards shards, Part part) {
     this.shards = shards;
     this.part = part;
   }
 
-  static Receipt receipt(Message message) {
+  public static Receipt receipt(Message message) {
     return new Receipt(message.sequence(), message.claim());
   }
 
-  static List<String> bodies(List<Message> messages) {
+  public static List<String> bodies(List<Message> messages) {
     return messages.stream().map(message -> message.payload().asUtf8()).toList();
   }
 
-  static List<String> numbered(String prefix, int count) {
+  public static List<String> numbered(String prefix, int count) {
     return IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
   }
 
-  void start(Call<?> call, Consumer<Reply> done) {
+  public void start(Call<?> call, Consumer<Reply> done) {
     shards.route(part, version, call, done);
   }
 
   @CanIgnoreReturnValue
-  Reply reply(Call<?> call) {
+  public Reply reply(Call<?> call) {
     return shards.simulation.<Reply>await(done -> start(call, done));
   }
 
   @CanIgnoreReturnValue
   @SuppressWarnings("unchecked") // A call's type names its reply.
-  <R extends Reply> R call(Call<R> call) {
+  public <R extends Reply> R call(Call<R> call) {
     var reply = reply(call);
     assertThat(reply).isNotInstanceOf(Reply.Refused.class);
     return (R) reply;
   }
 
-  void configure(Rules rules) {
+  public void configure(Rules rules) {
     this.rules = rules;
     version++;
     call(new Call.Configure(rules));
   }
 
-  DedupKey freshKey() {
+  public DedupKey freshKey() {
     return new DedupKey(shards.simulation.random().nextLong(), shards.freshNumber(), 0);
   }
 
-  Call.Outgoing outgoing(String body, int delaySeconds, long group) {
+  public Call.Outgoing outgoing(String body, int delaySeconds, long group) {
     return new Call.Outgoing(freshKey(), delaySeconds, group, Bytes.utf8(body));
   }
 
-  void send(String... bodies) {
+  public void send(String... bodies) {
     send(List.of(bodies));
   }
 
-  void send(List<String> bodies) {
+  public void send(List<String> bodies) {
     sendToGroup(0, bodies);
   }
 
-  void sendToGroup(long group, List<String> bodies) {
+  public void sendToGroup(long group, List<String> bodies) {
     sendAll(bodies.stream().map(body -> outgoing(body, 0, group)).toList());
   }
 
-  void sendDelayed(String body, int delaySeconds) {
+  public void sendDelayed(String body, int delaySeconds) {
     sendAll(List.of(outgoing(body, delaySeconds, 0)));
   }
 
-  void sendAll(List<Call.Outgoing> messages) {
+  public void sendAll(List<Call.Outgoing> messages) {
     for (var batch : Lists.partition(messages, 200)) call(new Call.Send(batch));
   }
 
-  Call.Receive receiveCall(int max, int visibilitySeconds, int waitMillis) {
+  public Call.Receive receiveCall(int max, int visibilitySeconds, int waitMillis) {
     return new Call.Receive(max, visibilitySeconds, waitMillis, shards.freshNumber(), false);
   }
 
   @CanIgnoreReturnValue
-  List<Message> receive(int max, int visibilitySeconds) {
+  public List<Message> receive(int max, int visibilitySeconds) {
     return call(receiveCall(max, visibilitySeconds, 0)).messages();
   }
 
   /** Receives until none is visible. */
   @CanIgnoreReturnValue
-  List<Message> receiveAll(int visibilitySeconds) {
+  public List<Message> receiveAll(int visibilitySeconds) {
     var all = new ArrayList<Message>();
     while (all.addAll(receive(10, visibilitySeconds))) {}
     return all;
   }
 
   @CanIgnoreReturnValue
-  Message receiveOne(int visibilitySeconds) {
+  public Message receiveOne(int visibilitySeconds) {
     var messages = receive(1, visibilitySeconds);
     assertThat(messages).hasSize(1);
     return messages.getFirst();
   }
 
   @CanIgnoreReturnValue
-  Verdict delete(Message message) {
+  public Verdict delete(Message message) {
     return call(new Call.Delete(List.of(receipt(message)))).verdicts().getFirst();
   }
 
-  void deleteAll(List<Message> messages) {
+  public void deleteAll(List<Message> messages) {
     for (var batch : Lists.partition(messages, 200)) {
       var verdicts =
           call(new Call.Delete(batch.stream().map(TestQueue::receipt).toList())).verdicts();
@@ -138,7 +141,7 @@ final class TestQueue {
 
   /** Receives and deletes until none is visible. */
   @CanIgnoreReturnValue
-  List<String> drain() {
+  public List<String> drain() {
     var all = new ArrayList<String>();
     for (var batch = receive(10, 60); !batch.isEmpty(); batch = receive(10, 60)) {
       all.addAll(bodies(batch));
@@ -148,31 +151,31 @@ final class TestQueue {
   }
 
   @CanIgnoreReturnValue
-  Verdict changeVisibility(Message message, int seconds) {
+  public Verdict changeVisibility(Message message, int seconds) {
     var change = new Call.Change(receipt(message), seconds);
     return call(new Call.ChangeVisibility(List.of(change))).verdicts().getFirst();
   }
 
-  void purge() {
+  public void purge() {
     call(new Call.Purge(freshKey()));
   }
 
-  void deadLetterTo(Part target, int maxReceiveCount) {
+  public void deadLetterTo(Part target, int maxReceiveCount) {
     var deadLetter = new Rules.DeadLetter(target, maxReceiveCount);
     configure(new Rules(rules.fifo(), rules.retentionSeconds(), rules.maxInFlight(), deadLetter));
   }
 
-  Redrive newestRedrive() {
+  public Redrive newestRedrive() {
     return call(new Call.ListRedrives()).tasks().getFirst();
   }
 
-  Tally tally() {
+  public Tally tally() {
     var counts = call(new Call.Count());
     return new Tally(counts.visible(), counts.inFlight(), counts.delayed());
   }
 
   /** As the leader's view has them, which includes moves that may have arrived. */
-  Tally ownTally() {
+  public Tally ownTally() {
     var leader = shards.local(shards.leader(part.shard()), part.shard());
     var census =
         shards.simulation.<Census>await(
@@ -197,12 +200,12 @@ final class TestQueue {
     return all;
   }
 
-  List<Reply.Listed> list() {
+  public List<Reply.Listed> list() {
     return list(1000, () -> {});
   }
 
   /** The most that any replica still holds of the queue's bodies. */
-  long heldBytes() {
+  public long heldBytes() {
     return shards.nodes.ids().stream()
         .mapToLong(node -> shards.local(node, part.shard()).stream().heldBytes(part.subject()))
         .max()
@@ -210,7 +213,7 @@ final class TestQueue {
   }
 
   /** The keys that have a record on the state leader. */
-  List<Long> recordKeys() {
+  public List<Long> recordKeys() {
     var keys = new ArrayList<Long>();
     var state = shards.local(shards.leader(part.shard()), part.shard()).state();
     long space = Spaces.messages(part.subject());

@@ -23,7 +23,7 @@ public record Epoch(long wallMillis, long random) implements Encodable {
   /** A random skip takes up to 4.6 hours' worth of numbers, so that the clock soon leads again. */
   private static final int SKIP_BITS = 24;
 
-  static Epoch beginningNow(Loop loop) {
+  public static Epoch beginningNow(Loop loop) {
     return new Epoch(loop.wallMillis(), loop.random().nextLong());
   }
 
@@ -50,7 +50,7 @@ public record Epoch(long wallMillis, long random) implements Encodable {
     out.fixed64(wallMillis).fixed64(random);
   }
 
-  static Epoch decode(Decoder in) {
+  public static Epoch decode(Decoder in) {
     return new Epoch(in.fixed64(), in.fixed64());
   }
 }

@@ -15,7 +15,7 @@ public record MembershipGoal(List<Integer> voters, List<Integer> learners) {
     Invariant.check(Collections.disjoint(voters, learners), "a learner is to vote");
   }
 
-  boolean includes(int node) {
+  public boolean includes(int node) {
     return voters.contains(node) || learners.contains(node);
   }
 }

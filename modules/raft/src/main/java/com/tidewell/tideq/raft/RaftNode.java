@@ -7,6 +7,14 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.base.SharedQuota;
+import com.tidewell.tideq.raft.health.LatencyProbes;
+import com.tidewell.tideq.raft.health.Ticker;
+import com.tidewell.tideq.raft.log.WindowLimit;
+import com.tidewell.tideq.raft.recovery.Notebook;
+import com.tidewell.tideq.raft.recovery.RollbackDetector;
+import com.tidewell.tideq.raft.replica.Group;
+import com.tidewell.tideq.raft.replica.RaftReplica;
+import com.tidewell.tideq.raft.replica.Scratch;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Inspector;
 import com.tidewell.tideq.storage.Storage;
@@ -21,9 +29,9 @@ public final class RaftNode {
   private final int self;
   private final Storage storage;
   private final RaftSettings settings;
-  private final Witness witness;
+  private final RollbackDetector rollbackDetector;
   private final Loop housekeepingLoop;
-  private final Pulse pulse;
+  private final LatencyProbes latencyProbes;
   private final Semaphore snapshotSlots;
   private final Semaphore spareWindowEntries;
   private final Map<Loop, Ticker> tickers = new ConcurrentHashMap<>();
@@ -36,9 +44,9 @@ public final class RaftNode {
     this.self = self;
     this.storage = storage;
     this.settings = settings;
-    this.witness = new Witness(storage, housekeepingLoop);
+    this.rollbackDetector = new RollbackDetector(storage, housekeepingLoop);
     this.housekeepingLoop = housekeepingLoop;
-    this.pulse = new Pulse(housekeepingLoop, storage, settings);
+    this.latencyProbes = new LatencyProbes(housekeepingLoop, storage, settings);
     this.snapshotSlots = new Semaphore(settings.concurrentSnapshots());
     this.spareWindowEntries = new Semaphore(settings.spareWindowEntries());
     this.pendingBytes = new SharedQuota(settings.nodePendingBytes(), settings.shards());
@@ -51,7 +59,7 @@ public final class RaftNode {
 
   /** What the transport must show every greeting and stamp to. */
   public Greeter greeter() {
-    return witness;
+    return rollbackDetector;
   }
 
   /**
@@ -67,8 +75,8 @@ public final class RaftNode {
   }
 
   /** Call it on the housekeeping loop. It is given the other members of each group here. */
-  public void startPulse(Peers peers, Supplier<List<List<Integer>>> groups) {
-    pulse.start(peers, ticker(housekeepingLoop), groups);
+  public void startLatencyProbes(Peers peers, Supplier<List<List<Integer>>> groups) {
+    latencyProbes.start(peers, ticker(housekeepingLoop), groups);
   }
 
   /**
@@ -76,12 +84,12 @@ public final class RaftNode {
    * below.
    */
   public int leadPercent() {
-    return pulse.share().percent();
+    return latencyProbes.share().percent();
   }
 
   /** Whether this node has been far slower than most of its partners, and is not yet well. */
   public boolean isStrained() {
-    return pulse.share().isStrained();
+    return latencyProbes.share().isStrained();
   }
 
   /** Whether it is so slow that it should lead nothing, and be spared calls. */
@@ -89,51 +97,51 @@ public final class RaftNode {
     return leadPercent() == 0;
   }
 
-  Pulse pulse() {
-    return pulse;
+  public LatencyProbes latencyProbes() {
+    return latencyProbes;
   }
 
-  ClusterVersion version() {
+  public ClusterVersion version() {
     return storage.version();
   }
 
-  RaftSettings settings() {
+  public RaftSettings settings() {
     return settings;
   }
 
-  Witness witness() {
-    return witness;
+  public RollbackDetector rollbackDetector() {
+    return rollbackDetector;
   }
 
   /** Only ever tried, never waited for. */
-  Semaphore snapshotSlots() {
+  public Semaphore snapshotSlots() {
     return snapshotSlots;
   }
 
-  Quota newPendingQuota() {
+  public Quota newPendingQuota() {
     return pendingBytes.newPart();
   }
 
   /** Whether some suspect replica here has been fetching a snapshot just now. Safe for any loop. */
-  boolean isBeingRebuilt(long nowMillis) {
+  public boolean isBeingRebuilt(long nowMillis) {
     return nowMillis < rebuildingUntilMillis;
   }
 
   /** It lasts long enough to span the pause before the next group's snapshot. */
-  void noteRebuilding(long nowMillis) {
+  public void noteRebuilding(long nowMillis) {
     rebuildingUntilMillis = nowMillis + settings.electionMillis();
   }
 
-  WindowLimit newWindowLimit() {
+  public WindowLimit newWindowLimit() {
     return new WindowLimit(settings.windowEntries(), spareWindowEntries);
   }
 
-  Ticker ticker(Loop loop) {
+  public Ticker ticker(Loop loop) {
     return tickers.computeIfAbsent(
-        loop, _ -> new Ticker(loop, storage, settings, pulse, tickers.values()));
+        loop, _ -> new Ticker(loop, storage, settings, latencyProbes, tickers.values()));
   }
 
-  Scratch scratch(Loop loop) {
+  public Scratch scratch(Loop loop) {
     return scratches.computeIfAbsent(loop, _ -> new Scratch(settings));
   }
 

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.raft.log.LogWindow;
+
 /**
  * The timing and the bounds of every group on a node.
  *

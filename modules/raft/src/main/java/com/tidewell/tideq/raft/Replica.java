@@ -3,6 +3,7 @@ package com.tidewell.tideq.raft;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.raft.election.Succession;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.raft.membership.Membership;
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -21,7 +21,7 @@ public final class Terms {
 
   private Terms() {}
 
-  static boolean sameEra(long a, long b) {
+  public static boolean sameEra(long a, long b) {
     return a >>> ERA_SHIFT == b >>> ERA_SHIFT;
   }
 
@@ -31,11 +31,11 @@ public final class Terms {
   }
 
   /** The same from 1 up, for those that were recovered in place. */
-  static long lossesInPlace(long term) {
+  public static long lossesInPlace(long term) {
     return Math.max(0, lossesAccepted(term) - FIRST_LOSS_IN_PLACE + 1);
   }
 
-  static long firstOfEra(long term) {
+  public static long firstOfEra(long term) {
     return term >>> ERA_SHIFT << ERA_SHIFT;
   }
 
@@ -44,7 +44,7 @@ public final class Terms {
     return firstOfEra(losses, (1 << NODE_BITS) - 1);
   }
 
-  static long firstOfEra(long losses, int node) {
+  public static long firstOfEra(long losses, int node) {
     long era = (losses << NODE_BITS) | (node & ((1 << NODE_BITS) - 1));
     return era << ERA_SHIFT;
   }

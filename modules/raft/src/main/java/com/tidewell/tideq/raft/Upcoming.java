@@ -2,6 +2,8 @@ package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.raft.log.LogEntry;
+import com.tidewell.tideq.raft.log.RaftLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +17,12 @@ public final class Upcoming {
   private static final int WORK_LONGS = 8 * MAX_COMMANDS;
 
   private final long[] work = new long[WORK_LONGS];
-  private final Entry entry = new Entry();
+  private final LogEntry entry = new LogEntry();
   private final Decoder nothing = new Decoder();
   private @Nullable RaftLog log;
   private int count;
 
-  Upcoming() {}
+  public Upcoming() {}
 
   /** At most {@link #MAX_COMMANDS}. */
   public int count() {
@@ -31,7 +33,7 @@ public final class Upcoming {
   public Decoder command(int position) {
     var from = Invariant.present(log, "the log of upcoming commands");
     entry.read(from.unapplied(from.appliedIndex() + 1 + position));
-    return entry.kind == Entry.Kind.COMMAND ? entry.command() : nothing;
+    return entry.kind == LogEntry.Kind.COMMAND ? entry.command() : nothing;
   }
 
   /** Room for the machine to note eight numbers for each of {@link #MAX_COMMANDS}. */
@@ -40,13 +42,13 @@ public final class Upcoming {
   }
 
   /** Stands for the log's next unapplied entries. */
-  Upcoming open(RaftLog from, int entries) {
+  public Upcoming open(RaftLog from, int entries) {
     log = from;
     count = entries;
     return this;
   }
 
-  void close() {
+  public void close() {
     log = null;
     var _ = entry.forget();
   }

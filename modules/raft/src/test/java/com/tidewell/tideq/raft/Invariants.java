@@ -1,9 +1,12 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.raft.Message.FromLeader;
 import com.tidewell.tideq.raft.Proposal.Applied;
 import com.tidewell.tideq.raft.Proposal.Failed;
 import com.tidewell.tideq.raft.Proposal.Failure;
+import com.tidewell.tideq.raft.log.LogEntry;
+import com.tidewell.tideq.raft.message.Append;
+import com.tidewell.tideq.raft.message.Message;
+import com.tidewell.tideq.raft.message.Message.FromLeader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +36,7 @@ final class Invariants {
     if (!(message instanceof Append append)) return;
     long previousTerm = append.previousTerm;
     for (var encoded : append.entries) {
-      var entry = new Entry().read(encoded);
+      var entry = new LogEntry().read(encoded);
       require(entry.previousTerm == previousTerm, "an entry names its predecessor's term");
       var link = new Link(previousTerm, entry.ticket, entry.timeMillis);
       var first = entries.computeIfAbsent(new Slot(entry.index, entry.term), _ -> link);

@@ -11,27 +11,27 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A state machine that keeps every number that it is given, in order, one page each. */
-final class Ledger implements StateMachine<Outcomes<Integer>> {
+public final class Ledger implements StateMachine<Outcomes<Integer>> {
   /** Told of each command as it is applied. */
   @FunctionalInterface
   interface Observer {
     void applied(long index, long timeMillis, long value, int position);
   }
 
-  final List<Long> values = new ArrayList<>();
-  final List<Epoch> epochs = new ArrayList<>();
+  public final List<Long> values = new ArrayList<>();
+  public final List<Epoch> epochs = new ArrayList<>();
   final GroupHost host;
-  final Replica<Outcomes<Integer>> replica;
-  int snapshots;
-  boolean runsLeases;
+  public final Replica<Outcomes<Integer>> replica;
+  public int snapshots;
+  public boolean runsLeases;
   boolean commandsAreHeavy;
-  long prepareMillis = 20;
+  public long prepareMillis = 20;
 
   private final Observer observer;
   private Pages pages;
   private int saved;
 
-  Ledger(GroupHost host) {
+  public Ledger(GroupHost host) {
     this(host, (_, _, _, _) -> {});
   }
 
@@ -41,11 +41,11 @@ final class Ledger implements StateMachine<Outcomes<Integer>> {
     replica = host.start(this);
   }
 
-  static Encodable command(long value, int paddingBytes) {
+  public static Encodable command(long value, int paddingBytes) {
     return out -> out.fixed64(value).raw(Bytes.wrap(new byte[paddingBytes]));
   }
 
-  static void submit(
+  public static void submit(
       Replica<Outcomes<Integer>> replica,
       List<Encodable> commands,
       long deadlineMillis,
@@ -66,7 +66,7 @@ final class Ledger implements StateMachine<Outcomes<Integer>> {
   }
 
   /** Changes a page behind the log's back, as a bug in a machine would. */
-  void tamper() {
+  public void tamper() {
     pages.put(key(0), command(-1, 0).toBytes());
   }
 

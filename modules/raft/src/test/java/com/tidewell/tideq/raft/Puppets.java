@@ -4,26 +4,33 @@ import static com.tidewell.tideq.raft.Trio.GROUP;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Ports;
-import com.tidewell.tideq.raft.Message.Heartbeat;
-import com.tidewell.tideq.raft.Message.Vote;
-import com.tidewell.tideq.raft.Message.VoteRequest;
+import com.tidewell.tideq.raft.log.LogClock;
+import com.tidewell.tideq.raft.log.LogEntry;
+import com.tidewell.tideq.raft.message.Ack;
+import com.tidewell.tideq.raft.message.Append;
+import com.tidewell.tideq.raft.message.Message;
+import com.tidewell.tideq.raft.message.Message.Heartbeat;
+import com.tidewell.tideq.raft.message.Message.Vote;
+import com.tidewell.tideq.raft.message.Message.VoteRequest;
+import com.tidewell.tideq.raft.recovery.Trust;
+import com.tidewell.tideq.raft.replica.Scratch;
 import com.tidewell.tideq.simkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /** One real replica on node 1. Nodes 2 and 3 answer its roll call, and say what they are told. */
-final class Puppets {
-  static final int REAL = 1;
+public final class Puppets {
+  public static final int REAL = 1;
 
-  final SimulatedNodes<SimulatedNodes.Node> nodes;
-  final Simulation simulation;
-  Ledger ledger;
+  public final SimulatedNodes<SimulatedNodes.Node> nodes;
+  public final Simulation simulation;
+  public Ledger ledger;
 
   private final Map<Integer, List<Message>> heard =
       Map.of(2, new ArrayList<>(), 3, new ArrayList<>());
 
-  Puppets(long seed) {
+  public Puppets(long seed) {
     nodes =
         new SimulatedNodes<>(
             seed,
@@ -38,17 +45,17 @@ final class Puppets {
   }
 
   /** A message that nothing reuses. */
-  static Message decode(Decoder in) {
+  public static Message decode(Decoder in) {
     return Message.decode(in, newScratch());
   }
 
   /** One entry of that term for each value. */
-  static Append append(
+  public static Append append(
       long term, long previousIndex, long previousTerm, long commit, long... values) {
     return appendAt(0, term, previousIndex, previousTerm, commit, values);
   }
 
-  static Append appendAt(
+  public static Append appendAt(
       long timeMillis,
       long term,
       long previousIndex,
@@ -58,7 +65,7 @@ final class Puppets {
     var scratch = newScratch();
     var append = scratch.appendOut.set(term, previousIndex, previousTerm, commit);
     for (long value : values) {
-      var entry = new Entry();
+      var entry = new LogEntry();
       entry.previousTerm = append.entries.isEmpty() ? previousTerm : term;
       entry.index = previousIndex + append.entries.size() + 1;
       entry.term = term;
@@ -83,17 +90,17 @@ final class Puppets {
   }
 
   /** Sends the message, and gives the real replica a moment to act on it. */
-  void say(int puppet, Message message) {
+  public void say(int puppet, Message message) {
     nodes.get(puppet).peers().send(REAL, Ports.raft(GROUP), message);
     simulation.runFor(5);
   }
 
-  <M extends Message> List<M> heard(int puppet, Class<M> kind) {
+  public <M extends Message> List<M> heard(int puppet, Class<M> kind) {
     return heard.get(puppet).stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
   /** Node 2 votes until the real replica leads. */
-  void electReal() {
+  public void electReal() {
     while (ledger.replica.leader() != REAL) {
       heard.get(2).clear();
       simulation.runUntil(() -> !heard(2, VoteRequest.class).isEmpty());
@@ -105,7 +112,7 @@ final class Puppets {
   }
 
   /** Confirms the newest heartbeat, and claims to have synced that much. */
-  void acknowledge(int puppet, Trust trust, long synced) {
+  public void acknowledge(int puppet, Trust trust, long synced) {
     say(puppet, ack(heard(puppet, Heartbeat.class).getLast(), puppet, trust, synced));
   }
 

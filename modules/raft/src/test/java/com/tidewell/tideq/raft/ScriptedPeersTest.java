@@ -6,10 +6,13 @@ import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.tidewell.tideq.raft.Message.Heartbeat;
-import com.tidewell.tideq.raft.Message.Vote;
-import com.tidewell.tideq.raft.Message.VoteRequest;
-import com.tidewell.tideq.raft.Message.Vouch;
+import com.tidewell.tideq.raft.message.Ack;
+import com.tidewell.tideq.raft.message.Message.Heartbeat;
+import com.tidewell.tideq.raft.message.Message.Vote;
+import com.tidewell.tideq.raft.message.Message.VoteRequest;
+import com.tidewell.tideq.raft.message.Message.Vouch;
+import com.tidewell.tideq.raft.message.Trouble;
+import com.tidewell.tideq.raft.recovery.Trust;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;

@@ -115,7 +115,7 @@ public final class SimulatedNodes<T> {
     return boots.get(node).storage;
   }
 
-  Greeter greeter(int node) {
+  public Greeter greeter(int node) {
     return boots.get(node).raft.greeter();
   }
 

@@ -9,4 +9,4 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Retention(RetentionPolicy.RUNTIME)
 @ParameterizedTest(name = "seed {0}")
 @MethodSource("com.tidewell.tideq.raft.Trio#seeds")
-@interface Story {}
+public @interface Story {}

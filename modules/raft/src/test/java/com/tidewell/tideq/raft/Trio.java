@@ -2,6 +2,7 @@ package com.tidewell.tideq.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.raft.message.Message;
 import com.tidewell.tideq.simkit.Simulation;
 import com.tidewell.tideq.simkit.TappedPeers;
 import java.util.ArrayList;
@@ -9,22 +10,22 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /** One group of ledgers founded by nodes 1 to 3, with the steps that stories are told in. */
-final class Trio {
-  static final int GROUP = 0;
-  static final List<Integer> FOUNDERS = List.of(1, 2, 3);
+public final class Trio {
+  public static final int GROUP = 0;
+  public static final List<Integer> FOUNDERS = List.of(1, 2, 3);
 
-  final SimulatedNodes<Ledger> nodes;
-  final Simulation simulation;
+  public final SimulatedNodes<Ledger> nodes;
+  public final Simulation simulation;
 
   /** Every message since the start, or since the test cleared it. */
-  final List<Message> sent = new ArrayList<>();
+  public final List<Message> sent = new ArrayList<>();
 
-  Trio(long seed) {
+  public Trio(long seed) {
     this(seed, RaftSettings.defaults(), 0);
   }
 
   /** The spare nodes, from 4 on, wait to be added. */
-  Trio(long seed, RaftSettings settings, int spares) {
+  public Trio(long seed, RaftSettings settings, int spares) {
     nodes =
         new SimulatedNodes<>(
             seed,
@@ -45,78 +46,78 @@ final class Trio {
     return LongStream.range(0, 10);
   }
 
-  static List<Long> numbers(long first, long last) {
+  public static List<Long> numbers(long first, long last) {
     return LongStream.rangeClosed(first, last).boxed().toList();
   }
 
-  int leader() {
+  public int leader() {
     return nodes.leader(GROUP);
   }
 
-  int follower(int which) {
+  public int follower(int which) {
     return nodes.followers(GROUP).get(which);
   }
 
-  Replica<Outcomes<Integer>> replica(int node) {
+  public Replica<Outcomes<Integer>> replica(int node) {
     return nodes.get(node).replica;
   }
 
-  List<Long> values(int node) {
+  public List<Long> values(int node) {
     return nodes.get(node).values;
   }
 
-  Proposal<Integer> propose(int node, long value) {
+  public Proposal<Integer> propose(int node, long value) {
     return simulation.await(done ->
         replica(node)
             .propose(Ledger.command(value, 100), Replica.NO_DEADLINE, Outcomes.ofOne(done)));
   }
 
   /** Writes the numbers one by one through the leader. Each must succeed. */
-  void write(long first, long last) {
+  public void write(long first, long last) {
     for (long value = first; value <= last; value++) {
       assertThat(propose(leader(), value)).isInstanceOf(Proposal.Applied.class);
     }
   }
 
-  boolean barrier(int node) {
+  public boolean barrier(int node) {
     return simulation.<Boolean>await(replica(node)::barrier);
   }
 
   /** What the node holds once a barrier passes on it. */
-  List<Long> read(int node) {
+  public List<Long> read(int node) {
     simulation.runUntil(() -> isCurrent(node));
     assertThat(barrier(node)).isTrue();
     return values(node);
   }
 
-  <M extends Message> List<M> sent(Class<M> kind) {
+  public <M extends Message> List<M> sent(Class<M> kind) {
     return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
   /** Asks the leader once, and lets the step take effect. */
-  boolean stepToward(MembershipGoal goal) {
+  public boolean stepToward(MembershipGoal goal) {
     var leader = replica(leader());
     boolean reached = simulation.await(done -> leader.reconfigure(goal, done));
     if (!reached) simulation.runFor(100);
     return reached;
   }
 
-  void reach(MembershipGoal goal) {
+  public void reach(MembershipGoal goal) {
     for (int tries = 0; !stepToward(goal); tries++) assertThat(tries).isLessThan(50);
   }
 
-  List<Integer> voters() {
+  public List<Integer> voters() {
     return replica(leader()).status().members().stream()
         .filter(ReplicaStatus.Member::voter)
         .map(ReplicaStatus.Member::node)
         .toList();
   }
 
-  boolean isSuspect(int node) {
+  public boolean isSuspect(int node) {
     return replica(node).status().suspect();
   }
 
-  boolean hasLeader() {
+  public boolean hasLeader() {
     return nodes.currentLeader(GROUP) != 0;
   }
 

@@ -10,7 +10,7 @@ import ch.qos.logback.core.read.ListAppender;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.tidewell.tideq.cluster.control.Steward;
+import com.tidewell.tideq.cluster.control.PlacementController;
 import com.tidewell.tideq.simulator.clients.Workload;
 import com.tidewell.tideq.simulator.faults.MajorityLoss;
 import com.tidewell.tideq.simulator.world.Shape;
@@ -109,14 +109,14 @@ class SimulationTest {
   void promisesHoldWhileLeadsAndReplicasFollowTheLoad() {
     var decisions = new ListAppender<ILoggingEvent>();
     decisions.start();
-    var steward = (Logger) LoggerFactory.getLogger(Steward.class);
-    steward.setLevel(Level.INFO);
-    steward.addAppender(decisions);
+    var controller = (Logger) LoggerFactory.getLogger(PlacementController.class);
+    controller.setLevel(Level.INFO);
+    controller.addAppender(decisions);
     try {
       passing(Shape.FIRST_WEIGHED_SEED, 100);
     } finally {
-      steward.setLevel(null);
-      steward.detachAppender(decisions);
+      controller.setLevel(null);
+      controller.detachAppender(decisions);
     }
 
     assertThat(decisions.list).anyMatch(event -> event.getMessage().startsWith("New weights"));

@@ -13,12 +13,12 @@ import com.tidewell.tideq.base.Encoder;
  * from a caller:                            | key | tag | checksum | length, 4 bytes | body |
  * </pre>
  */
-final class Append implements Command {
-  long subject;
+public final class Append implements Command {
+  public long subject;
   long version;
-  long keyHigh;
-  long keyLow;
-  long attempt;
+  public long keyHigh;
+  public long keyLow;
+  public long attempt;
   boolean isProbe;
 
   /** Whether it is an entry of format 1 or 2, and must apply as it did then. */

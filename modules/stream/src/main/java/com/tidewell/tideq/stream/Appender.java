@@ -9,6 +9,7 @@ import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.Stream.AppendListener;
 import com.tidewell.tideq.stream.StreamOutcome.Refused;
+import com.tidewell.tideq.stream.retry.DedupTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -29,7 +30,7 @@ final class Appender {
   private final Crowding crowding;
   private final Pool<Pending> spares = new Pool<>(MAX_SPARES, Pending::new);
   private final Batch batch = new Batch();
-  private Admission admission = Admission.WHILE_THERE_IS_ROOM;
+  private DiskAdmission admission = DiskAdmission.WHILE_THERE_IS_ROOM;
   private BooleanSupplier isReplicated = () -> false;
 
   Appender(StreamContext context, Replica<PendingWrite> replica, Crowding crowding) {
@@ -38,7 +39,7 @@ final class Appender {
     this.crowding = crowding;
   }
 
-  void admitBy(Admission rule) {
+  void admitBy(DiskAdmission rule) {
     admission = rule;
   }
 

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.stream.retry.DedupBudget;
 import java.util.List;
 
 /** What the replicas of a stream say to each other outside Raft. */

@@ -16,13 +16,13 @@ final class BodyReader {
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
-  private final Mender mender;
+  private final BodyRepair bodyRepair;
   private final Map<BodyRef, List<Consumer<@Nullable Bytes>>> repairs = new HashMap<>();
 
-  BodyReader(StreamContext context, BodyFetcher fetcher, Mender mender) {
+  BodyReader(StreamContext context, BodyFetcher fetcher, BodyRepair bodyRepair) {
     this.context = context;
     this.fetcher = fetcher;
-    this.mender = mender;
+    this.bodyRepair = bodyRepair;
   }
 
   void read(BodyRef ref, Consumer<@Nullable Bytes> done) {
@@ -46,13 +46,14 @@ final class BodyReader {
         (ref, sound) ->
             context
                 .bodies()
-                .readFromDisk(ref, body -> sound.accept(body != null || !mender.unreadable(ref))),
+                .readFromDisk(
+                    ref, body -> sound.accept(body != null || !bodyRepair.unreadable(ref))),
         done);
   }
 
   /** Gives the body once a good copy is stored here, or null if none could be had. */
   void repair(BodyRef ref, Consumer<@Nullable Bytes> done) {
-    mender.unreadable(ref);
+    bodyRepair.unreadable(ref);
     var waiting = repairs.get(ref);
     if (waiting != null) {
       waiting.add(done);

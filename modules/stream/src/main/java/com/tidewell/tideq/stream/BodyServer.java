@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** Answers other replicas' requests for bodies. */
 final class BodyServer {
   private final StreamContext context;
-  private final Mender mender;
+  private final BodyRepair bodyRepair;
   private long readingBytes;
 
-  BodyServer(StreamContext context, Mender mender) {
+  BodyServer(StreamContext context, BodyRepair bodyRepair) {
     this.context = context;
-    this.mender = mender;
+    this.bodyRepair = bodyRepair;
   }
 
   void serve(int node, BodyMessage.Request request) {
@@ -68,7 +68,7 @@ final class BodyServer {
         return null;
       } else {
         // The answer does not wait for the repair, or two replicas could wait for each other.
-        mender.unreadable(ref);
+        bodyRepair.unreadable(ref);
         answers.add(withoutBody(ref));
       }
     }

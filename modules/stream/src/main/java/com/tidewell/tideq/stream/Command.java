@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An entry in a stream's log. A body always comes last, so it is the tail of its log record. */
-sealed interface Command extends Encodable
+public sealed interface Command extends Encodable
     permits Append,
         Command.AppendOnce,
         Command.AppendToInbox,
@@ -43,7 +43,7 @@ sealed interface Command extends Encodable
     /** From format 5, for a retry under a doubtful ID, whose key is kept for longer. */
     DOUBTFUL_RETRY_APPEND,
     DOUBTFUL_RETRY_MARK,
-    /** From format 7, for a mark that leaves one of the {@link MarkRecords}. */
+    /** From format 7, for a mark that leaves one of the {@code MarkRecords}. */
     RECORDED_MARK,
     /** From format 7, as are all that follow. */
     CLOSE,
@@ -59,7 +59,7 @@ sealed interface Command extends Encodable
 
   /** A message with its checksum, which the proposer works out once for all replicas. */
   record Content(long tag, int checksum, Bytes body) implements Encodable {
-    static Content of(Draft draft) {
+    public static Content of(Draft draft) {
       return new Content(draft.tag(), BodyRef.checksumOf(draft.body()), draft.body());
     }
 

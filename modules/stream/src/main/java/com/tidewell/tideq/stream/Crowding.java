@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.stream.retry.DedupBudget;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;

@@ -25,21 +25,21 @@ public final class LocalCopies {
 
   private final StreamContext context;
   private final BodyReader reader;
-  private final Mender mender;
+  private final BodyRepair bodyRepair;
 
   private final SequencedSet<Long> waiting = new LinkedHashSet<>();
   private final SequencedMap<Long, Checked> ended = new LinkedHashMap<>();
   private @Nullable Pass running;
 
-  LocalCopies(StreamContext context, BodyReader reader, Mender mender) {
+  LocalCopies(StreamContext context, BodyReader reader, BodyRepair bodyRepair) {
     this.context = context;
     this.reader = reader;
-    this.mender = mender;
+    this.bodyRepair = bodyRepair;
   }
 
   /** The gaps that are known. Only a {@link #check} and the scrub find those that nobody reads. */
   public BodyHealth health() {
-    return mender.health();
+    return bodyRepair.health();
   }
 
   /** Asks that former replica for missing bodies too, for as long as it repeats its offer. */
@@ -53,7 +53,7 @@ public final class LocalCopies {
    */
   public void confirmLoss(Consumer<Boolean> done) {
     if (health().lost() == 0) done.accept(true);
-    else mender.afterTrying(() -> done.accept(!mender.isLossInDoubt()));
+    else bodyRepair.afterTrying(() -> done.accept(!bodyRepair.isLossInDoubt()));
   }
 
   /** Null past the last, and unless every other replica has said that it lacks them all too. */
@@ -111,7 +111,7 @@ public final class LocalCopies {
 
     void step() {
       if (cursor.isFinished()) {
-        mender.afterTrying(this::end);
+        bodyRepair.afterTrying(this::end);
         return;
       }
       reader.check(

@@ -2,6 +2,7 @@ package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.raft.Upcoming;
+import com.tidewell.tideq.stream.retry.DedupTable;
 import java.util.List;
 
 /**

@@ -26,7 +26,7 @@ public final class ReplicatedStream implements Stream {
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
-  private final Mender mender;
+  private final BodyRepair bodyRepair;
   private final BodyReader reader;
   private final LocalCopies copies;
   private final BodyServer server;
@@ -52,19 +52,19 @@ public final class ReplicatedStream implements Stream {
     labels = new Labels(this, context);
     sleep = new Sleep(this, context);
     fetcher = new BodyFetcher(context);
-    mender = new Mender(context, fetcher);
-    reader = new BodyReader(context, fetcher, mender);
-    copies = new LocalCopies(context, reader, mender);
-    server = new BodyServer(context, mender);
+    bodyRepair = new BodyRepair(context, fetcher);
+    reader = new BodyReader(context, fetcher, bodyRepair);
+    copies = new LocalCopies(context, reader, bodyRepair);
+    server = new BodyServer(context, bodyRepair);
     crowding = new Crowding(context);
-    machine = new StreamMachine(context, fetcher, mender, crowding, sleep);
+    machine = new StreamMachine(context, fetcher, bodyRepair, crowding, sleep);
     host.storage().evacuateWith(Evacuation.evacuator(context, reader));
     replica = host.start(machine);
     context.setReplica(replica);
     appender = new Appender(context, replica, crowding);
 
     host.peers().listen(Ports.bodies(host.group()), this::receive);
-    mender.start();
+    bodyRepair.start();
     new Scrubber(context, reader).start();
     context.later(TICK_MILLIS, this::tick);
   }
@@ -79,7 +79,7 @@ public final class ReplicatedStream implements Stream {
     machine.listen(listener);
   }
 
-  public void admitBy(Admission rule) {
+  public void admitBy(DiskAdmission rule) {
     appender.admitBy(rule);
   }
 
@@ -289,12 +289,12 @@ public final class ReplicatedStream implements Stream {
   public boolean isLost(long subject, long sequence) {
     return !context.isClosed()
         && context.bodies().gaps().has(subject, sequence)
-        && (context.otherReplicas(0).isEmpty() || mender.health().lost() > 0);
+        && (context.otherReplicas(0).isEmpty() || bodyRepair.health().lost() > 0);
   }
 
   @Override
   public boolean isLostFor(long subject, long sequence, long millis) {
-    return isLost(subject, sequence) && mender.areAllLostFor(millis);
+    return isLost(subject, sequence) && bodyRepair.areAllLostFor(millis);
   }
 
   @Override

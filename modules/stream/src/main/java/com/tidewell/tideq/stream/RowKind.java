@@ -7,7 +7,7 @@ import com.tidewell.tideq.base.Encoder;
 /**
  * The kinds of rows in a stream's tables. Most keys are the kind's letter and two 64-bit numbers.
  */
-enum RowKind {
+public enum RowKind {
   // In the replicated table.
   INBOX('A'),
   DEDUP_BOUNDS('B'),
@@ -50,7 +50,7 @@ enum RowKind {
     return key(id.subject(), id.number());
   }
 
-  Bytes key(long first, long second) {
+  public Bytes key(long first, long second) {
     return writeKey(new Encoder(KEY_BYTES), first, second).toBytes();
   }
 

@@ -5,12 +5,12 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.storage.Pages;
 
 /** Changes a table's rows with nothing allocated, since a checkpoint writes many. */
-final class RowWriter {
+public final class RowWriter {
   private final Pages table;
   private final Encoder key = new Encoder(32);
   private final Encoder value = new Encoder(256);
 
-  RowWriter(Pages table) {
+  public RowWriter(Pages table) {
     this.table = table;
   }
 
@@ -19,11 +19,11 @@ final class RowWriter {
     put(kind, first, second, value.value(row));
   }
 
-  void put(RowKind kind, long first, long second, Encoder row) {
+  public void put(RowKind kind, long first, long second, Encoder row) {
     table.put(key(kind, first, second), row);
   }
 
-  void delete(RowKind kind, long first, long second) {
+  public void delete(RowKind kind, long first, long second) {
     table.delete(key(kind, first, second));
   }
 

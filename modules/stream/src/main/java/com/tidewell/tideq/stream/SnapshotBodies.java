@@ -22,7 +22,7 @@ final class SnapshotBodies {
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
-  private final Mender mender;
+  private final BodyRepair bodyRepair;
   private final Pruner pruner;
   private final PageReader snapshot;
   private final int donorNode;
@@ -41,14 +41,14 @@ final class SnapshotBodies {
   SnapshotBodies(
       StreamContext context,
       BodyFetcher fetcher,
-      Mender mender,
+      BodyRepair bodyRepair,
       Pruner pruner,
       PageReader snapshot,
       int donorNode,
       Runnable done) {
     this.context = context;
     this.fetcher = fetcher;
-    this.mender = mender;
+    this.bodyRepair = bodyRepair;
     this.pruner = pruner;
     this.snapshot = snapshot;
     this.donorNode = donorNode;
@@ -160,7 +160,7 @@ final class SnapshotBodies {
             context.later(PAUSE_MILLIS, () -> fetch(missing, chargedBytes, longer, denials));
             return;
           }
-          missing.forEach(mender::missing);
+          missing.forEach(bodyRepair::missing);
           inFlightBytes -= chargedBytes;
           stepAfter(0);
         });

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.storage.Pages;
+import com.tidewell.tideq.stream.retry.DedupTable;
 import org.jspecify.annotations.Nullable;
 
 /** Indexes a received snapshot's dedup keys a slice at a time, since there may be millions. */

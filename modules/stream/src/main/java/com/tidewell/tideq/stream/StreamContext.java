@@ -8,6 +8,7 @@ import com.tidewell.tideq.raft.GroupHost;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Pages;
+import com.tidewell.tideq.stream.retry.DedupBudget;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

@@ -5,6 +5,7 @@ import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.raft.Upcoming;
 import com.tidewell.tideq.storage.Pages;
+import com.tidewell.tideq.stream.retry.DedupRows;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamMachine implements StateMachine<PendingWrite> {
   private final StreamContext context;
   private final BodyFetcher fetcher;
-  private final Mender mender;
+  private final BodyRepair bodyRepair;
   private final Crowding crowding;
   private final Sleep sleep;
   private final Pruner pruner;
@@ -22,9 +23,13 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   private final List<Stream.Listener> listeners = new ArrayList<>();
 
   StreamMachine(
-      StreamContext context, BodyFetcher fetcher, Mender mender, Crowding crowding, Sleep sleep) {
+      StreamContext context,
+      BodyFetcher fetcher,
+      BodyRepair bodyRepair,
+      Crowding crowding,
+      Sleep sleep) {
     this.sleep = sleep;
-    this.mender = mender;
+    this.bodyRepair = bodyRepair;
     this.crowding = crowding;
     this.context = context;
     this.fetcher = fetcher;
@@ -117,7 +122,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   public Runnable prepare(Pages snapshot, int donorNode, Runnable done) {
     Runnable thenKeys = () -> keys.prepare(snapshot, done);
     var transfer =
-        new SnapshotBodies(context, fetcher, mender, pruner, snapshot, donorNode, thenKeys);
+        new SnapshotBodies(context, fetcher, bodyRepair, pruner, snapshot, donorNode, thenKeys);
     transfer.start();
     return () -> {
       transfer.cancel();

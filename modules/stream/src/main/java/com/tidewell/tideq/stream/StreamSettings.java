@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.stream.retry.DedupBudget;
 import java.util.List;
 
 /**

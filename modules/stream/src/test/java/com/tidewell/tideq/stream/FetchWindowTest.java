@@ -2,6 +2,7 @@ package com.tidewell.tideq.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.stream.retry.DedupBudget;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.Test;

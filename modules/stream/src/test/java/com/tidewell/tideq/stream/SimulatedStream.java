@@ -20,6 +20,7 @@ import com.tidewell.tideq.stream.Stream.Keyed;
 import com.tidewell.tideq.stream.Stream.Range;
 import com.tidewell.tideq.stream.StreamOutcome.Done;
 import com.tidewell.tideq.stream.StreamOutcome.Refused;
+import com.tidewell.tideq.stream.retry.DedupBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,14 +36,14 @@ import org.jspecify.annotations.Nullable;
  * One stream on three simulated nodes. A message is named by a number, which gives its key and
  * body.
  */
-final class SimulatedStream {
+public final class SimulatedStream {
   static final int GROUP = 1;
   static final long SCRUB_PASS_MILLIS = 600_000;
 
   private static final RaftSettings RAFT = RaftSettings.defaults().withWindow(256, 1 << 20);
 
   /** One boot of one node. */
-  record Member(ReplicatedStream stream, FaultyStorage storage, Loop loop) {}
+  public record Member(ReplicatedStream stream, FaultyStorage storage, Loop loop) {}
 
   private record Host(GroupHost real, GroupStorage storage) implements GroupHost {
     @Override
@@ -66,14 +67,14 @@ final class SimulatedStream {
     }
   }
 
-  final SimulatedNodes<Member> nodes;
-  final Simulation simulation;
+  public final SimulatedNodes<Member> nodes;
+  public final Simulation simulation;
   private final Map<Integer, FaultyStorage.Faults> faults = new TreeMap<>();
 
   /** For each node, from its next boot on. */
-  final Map<Integer, Long> dedupLimitBytes = new TreeMap<>();
+  public final Map<Integer, Long> dedupLimitBytes = new TreeMap<>();
 
-  SimulatedStream(long seed) {
+  public SimulatedStream(long seed) {
     this(seed, RAFT);
   }
 
@@ -82,7 +83,7 @@ final class SimulatedStream {
     simulation = nodes.simulation();
   }
 
-  static Keyed message(long name) {
+  public static Keyed message(long name) {
     return new Keyed(new Stream.Key(name, ~name, 0), new Draft(name, body(name)));
   }
 
@@ -101,11 +102,11 @@ final class SimulatedStream {
     return faults.computeIfAbsent(node, _ -> new FaultyStorage.Faults());
   }
 
-  ReplicatedStream on(int node) {
+  public ReplicatedStream on(int node) {
     return nodes.get(node).stream();
   }
 
-  int leader() {
+  public int leader() {
     return nodes.leader(GROUP);
   }
 
@@ -115,20 +116,20 @@ final class SimulatedStream {
 
   /** Makes a call on the node's loop, and runs until it is answered. */
   @CanIgnoreReturnValue
-  <T> T call(int node, BiConsumer<ReplicatedStream, Consumer<T>> call) {
+  public <T> T call(int node, BiConsumer<ReplicatedStream, Consumer<T>> call) {
     var member = nodes.get(node);
     return simulation.await(done -> member.loop.execute(() -> call.accept(member.stream, done)));
   }
 
   @CanIgnoreReturnValue
-  List<StreamOutcome> append(int node, long subject, List<Keyed> messages) {
+  public List<StreamOutcome> append(int node, long subject, List<Keyed> messages) {
     return call(
         node, (stream, done) -> stream.append(subject, 1, messages, Replica.NO_DEADLINE, done));
   }
 
   /** Appends through the leader, and retries until every message is acknowledged. */
   @CanIgnoreReturnValue
-  List<Done> appendAll(long subject, long firstName, long lastName) {
+  public List<Done> appendAll(long subject, long firstName, long lastName) {
     var all = new ArrayList<Done>();
     while (all.size() <= lastName - firstName) {
       long next = firstName + all.size();

@@ -12,6 +12,7 @@ import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.storage.StorageSettings;
 import com.tidewell.tideq.storage.local.LocalDisk;
 import com.tidewell.tideq.stream.Stream.Range;
+import com.tidewell.tideq.stream.retry.DedupTable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

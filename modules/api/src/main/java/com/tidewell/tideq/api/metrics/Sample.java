@@ -21,7 +21,7 @@ public record Sample(
     long oldestAgeSeconds)
     implements Encodable {
   /** With another part of the same queue, whose counts are taken at their rates. */
-  Sample plus(Sample other) {
+  public Sample plus(Sample other) {
     double scale = (double) period.observedMillis() / other.period.observedMillis();
     return new Sample(
         period,

@@ -1,5 +1,5 @@
 /**
  * The figures by which a tenant watches its queues: {@code Figures} for now, and {@code Sample} for
- * the past. {@code Readings} gathers them from the shards.
+ * the past. {@code wide.Readings} gathers them from the shards.
  */
 package com.tidewell.tideq.api.metrics;

@@ -58,10 +58,10 @@ sealed interface Answer extends Encodable {
       long reloadAt,
       long through,
       boolean complete,
-      List<Entry> entries,
+      List<CatalogEntry> entries,
       LogPosition position)
       implements Answer {
-    Changes(long since, long reloadAt, long through, boolean complete, List<Entry> entries) {
+    Changes(long since, long reloadAt, long through, boolean complete, List<CatalogEntry> entries) {
       this(since, reloadAt, through, complete, entries, LogPosition.UNKNOWN);
     }
 
@@ -74,7 +74,8 @@ sealed interface Answer extends Encodable {
     }
 
     private static Changes decode(Decoder in) {
-      return new Changes(in.number(), in.number(), in.number(), in.bool(), in.list(Entry::decode));
+      return new Changes(
+          in.number(), in.number(), in.number(), in.bool(), in.list(CatalogEntry::decode));
     }
   }
 

@@ -56,8 +56,8 @@ final class Borrowing {
   private final class Loan {
     private final int lender;
     private final long changesBefore = copy.changeCount();
-    private final List<List<Entry>> differences = new ArrayList<>();
-    private final Map<Bytes, Entry> latest = new HashMap<>();
+    private final List<List<CatalogEntry>> differences = new ArrayList<>();
+    private final Map<Bytes, CatalogEntry> latest = new HashMap<>();
     private long heldBytes;
 
     /** As of which the keys that have been fetched are known, or 0 if none are. */
@@ -93,7 +93,7 @@ final class Borrowing {
     }
 
     /** Like the feed, a loan must not show a change that is long past as if it were happening. */
-    private List<Entry> latestOf(List<Entry> entries) {
+    private List<CatalogEntry> latestOf(List<CatalogEntry> entries) {
       return entries.stream().filter(entry -> entry.equals(latest.get(entry.key()))).toList();
     }
 
@@ -102,7 +102,7 @@ final class Borrowing {
       var different = copy.differencesFrom(afterKey, page);
       differences.add(different);
       different.forEach(entry -> latest.put(entry.key(), entry));
-      heldBytes += different.stream().mapToLong(Entry::sizeBytes).sum();
+      heldBytes += different.stream().mapToLong(CatalogEntry::sizeBytes).sum();
       tooLarge = heldBytes > maxBytes;
       busy = !tooLarge && !page.complete();
       if (busy) {

@@ -10,9 +10,9 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
+import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import com.tidewell.tideq.raft.GroupHost;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.storage.Storage;
@@ -62,7 +62,7 @@ public final class Catalog {
   private final Topology topology;
   private final Revocations revocations;
   private final int self;
-  private final Exchange exchange;
+  private final RpcExchange exchange;
   private final Enrolment enrolment;
   private final Contact contact;
   private final List<Waiter> waiters = new ArrayList<>();
@@ -99,7 +99,7 @@ public final class Catalog {
     self = peers.self();
     revocations = new Revocations(self, home, tables, topology);
     budget = new CatalogBudget(peers.self(), sizes.budgetBytes(), tables, topology);
-    exchange = new Exchange(home, peers, Ports.CATALOG, topology);
+    exchange = new RpcExchange(home, peers, Ports.CATALOG, topology);
     boolean isFounder = founders.stream().anyMatch(founder -> founder.id() == self);
     enrolment =
         new Enrolment(

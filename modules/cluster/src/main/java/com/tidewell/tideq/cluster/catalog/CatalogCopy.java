@@ -107,7 +107,7 @@ final class CatalogCopy {
     entries.scanFrom(
         Bytes.EMPTY,
         (_, value) -> {
-          show(Entry.decode(new Decoder(value)));
+          show(CatalogEntry.decode(new Decoder(value)));
           return true;
         });
     storage.replay((_, record) -> {
@@ -164,9 +164,9 @@ final class CatalogCopy {
   }
 
   /** The changes that would make this copy match a page of another's dump. */
-  List<Entry> differencesFrom(Bytes afterKey, Answer.Changes page) {
-    var theirs = new TreeMap<Bytes, Entry>();
-    var differences = new ArrayList<Entry>();
+  List<CatalogEntry> differencesFrom(Bytes afterKey, Answer.Changes page) {
+    var theirs = new TreeMap<Bytes, CatalogEntry>();
+    var differences = new ArrayList<CatalogEntry>();
     for (var entry : page.entries()) {
       if (entry.key().compareTo(afterKey) <= 0) differences.add(entry);
       else theirs.put(entry.key(), entry);
@@ -177,9 +177,9 @@ final class CatalogCopy {
         (key, value) -> {
           if (last != null && key.compareTo(last) > 0) return false;
           if (key.equals(afterKey)) return true;
-          var own = Entry.decode(new Decoder(value));
+          var own = CatalogEntry.decode(new Decoder(value));
           if (!theirs.remove(key, own))
-            theirs.putIfAbsent(own.key(), new Entry(own.key(), page.through(), Bytes.EMPTY));
+            theirs.putIfAbsent(own.key(), new CatalogEntry(own.key(), page.through(), Bytes.EMPTY));
           return true;
         });
     differences.addAll(theirs.values());
@@ -187,7 +187,7 @@ final class CatalogCopy {
   }
 
   /** Takes all the differences from a whole copy with that stamp. It ends any reload. */
-  void levelWith(CopyStamp lender, List<List<Entry>> differences) {
+  void levelWith(CopyStamp lender, List<List<CatalogEntry>> differences) {
     long revision = lender.revision();
     unseen.clear();
     reloadAt = 0;
@@ -225,14 +225,15 @@ final class CatalogCopy {
    */
   Answer.Changes dump(Question.Dump asked) {
     var afterKey = asked.afterKey();
-    var changed = asked.since() == 0 ? List.<Entry>of() : recent.since(asked.since(), afterKey);
+    var changed =
+        asked.since() == 0 ? List.<CatalogEntry>of() : recent.since(asked.since(), afterKey);
     if (changed == null) return new Answer.Changes(0, 0, 0, true, List.of());
-    var page = new ArrayList<Entry>();
-    var bytes = new AtomicLong(changed.stream().mapToLong(Entry::sizeBytes).sum());
+    var page = new ArrayList<CatalogEntry>();
+    var bytes = new AtomicLong(changed.stream().mapToLong(CatalogEntry::sizeBytes).sum());
     entries.scanFrom(
         afterKey,
         (key, value) -> {
-          if (!key.equals(afterKey)) page.add(Entry.decode(new Decoder(value)));
+          if (!key.equals(afterKey)) page.add(CatalogEntry.decode(new Decoder(value)));
           return page.isEmpty() || bytes.addAndGet(value.length()) < pageBytes;
         });
     boolean last = page.isEmpty();
@@ -253,7 +254,7 @@ final class CatalogCopy {
     else recent.startAt(Math.max(reloadAt, page.through()));
     if (page.complete()) {
       for (var keys : Iterables.partition(unseen, REMOVALS_PER_RECORD)) {
-        var removals = keys.stream().map(key -> new Entry(key, page.through(), Bytes.EMPTY));
+        var removals = keys.stream().map(key -> new CatalogEntry(key, page.through(), Bytes.EMPTY));
         store(new Answer.Changes(saved, 0, saved, false, removals.toList()));
       }
       unseen.clear();
@@ -305,7 +306,7 @@ final class CatalogCopy {
     settle();
   }
 
-  private void show(Entry entry) {
+  private void show(CatalogEntry entry) {
     newestShown = Math.max(newestShown, entry.revision());
     tables.show(entry);
   }

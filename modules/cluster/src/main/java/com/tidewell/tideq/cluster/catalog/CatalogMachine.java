@@ -40,7 +40,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
 
   /** When a key last changed. */
   private record Stamp(long revision, Bytes key) {
-    static Stamp of(Entry entry) {
+    static Stamp of(CatalogEntry entry) {
       return new Stamp(entry.revision(), entry.key());
     }
   }
@@ -151,7 +151,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
             epochStart = in.remaining() == 0 ? 0 : in.number();
             survived = in.remaining() == 0 ? null : Command.Survived.decode(in);
           } else {
-            index(null, Entry.decode(in));
+            index(null, CatalogEntry.decode(in));
           }
           return true;
         });
@@ -215,7 +215,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     var byOwner = new TreeMap<Long, Ledger.Charge>();
     for (var edit : write.edits()) {
       var charge =
-          ledger.difference(find(edit.key()), new Entry(edit.key(), revision, edit.value()));
+          ledger.difference(find(edit.key()), new CatalogEntry(edit.key(), revision, edit.value()));
       if (charge != null) byOwner.merge(charge.owner(), charge, Ledger.Charge::plus);
     }
     return byOwner.values().stream().filter(sum -> sum.bytes(write.allowance()) > 0).toList();
@@ -231,7 +231,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
 
   private void commit(List<Edit> edits) {
     revision = Math.max(revision + 1, epochStart);
-    for (var edit : edits) store(new Entry(edit.key(), revision, edit.value()));
+    for (var edit : edits) store(new CatalogEntry(edit.key(), revision, edit.value()));
     while (removals.size() > KEPT_REMOVALS) forget(removals.first().key());
   }
 
@@ -279,12 +279,12 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     leapBeyond(resume.losses(), newest, resume.losses() * LEAP);
 
     var gap = tables.gaps.put(revision, gapFrom);
-    store(new Entry(gap.key(), revision, gap.value()));
+    store(new CatalogEntry(gap.key(), revision, gap.value()));
     // A pending change takes its version and its new subjects from its entry's revision.
     for (var stamp : unconfirmed) {
       var entry = stored(stamp.key());
       if (!entry.isRemoval() && tables.queues.holds(entry))
-        store(new Entry(entry.key(), ++revision, entry.value()));
+        store(new CatalogEntry(entry.key(), ++revision, entry.value()));
     }
     horizon = revision;
     return true;
@@ -316,7 +316,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     return true;
   }
 
-  private void store(Entry entry) {
+  private void store(CatalogEntry entry) {
     index(find(entry.key()), entry);
     pages().put(entry.key(), entry.toBytes());
   }
@@ -335,7 +335,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     boolean lost = Math.max(poll.since(), poll.reloadAt()) < horizon;
     long since = lost ? 0 : poll.since();
     long reloadAt = lost ? revision : poll.reloadAt();
-    var page = new ArrayList<Entry>();
+    var page = new ArrayList<CatalogEntry>();
     long bytes = 0;
     for (var stamp : byRevision.tailSet(new Stamp(since + 1, Bytes.EMPTY))) {
       if (bytes > pageBytes && stamp.revision() != page.getLast().revision()) {
@@ -354,7 +354,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     return entry == null ? horizon : entry.revision();
   }
 
-  private void index(@Nullable Entry before, @Nullable Entry after) {
+  private void index(@Nullable CatalogEntry before, @Nullable CatalogEntry after) {
     ledger.replace(before, after);
     if (before != null) {
       byRevision.remove(Stamp.of(before));
@@ -373,12 +373,12 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     if (entry.isRemoval()) horizon = Math.max(horizon, entry.revision());
   }
 
-  private @Nullable Entry find(Bytes key) {
+  private @Nullable CatalogEntry find(Bytes key) {
     var row = pages().get(key);
-    return row == null ? null : Entry.decode(new Decoder(row));
+    return row == null ? null : CatalogEntry.decode(new Decoder(row));
   }
 
-  private Entry stored(Bytes key) {
+  private CatalogEntry stored(Bytes key) {
     return Invariant.present(find(key), "an entry of the catalog");
   }
 

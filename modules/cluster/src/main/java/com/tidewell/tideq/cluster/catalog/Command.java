@@ -29,7 +29,7 @@ sealed interface Command extends Encodable {
    *
    * @param losses which accepted loss it mends; it does nothing once that one has been mended
    */
-  record Restore(long losses, Bytes afterKey, List<Entry> entries) implements Command {}
+  record Restore(long losses, Bytes afterKey, List<CatalogEntry> entries) implements Command {}
 
   /** How earlier releases ended a restoration. It is only read. */
   record Reopen(long losses, long newestKnown) implements Command {}
@@ -91,7 +91,7 @@ sealed interface Command extends Encodable {
   static Command decode(Decoder in) {
     return switch (in.u8()) {
       case 1 -> new Write(in.number(), in.list(Edit::decode), Allowance.UNLIMITED);
-      case 2 -> new Restore(in.number(), in.bytes(), in.list(Entry::decode));
+      case 2 -> new Restore(in.number(), in.bytes(), in.list(CatalogEntry::decode));
       case 3 -> new Reopen(in.number(), in.number());
       case 4 -> new Leap(in.number());
       case 8 -> Write.decode(in);

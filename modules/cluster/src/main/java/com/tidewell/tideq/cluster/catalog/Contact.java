@@ -3,7 +3,7 @@ package com.tidewell.tideq.cluster.catalog;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,8 +18,8 @@ import java.util.function.Consumer;
  * barriers on to their leader; so a node keeps one for as long as it answers, and the load spreads.
  */
 final class Contact {
-  static final Exchange.Method<Question, Answer> METHOD =
-      new Exchange.Method<>(1, Question::decode, Answer::decode);
+  static final RpcExchange.Method<Question, Answer> METHOD =
+      new RpcExchange.Method<>(1, Question::decode, Answer::decode);
 
   private static final long RETRY_MILLIS = 50;
 

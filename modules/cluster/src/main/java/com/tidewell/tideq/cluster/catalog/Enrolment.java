@@ -1,7 +1,7 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.base.ClusterVersion;
-import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Enrolment {
   private final int self;
-  private final Exchange exchange;
+  private final RpcExchange exchange;
   private final Tables tables;
   private final ClusterVersion version;
   private final boolean isFounder;
@@ -22,7 +22,7 @@ final class Enrolment {
   Enrolment(
       int self,
       boolean isFounder,
-      Exchange exchange,
+      RpcExchange exchange,
       Tables tables,
       ClusterVersion version,
       Runnable forgotten) {
@@ -34,7 +34,7 @@ final class Enrolment {
     this.forgotten = forgotten;
   }
 
-  /** As {@link Exchange#ask}. A node that has forgotten this one counts as silent. */
+  /** As {@link RpcExchange#ask}. A node that has forgotten this one counts as silent. */
   void ask(int node, Question question, long timeoutMillis, Consumer<@Nullable Answer> done) {
     boolean isForChanges = question instanceof Question.Poll || question instanceof Question.Dump;
     long listedAt =

@@ -6,7 +6,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,12 +46,12 @@ final class Gossip {
     }
   }
 
-  private static final Exchange.Method<News, News> METHOD =
-      new Exchange.Method<>(2, News::decode, News::decode);
+  private static final RpcExchange.Method<News, News> METHOD =
+      new RpcExchange.Method<>(2, News::decode, News::decode);
 
   private final int self;
   private final Loop loop;
-  private final Exchange exchange;
+  private final RpcExchange exchange;
   private final Topology topology;
   private final CatalogCopy copy;
   private final Contact contact;
@@ -73,7 +73,7 @@ final class Gossip {
   Gossip(
       int self,
       Loop loop,
-      Exchange exchange,
+      RpcExchange exchange,
       Topology topology,
       CatalogCopy copy,
       Contact contact,

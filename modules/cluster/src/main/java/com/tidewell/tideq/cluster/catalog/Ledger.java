@@ -54,14 +54,14 @@ final class Ledger {
   private Charge total = Charge.none(OPERATORS);
 
   /** What it costs to put one entry in the place of another. Null if neither is charged. */
-  @Nullable Charge difference(@Nullable Entry before, @Nullable Entry after) {
+  @Nullable Charge difference(@Nullable CatalogEntry before, @Nullable CatalogEntry after) {
     var refund = chargeFor(before);
     var charge = chargeFor(after);
     if (refund == null) return charge;
     return charge == null ? refund.negated() : charge.plus(refund.negated());
   }
 
-  void replace(@Nullable Entry before, @Nullable Entry after) {
+  void replace(@Nullable CatalogEntry before, @Nullable CatalogEntry after) {
     var charge = difference(before, after);
     if (charge == null) return;
     total = total.plus(charge);
@@ -82,7 +82,7 @@ final class Ledger {
         : FairShare.admits(held, used, limit);
   }
 
-  private @Nullable Charge chargeFor(@Nullable Entry entry) {
+  private @Nullable Charge chargeFor(@Nullable CatalogEntry entry) {
     if (entry == null || entry.isRemoval()) return null;
     if (tables.queues.holds(entry))
       return Charge.of(QueueEntry.decode(new Decoder(entry.value()), entry.revision()));

@@ -10,7 +10,7 @@ final class RecentChanges {
   private static final int OVERHEAD_BYTES = 96;
 
   private final long maxBytes;
-  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private final ArrayDeque<CatalogEntry> entries = new ArrayDeque<>();
   private long bytes;
 
   /** Every key that has changed after this revision is here. */
@@ -20,7 +20,7 @@ final class RecentChanges {
     this.maxBytes = maxBytes;
   }
 
-  void add(Entry entry) {
+  void add(CatalogEntry entry) {
     entries.add(entry);
     bytes += entry.sizeBytes() + OVERHEAD_BYTES;
     while (bytes > maxBytes) {
@@ -38,7 +38,7 @@ final class RecentChanges {
   }
 
   /** The changes of the keys up to that one, oldest first, or null if some are forgotten. */
-  @Nullable List<Entry> since(long revision, Bytes lastKey) {
+  @Nullable List<CatalogEntry> since(long revision, Bytes lastKey) {
     if (revision < floor) return null;
     return entries.stream()
         .filter(entry -> entry.revision() > revision && entry.key().compareTo(lastKey) <= 0)

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import com.tidewell.tideq.raft.Outcomes;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
@@ -35,11 +35,11 @@ public final class Restoration {
   /** Of no table, and so before the keys of any. */
   private static final Bytes MARK_KEY = Bytes.wrap(new byte[2]);
 
-  private final Exchange exchange;
+  private final RpcExchange exchange;
   private final CatalogServer server;
   private final long losses;
 
-  Restoration(Exchange exchange, CatalogServer server) {
+  Restoration(RpcExchange exchange, CatalogServer server) {
     this.exchange = exchange;
     this.server = server;
     losses = server.replica().lossesAccepted();
@@ -101,8 +101,8 @@ public final class Restoration {
   }
 
   /** Shows that the catalog is half restored, even if its first pages only remove entries. */
-  private Entry mark() {
-    return new Entry(MARK_KEY, server.revision() + 1, Bytes.EMPTY);
+  private CatalogEntry mark() {
+    return new CatalogEntry(MARK_KEY, server.revision() + 1, Bytes.EMPTY);
   }
 
   private void propose(Command command, Runnable next, Runnable failed) {

@@ -21,7 +21,7 @@ public final class SavedCopy {
             CatalogCopy.GROUP,
             CatalogCopy.ENTRIES_TABLE,
             (_, value) -> {
-              take(Entry.decode(new Decoder(value)));
+              take(CatalogEntry.decode(new Decoder(value)));
               return true;
             });
     inspector.scanUnsaved(
@@ -56,7 +56,7 @@ public final class SavedCopy {
             .allMatch(shard -> placed.contains(shard) || tables.placements.get(shard) != null);
   }
 
-  private void take(Entry entry) {
+  private void take(CatalogEntry entry) {
     if (tables.members.holds(entry)) tables.members.show(entry);
     else if (tables.placements.holds(entry)) tables.placements.show(entry);
     else if (tables.keys.holds(entry) && anyKey() == null) tables.keys.show(entry);

@@ -94,7 +94,7 @@ public final class Table<K extends Comparable<K>, V> {
     return number;
   }
 
-  boolean holds(Entry entry) {
+  boolean holds(CatalogEntry entry) {
     return holdsKey(entry.key());
   }
 
@@ -102,7 +102,7 @@ public final class Table<K extends Comparable<K>, V> {
     return new Decoder(key).u8() == number;
   }
 
-  void show(Entry entry) {
+  void show(CatalogEntry entry) {
     K key = keys.read.apply(new Decoder(entry.key().slice(1, entry.key().length() - 1)));
     V before = hashed.get(key);
     V after =

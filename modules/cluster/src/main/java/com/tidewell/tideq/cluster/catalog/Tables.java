@@ -143,7 +143,7 @@ public final class Tables {
   }
 
   /** An entry of a table that only a newer build knows is skipped. */
-  void show(Entry entry) {
+  void show(CatalogEntry entry) {
     for (var table : all) {
       if (table.holds(entry)) table.show(entry);
     }

@@ -11,7 +11,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.ShardLanes;
 import com.tidewell.tideq.cluster.placement.Weight;
-import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The nodes and the placement as this node knows them: the founding ones, under the catalog's
  * changes. Any thread may read it.
  */
-public final class Topology implements Exchange.AddressBook {
+public final class Topology implements RpcExchange.AddressBook {
   private final NavigableMap<Integer, Member> founders = new TreeMap<>();
 
   /** The nodes whose addresses this node's own settings give. They may differ from node to node. */

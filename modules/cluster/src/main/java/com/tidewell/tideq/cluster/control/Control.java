@@ -14,8 +14,9 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.hosting.Hosting;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.cluster.recovery.Donors;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.Terms;
@@ -41,11 +42,11 @@ public final class Control {
 
   private final int self;
   private final Loop home;
-  private final Exchange exchange;
+  private final RpcExchange exchange;
   private final Catalog catalog;
   private final Hosting hosting;
   private final RaftNode raft;
-  private final Lookout lookout;
+  private final IsolationDetector isolationDetector;
   private final Donors donors;
   private final LongSupplier cpuMillis;
   private final Storage storage;
@@ -63,7 +64,7 @@ public final class Control {
       Storage storage) {
     this.self = peers.self();
     this.home = home;
-    this.exchange = new Exchange(home, peers, Ports.CONTROL, catalog.topology());
+    this.exchange = new RpcExchange(home, peers, Ports.CONTROL, catalog.topology());
     this.catalog = catalog;
     this.hosting = hosting;
     this.raft = raft;
@@ -71,8 +72,8 @@ public final class Control {
     this.storage = storage;
     run = home.wallMillis();
     donors = new Donors(this, catalog);
-    lookout = new Lookout(self, home, exchange, catalog.topology(), hosting);
-    hosting.bequeathBy(new Bequests(self, home, exchange, catalog.topology())::settle);
+    isolationDetector = new IsolationDetector(self, home, exchange, catalog.topology(), hosting);
+    hosting.guardDropsBy(new RetainedReplicas(self, home, exchange, catalog.topology())::settle);
   }
 
   public void start() {
@@ -148,18 +149,18 @@ public final class Control {
         });
     donors.serveOn(exchange);
     exchange.start();
-    lookout.start();
+    isolationDetector.start();
   }
 
-  int self() {
+  public int self() {
     return self;
   }
 
-  Donors donors() {
+  public Donors donors() {
     return donors;
   }
 
-  Loop home() {
+  public Loop home() {
     return home;
   }
 
@@ -204,14 +205,14 @@ public final class Control {
   }
 
   boolean isReady() {
-    return hosting.isReady() && !lookout.isAlone();
+    return hosting.isReady() && !isolationDetector.isAlone();
   }
 
   /** Goes on with the job once the node has answered, or with null if it has not in time. */
-  <Q extends Encodable, A extends Encodable> void order(
+  public <Q extends Encodable, A extends Encodable> void order(
       Job<?> job,
       int node,
-      Exchange.Method<Q, A> method,
+      RpcExchange.Method<Q, A> method,
       Q order,
       long timeoutMillis,
       Consumer<@Nullable A> next) {
@@ -224,7 +225,7 @@ public final class Control {
     survey(job, catalog.topology().members().stream().map(Member::id).toList(), next);
   }
 
-  void survey(Job<?> job, Collection<Integer> nodes, Consumer<Survey> next) {
+  public void survey(Job<?> job, Collection<Integer> nodes, Consumer<Survey> next) {
     Gather.<Integer, Optional<Report>>all(
         nodes,
         (node, result) ->

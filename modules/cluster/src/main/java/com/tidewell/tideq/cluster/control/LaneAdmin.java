@@ -3,19 +3,20 @@ package com.tidewell.tideq.cluster.control;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.api.Backups;
-import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
-import com.tidewell.tideq.cluster.directory.RecentCalls;
+import com.tidewell.tideq.cluster.recovery.UnsafeRecovery;
+import com.tidewell.tideq.cluster.retry.RecentCalls;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +34,7 @@ public final class LaneAdmin implements Admin {
   private final Roster roster;
   private final RecentCalls recent;
   private final Repairs repairs;
-  private final LastResort lastResort;
+  private final UnsafeRecovery unsafeRecovery;
   private final BusyQueues busyQueues;
   private final Backups backups;
   private final Orphans orphans;
@@ -56,7 +57,7 @@ public final class LaneAdmin implements Admin {
     recent = new RecentCalls(loop, catalog);
     roster = new Roster(catalog);
     repairs = new Repairs(loop, catalog, control);
-    lastResort = new LastResort(catalog, control);
+    unsafeRecovery = new UnsafeRecovery(catalog, control);
   }
 
   @Override
@@ -212,20 +213,21 @@ public final class LaneAdmin implements Admin {
     return Job.start(
         loop,
         job ->
-            surveyShard(job, shard, survey -> lastResort.preview(job, shard, goneNodes, survey)));
+            surveyShard(
+                job, shard, survey -> unsafeRecovery.preview(job, shard, goneNodes, survey)));
   }
 
   @Override
   public CompletableFuture<List<Integer>> acceptLoss(
       int shard, Set<Integer> goneNodes, Set<String> keep) {
-    var known = lastResort.history(shard);
+    var known = unsafeRecovery.history(shard);
     return Job.start(
         loop,
         job ->
             surveyShard(
                 job,
                 shard,
-                survey -> lastResort.accept(job, shard, goneNodes, keep, known, survey)));
+                survey -> unsafeRecovery.accept(job, shard, goneNodes, keep, known, survey)));
   }
 
   @Override

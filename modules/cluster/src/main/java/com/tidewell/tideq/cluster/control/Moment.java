@@ -12,7 +12,7 @@ import com.tidewell.tideq.cluster.rpc.Job;
  *
  * @param run tells that node's runs apart, whose clocks cannot be compared
  */
-record Moment(long run, long millis) implements Encodable {
+public record Moment(long run, long millis) implements Encodable {
   /** Whether the command that asked for the report may still be waiting. */
   boolean isRecent(long presentRun, ClusterClock clock) {
     return run == presentRun && !clock.isOlderThan(millis, Job.PATIENCE_MILLIS);

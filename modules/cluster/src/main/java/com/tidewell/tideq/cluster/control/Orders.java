@@ -6,7 +6,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.placement.Placement;
-import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.raft.Verdict;
 import com.tidewell.tideq.stream.BodyHealth;
@@ -16,58 +16,58 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one node can ask of another's replicas, and the answers. */
-final class Orders {
-  static final Encodable NOTHING = _ -> {};
-  static final Exchange.Method<Encodable, Report> REPORT =
-      new Exchange.Method<>(1, _ -> NOTHING, Report::decode);
-  static final Exchange.Method<Align, Flag> ALIGN =
-      new Exchange.Method<>(
+public final class Orders {
+  public static final Encodable NOTHING = _ -> {};
+  static final RpcExchange.Method<Encodable, Report> REPORT =
+      new RpcExchange.Method<>(1, _ -> NOTHING, Report::decode);
+  static final RpcExchange.Method<Align, Flag> ALIGN =
+      new RpcExchange.Method<>(
           2, in -> new Align(in.smallNumber(), Placement.decode(in)), Flag::decode);
-  static final Exchange.Method<ForGroup, Compared> VERIFY =
-      new Exchange.Method<>(3, ForGroup::decode, Compared::decode);
-  static final Exchange.Method<AcceptLoss, Flag> ACCEPT_LOSS =
-      new Exchange.Method<>(4, AcceptLoss::decode, Flag::decode);
+  static final RpcExchange.Method<ForGroup, Compared> VERIFY =
+      new RpcExchange.Method<>(3, ForGroup::decode, Compared::decode);
+  public static final RpcExchange.Method<AcceptLoss, Flag> ACCEPT_LOSS =
+      new RpcExchange.Method<>(4, AcceptLoss::decode, Flag::decode);
 
-  static final Exchange.Method<CheckBodies, Bodies> CHECK_BODIES =
-      new Exchange.Method<>(
+  static final RpcExchange.Method<CheckBodies, Bodies> CHECK_BODIES =
+      new RpcExchange.Method<>(
           6, in -> new CheckBodies(in.smallNumber(), in.fixed64()), Bodies::decode);
 
-  static final Exchange.Method<DeleteLost, Deleted> DELETE_LOST =
-      new Exchange.Method<>(7, DeleteLost::decode, in -> new Deleted(in.number(), in.bool()));
+  static final RpcExchange.Method<DeleteLost, Deleted> DELETE_LOST =
+      new RpcExchange.Method<>(7, DeleteLost::decode, in -> new Deleted(in.number(), in.bool()));
 
-  static final Exchange.Method<ForNode, Relayed> RELAY_REPORT =
-      new Exchange.Method<>(
+  static final RpcExchange.Method<ForNode, Relayed> RELAY_REPORT =
+      new RpcExchange.Method<>(
           8, in -> new ForNode(in.smallNumber()), in -> new Relayed(in.list(Report::decode)));
 
   /** {@link #PROVE_BODIES} from a former replica, which may be asked for what is missing. */
-  static final Exchange.Method<CheckBodies, Bodies> OFFER_BODIES =
-      new Exchange.Method<>(9, CHECK_BODIES.question(), CHECK_BODIES.answer());
+  static final RpcExchange.Method<CheckBodies, Bodies> OFFER_BODIES =
+      new RpcExchange.Method<>(9, CHECK_BODIES.question(), CHECK_BODIES.answer());
 
-  static final Exchange.Method<Encodable, Encodable> PING =
-      new Exchange.Method<>(10, _ -> NOTHING, _ -> NOTHING);
+  static final RpcExchange.Method<Encodable, Encodable> PING =
+      new RpcExchange.Method<>(10, _ -> NOTHING, _ -> NOTHING);
 
   /** Where the asked node's copy has the catalog. */
-  static final Exchange.Method<Encodable, Placement> FIND_CATALOG =
-      new Exchange.Method<>(11, _ -> NOTHING, Placement::decode);
+  public static final RpcExchange.Method<Encodable, Placement> FIND_CATALOG =
+      new RpcExchange.Method<>(11, _ -> NOTHING, Placement::decode);
 
   /** {@link #CHECK_BODIES}, to which a replica that is suspect or behind gives no result. */
-  static final Exchange.Method<CheckBodies, Bodies> PROVE_BODIES =
-      new Exchange.Method<>(12, CHECK_BODIES.question(), CHECK_BODIES.answer());
+  static final RpcExchange.Method<CheckBodies, Bodies> PROVE_BODIES =
+      new RpcExchange.Method<>(12, CHECK_BODIES.question(), CHECK_BODIES.answer());
 
   /** Tells the node that leaves in this move that the others have read their bodies. */
-  static final Exchange.Method<Move, Encodable> SPARE_BODIES =
-      new Exchange.Method<>(13, in -> new Move(in.smallNumber(), in.number()), _ -> NOTHING);
+  static final RpcExchange.Method<Move, Encodable> SPARE_BODIES =
+      new RpcExchange.Method<>(13, in -> new Move(in.smallNumber(), in.number()), _ -> NOTHING);
 
   /** Whether the asked node gets an answer from that one. */
-  static final Exchange.Method<ForNode, Flag> PROBE =
-      new Exchange.Method<>(14, RELAY_REPORT.question(), Flag::decode);
+  static final RpcExchange.Method<ForNode, Flag> PROBE =
+      new RpcExchange.Method<>(14, RELAY_REPORT.question(), Flag::decode);
 
   /** Answered once the node will remember that an acceptance of the catalog's loss has taken it. */
-  static final Exchange.Method<LossNumber, Encodable> TAKE_LOSS_NUMBER =
-      new Exchange.Method<>(15, in -> new LossNumber(in.number()), _ -> NOTHING);
+  public static final RpcExchange.Method<LossNumber, Encodable> TAKE_LOSS_NUMBER =
+      new RpcExchange.Method<>(15, in -> new LossNumber(in.number()), _ -> NOTHING);
 
-  static final Exchange.Method<StandIn, Encodable> STAND_IN =
-      new Exchange.Method<>(24, StandIn::decode, _ -> NOTHING);
+  static final RpcExchange.Method<StandIn, Encodable> STAND_IN =
+      new RpcExchange.Method<>(24, StandIn::decode, _ -> NOTHING);
 
   private Orders() {}
 
@@ -85,7 +85,7 @@ final class Orders {
     }
   }
 
-  record LossNumber(long number) implements Encodable {
+  public record LossNumber(long number) implements Encodable {
     @Override
     public void encode(Encoder out) {
       out.number(number);
@@ -189,7 +189,7 @@ final class Orders {
    * @param losses the number of this loss
    * @param term the latest that the survey saw, or that the command left in the catalog
    */
-  record AcceptLoss(
+  public record AcceptLoss(
       int group, long losses, Moment surveyed, long term, long lastTerm, long lastIndex)
       implements Encodable {
     /** Takes the group's era as the survivor's catalog has it. */
@@ -232,7 +232,7 @@ final class Orders {
     }
   }
 
-  record Flag(boolean set) implements Encodable {
+  public record Flag(boolean set) implements Encodable {
     @Override
     public void encode(Encoder out) {
       out.bool(set);

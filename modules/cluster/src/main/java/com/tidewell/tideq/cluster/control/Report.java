@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * @param restorableRevision how new its copy of the catalog is, or 0 if that is not whole
  * @param shards one for each of its shards
  */
-record Report(
+public record Report(
     int node,
     Moment moment,
     long cpuMillis,
@@ -46,7 +46,7 @@ record Report(
   }
 
   /** One replica's view of its group. */
-  record Seen(int node, int group, ReplicaStatus status) implements Encodable {
+  public record Seen(int node, int group, ReplicaStatus status) implements Encodable {
     boolean leads() {
       return status.leader() == node;
     }
@@ -132,7 +132,7 @@ record Report(
     out.list(vitals.entrySet(), (to, vital) -> to.text(vital.getKey()).number(vital.getValue()));
   }
 
-  static Report decode(Decoder in) {
+  public static Report decode(Decoder in) {
     return new Report(
         in.smallNumber(),
         Moment.decode(in),

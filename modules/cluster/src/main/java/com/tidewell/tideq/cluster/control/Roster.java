@@ -6,8 +6,8 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Topology;
-import com.tidewell.tideq.cluster.directory.Attempt;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.retry.ChangeAttempt;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 
@@ -91,7 +91,7 @@ final class Roster {
   }
 
   /** It writes even the role that the node has, to stop the write of a call that was given up. */
-  void assign(Job<Member> job, int id, Member.Role role, Attempt attempt) {
+  void assign(Job<Member> job, int id, Member.Role role, ChangeAttempt attempt) {
     long asOf = catalog.revision();
     var member = topology.member(id);
     int held = topology.shardsOn(id).size();

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The reports of the nodes that answered at about one moment. */
-final class Survey {
+public final class Survey {
   /** Between the nodes with these IDs. */
   record Link(int low, int high) {}
 
@@ -42,7 +42,7 @@ final class Survey {
   /** The nodes whose reports came through another node. */
   private final Set<Integer> outOfReach = new HashSet<>();
 
-  Survey(List<Report> reports) {
+  public Survey(List<Report> reports) {
     for (var report : reports) {
       byNode.put(report.node(), report);
       report
@@ -72,19 +72,19 @@ final class Survey {
     return witnesses;
   }
 
-  Set<Integer> up() {
+  public Set<Integer> up() {
     return byNode.keySet();
   }
 
-  boolean isUp(int node) {
+  public boolean isUp(int node) {
     return byNode.containsKey(node);
   }
 
-  Moment momentOf(int node) {
+  public Moment momentOf(int node) {
     return Invariant.present(byNode.get(node), "the node's report").moment();
   }
 
-  long catalogLossNumber() {
+  public long catalogLossNumber() {
     return byNode.values().stream().mapToLong(Report::catalogLossNumber).max().orElse(0);
   }
 
@@ -255,12 +255,12 @@ final class Survey {
     return false;
   }
 
-  List<Report.Seen> replicas(int group) {
+  public List<Report.Seen> replicas(int group) {
     return byGroup.getOrDefault(group, List.of());
   }
 
   /** The view of the group's leader, unless some replica knows a later term. */
-  Report.@Nullable Seen leader(int group) {
+  public Report.@Nullable Seen leader(int group) {
     long term = term(group);
     return replicas(group).stream()
         .filter(seen -> seen.leads() && seen.status().term() == term)
@@ -413,7 +413,7 @@ final class Survey {
   }
 
   /** Only a stream has bodies. */
-  BodyHealth bodies(int group, int node) {
+  public BodyHealth bodies(int group, int node) {
     var report = byNode.get(node);
     if (report == null) return BodyHealth.WHOLE;
     return report.shards().stream()
@@ -423,11 +423,11 @@ final class Survey {
         .orElse(BodyHealth.WHOLE);
   }
 
-  Report.@Nullable Seen view(int group, int node) {
+  public Report.@Nullable Seen view(int group, int node) {
     return replicas(group).stream().filter(seen -> seen.node() == node).findFirst().orElse(null);
   }
 
-  long term(int group) {
+  public long term(int group) {
     return replicas(group).stream().mapToLong(seen -> seen.status().term()).max().orElse(0);
   }
 

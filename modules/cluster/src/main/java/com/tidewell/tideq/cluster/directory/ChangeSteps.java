@@ -7,6 +7,7 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.retry.ChangeAttempt;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
 import java.util.ArrayDeque;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Anyone who meets a pending entry may do the last two, any number of times. A newer change may
  * overwrite a pending one, because it is made from that one's settings.
  */
-final class ChangeSteps {
+public final class ChangeSteps {
   /** How many other queues one call changes at a time. */
   private static final int QUEUES_AT_ONCE = 128;
 
@@ -92,7 +93,7 @@ final class ChangeSteps {
   }
 
   /** Goes on once the entry's change, or one that has overwritten it, has been carried through. */
-  void finish(Job<?> job, @Nullable QueueEntry entry, Runnable next) {
+  public void finish(Job<?> job, @Nullable QueueEntry entry, Runnable next) {
     if (entry == null || entry.phase() == QueueEntry.Phase.SETTLED) {
       next.run();
       return;
@@ -123,7 +124,7 @@ final class ChangeSteps {
       long asOf,
       QueueEntry.Phase phase,
       Queue queue,
-      Attempt attempt,
+      ChangeAttempt attempt,
       LongConsumer next) {
     var name = QueueName.of(queue);
     var edits = List.of(queues.put(name, QueueEntry.begin(phase, queue)));

@@ -5,6 +5,8 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.retry.ChangeAttempt;
+import com.tidewell.tideq.cluster.retry.RecentCalls;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.function.LongConsumer;
 
@@ -35,7 +37,12 @@ final class Holds {
    * the change must look at the queue again. If it is refused after all, the hold ends first.
    */
   void whileHeld(
-      Job<?> job, long asOf, QueueEntry entry, Attempt attempt, Runnable write, Runnable again) {
+      Job<?> job,
+      long asOf,
+      QueueEntry entry,
+      ChangeAttempt attempt,
+      Runnable write,
+      Runnable again) {
     var name = QueueName.of(entry.queue());
     attempt.beforeRefusal((refused, next) -> endIfHeld(refused, name, next));
     if (entry.phase() == QueueEntry.Phase.HELD) {

@@ -5,17 +5,18 @@ import static com.tidewell.tideq.stream.Stream.DEDUP_WINDOW_MILLIS;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
-import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.PeriodicTask;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.wide.WideCalls;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The {@link Chore}s that keep the catalog's queues in order. */
+/** The {@link PeriodicTask}s that keep the catalog's queues in order. */
 final class Housekeeping {
   /** A change's own caller has this long to finish it. */
   private static final long TAKE_OVER_MILLIS = 2_000;
@@ -59,21 +60,25 @@ final class Housekeeping {
   }
 
   void start() {
-    new Chore<>(home, catalog::isLeader, TAKE_OVER_MILLIS, () -> abandonedChanges(false)).start();
-    new Chore<>(home, catalog::isLeader, Job.PATIENCE_MILLIS, () -> abandonedChanges(true)).start();
-    new Chore<>(home, catalog::isLeader, 0, this::misdirectedSources).start();
-    new Chore<>(home, catalog::isLeader, 0, this::queuesOfRemovedTenants).start();
-    new Chore<>(home, catalog::isLeader, DEDUP_WINDOW_MILLIS + 1, this::formerWidths).start();
-    new Chore<>(home, catalog::isLeader, 0, new MarkerMeter(catalog)::tasks).start();
-    new Chore<>(home, catalog::isLeader, 0, this::queuesWithoutIds).start();
+    new PeriodicTask<>(home, catalog::isLeader, TAKE_OVER_MILLIS, () -> abandonedChanges(false))
+        .start();
+    new PeriodicTask<>(home, catalog::isLeader, Job.PATIENCE_MILLIS, () -> abandonedChanges(true))
+        .start();
+    new PeriodicTask<>(home, catalog::isLeader, 0, this::misdirectedSources).start();
+    new PeriodicTask<>(home, catalog::isLeader, 0, this::queuesOfRemovedTenants).start();
+    new PeriodicTask<>(home, catalog::isLeader, DEDUP_WINDOW_MILLIS + 1, this::formerWidths)
+        .start();
+    new PeriodicTask<>(home, catalog::isLeader, 0, new MarkerMeter(catalog)::tasks).start();
+    new PeriodicTask<>(home, catalog::isLeader, 0, this::queuesWithoutIds).start();
   }
 
   /** Those whose callers have died or given up. */
-  private Stream<Chore.Task<Queue>> abandonedChanges(boolean heldAgain) {
+  private Stream<PeriodicTask.Task<Queue>> abandonedChanges(boolean heldAgain) {
     holdEndedMillis.values().removeIf(millis -> home.nowMillis() - millis > PATIENT_MILLIS);
     return queues.pending().stream()
         .filter(entry -> isHeldAgain(entry) == heldAgain)
-        .map(entry -> new Chore.Task<>(entry.queue().version(), true, job -> takeOver(job, entry)));
+        .map(entry ->
+            new PeriodicTask.Task<>(entry.queue().version(), true, job -> takeOver(job, entry)));
   }
 
   private boolean isHeldAgain(QueueEntry entry) {
@@ -88,47 +93,47 @@ final class Housekeeping {
   }
 
   /** After an upgrade that is every queue, so a round lists only the next few. */
-  private Stream<Chore.Task<Queue>> queuesWithoutIds() {
+  private Stream<PeriodicTask.Task<Queue>> queuesWithoutIds() {
     if (!catalog.version().isCurrent()) return Stream.empty();
     var next =
         queues.unidentified().tailMap(identifiedThrough, false).values().stream()
-            .limit(Chore.MOST_PER_ROUND)
+            .limit(PeriodicTask.MOST_PER_ROUND)
             .toList();
     identifiedThrough = next.isEmpty() ? BEFORE_ALL : QueueName.of(next.getLast().queue());
     return next.stream()
         .map(entry ->
-            new Chore.Task<>(
+            new PeriodicTask.Task<>(
                 entry.queue().version(),
                 true,
                 job -> routes.identify(job, entry, () -> job.succeed(entry.queue()))));
   }
 
   /** Those whose dead-letter queue has a new subject, and topics whose queues have changed. */
-  private Stream<Chore.Task<QueueName>> misdirectedSources() {
+  private Stream<PeriodicTask.Task<QueueName>> misdirectedSources() {
     return queues
         .misdirected()
         .map(source ->
-            new Chore.Task<>(
+            new PeriodicTask.Task<>(
                 source, true, job -> changes.redirect(job, source, () -> job.succeed(source))));
   }
 
   /** A deletion that has begun is a change like any other. */
-  private Stream<Chore.Task<Boolean>> queuesOfRemovedTenants() {
+  private Stream<PeriodicTask.Task<Boolean>> queuesOfRemovedTenants() {
     return tenants.leftBehind().stream()
         .flatMap(account -> catalog.tables().queuesOf(account, "").values().stream())
         .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
         .map(entry -> QueueName.of(entry.queue()))
-        .map(name -> new Chore.Task<>(name, true, job -> changes.delete(job, name)));
+        .map(name -> new PeriodicTask.Task<>(name, true, job -> changes.delete(job, name)));
   }
 
   /**
    * They are forgotten once no key from then can be in a dedup window. That is counted from when
    * every part was seen to refuse narrower routes, so it errs late.
    */
-  private Stream<Chore.Task<Queue>> formerWidths() {
+  private Stream<PeriodicTask.Task<Queue>> formerWidths() {
     return queues.widened().stream()
         .map(entry ->
-            new Chore.Task<>(
+            new PeriodicTask.Task<>(
                 entry.queue().parts(),
                 entry.phase() == QueueEntry.Phase.SETTLED,
                 job -> forgetFormerWidths(job, entry.queue())));

@@ -1,12 +1,14 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.AdminKeys;
-import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.retry.ChangeAttempt;
+import com.tidewell.tideq.cluster.retry.RecentCalls;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +84,7 @@ final class LaneAdminKeys implements AdminKeys {
   private CompletableFuture<List<TenantKey>> change(
       TenantKey asking,
       @Nullable CallStamp call,
-      BiFunction<Attempt, List<TenantKey>, List<Edit>> editsLeft) {
+      BiFunction<ChangeAttempt, List<TenantKey>, List<Edit>> editsLeft) {
     return Job.start(
         loop,
         job ->
@@ -94,8 +96,8 @@ final class LaneAdminKeys implements AdminKeys {
   private void change(
       Job<List<TenantKey>> job,
       TenantKey asking,
-      Attempt attempt,
-      BiFunction<Attempt, List<TenantKey>, List<Edit>> editsLeft) {
+      ChangeAttempt attempt,
+      BiFunction<ChangeAttempt, List<TenantKey>, List<Edit>> editsLeft) {
     long asOf = catalog.revision();
     var keys = known();
     var stored = keys.isEmpty() ? asking : table.get(asking.id());

@@ -3,20 +3,21 @@ package com.tidewell.tideq.cluster.directory;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Directory;
-import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Tenants;
-import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.retry.FormerQueues;
+import com.tidewell.tideq.cluster.retry.NoteMeter;
+import com.tidewell.tideq.cluster.retry.SendTraces;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
+import com.tidewell.tideq.wide.WideCalls;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 
 /** Puts together one loop's access to the catalog, and its calls under the catalog's routes. */
 public final class LaneDirectory {
@@ -81,8 +82,8 @@ public final class LaneDirectory {
     return new LaneBackups(loop, catalog, tenantIndex, changes);
   }
 
-  public Orphans orphans() {
-    return new LaneOrphans(loop, catalog, index, router, steps);
+  public ChangeSteps steps() {
+    return steps;
   }
 
   public Tenants tenants() {
@@ -90,9 +91,7 @@ public final class LaneDirectory {
   }
 
   /** Call it once a node, on the home loop. */
-  public void startChores(IntConsumer orphansCounted) {
-    new OrphanWatch(loop, catalog, new OrphanSearch(catalog, index, router), orphansCounted)
-        .start();
+  public void startPeriodicTasks() {
     new Housekeeping(loop, catalog, index, tenantIndex, changes, routes, holds, queues).start();
     new NoteMeter(loop, catalog).start();
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();

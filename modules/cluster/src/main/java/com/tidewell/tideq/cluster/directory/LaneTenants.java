@@ -1,18 +1,20 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.AdminKeys;
-import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.Tables;
+import com.tidewell.tideq.cluster.retry.ChangeAttempt;
+import com.tidewell.tideq.cluster.retry.RecentCalls;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +76,7 @@ public final class LaneTenants implements Tenants {
     return attempt(call, (job, attempt) -> useMasterKey(job, alias, id, attempt));
   }
 
-  private void useMasterKey(Job<Boolean> job, String alias, int id, Attempt attempt) {
+  private void useMasterKey(Job<Boolean> job, String alias, int id, ChangeAttempt attempt) {
     long asOf = catalog.revision();
     if (attempt.hasSucceeded() || Objects.equals(masterKeyInUse(alias), id)) {
       job.succeed(true);
@@ -158,7 +160,7 @@ public final class LaneTenants implements Tenants {
       Tenant tenant,
       TenantKey key,
       Predicate<QueueSettings> grantsIt,
-      Attempt attempt) {
+      ChangeAttempt attempt) {
     long asOf = catalog.revision();
     var inherited = inheritedGrant(tenant, grantsIt);
     if (key.equals(tables.keys.get(key.id()))) {
@@ -231,7 +233,7 @@ public final class LaneTenants implements Tenants {
 
   /** It writes even what is so already, to stop the write of an older call that was given up. */
   private void update(
-      Job<Tenant> job, long account, UnaryOperator<Tenant> change, Attempt attempt) {
+      Job<Tenant> job, long account, UnaryOperator<Tenant> change, ChangeAttempt attempt) {
     long asOf = catalog.revision();
     var tenant = withAccount(account);
     if (tenant == null) {
@@ -275,7 +277,7 @@ public final class LaneTenants implements Tenants {
         });
   }
 
-  private void remove(Job<Tenant> job, Tenant tenant, Attempt attempt) {
+  private void remove(Job<Tenant> job, Tenant tenant, ChangeAttempt attempt) {
     attempt.concerns(tenant.account());
     long asOf = catalog.revision();
     var removed = tenant.with(Tenant.State.REMOVED);
@@ -314,7 +316,7 @@ public final class LaneTenants implements Tenants {
       TenantKey key,
       @Nullable String oldId,
       long oldExpiresSeconds,
-      Attempt attempt) {
+      ChangeAttempt attempt) {
     attempt.makeAnew();
     long asOf = catalog.revision();
     var tenant = withAccount(key.account());
@@ -362,7 +364,7 @@ public final class LaneTenants implements Tenants {
         });
   }
 
-  private void revokeKey(Job<Optional<TenantKey>> job, TenantKey key, Attempt attempt) {
+  private void revokeKey(Job<Optional<TenantKey>> job, TenantKey key, ChangeAttempt attempt) {
     attempt.concerns(key.account());
     long asOf = catalog.revision();
     if (tables.keys.get(key.id()) == null) {
@@ -378,7 +380,12 @@ public final class LaneTenants implements Tenants {
   }
 
   private void write(
-      Job<?> job, long asOf, Tenant tenant, List<Edit> others, Attempt attempt, LongConsumer next) {
+      Job<?> job,
+      long asOf,
+      Tenant tenant,
+      List<Edit> others,
+      ChangeAttempt attempt,
+      LongConsumer next) {
     attempt.concerns(tenant.account());
     var edits = new ArrayList<>(others);
     edits.addFirst(tables.accounts.put(tenant.account(), tenant));
@@ -390,7 +397,7 @@ public final class LaneTenants implements Tenants {
   }
 
   private <T> CompletableFuture<T> attempt(
-      @Nullable CallStamp call, BiConsumer<Job<T>, Attempt> change) {
+      @Nullable CallStamp call, BiConsumer<Job<T>, ChangeAttempt> change) {
     return Job.start(loop, job -> recent.attempt(job, AdminKeys.ACCOUNT, call, change));
   }
 

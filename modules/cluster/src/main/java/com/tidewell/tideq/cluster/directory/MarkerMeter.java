@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.PeriodicTask;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +28,9 @@ final class MarkerMeter {
         });
   }
 
-  Stream<Chore.Task<Long>> tasks() {
+  Stream<PeriodicTask.Task<Long>> tasks() {
     return unwritten.keySet().stream()
-        .map(account -> new Chore.Task<>(account, true, job -> write(job, account)));
+        .map(account -> new PeriodicTask.Task<>(account, true, job -> write(job, account)));
   }
 
   /** It is not repeated after a conflict, which may be with an earlier attempt at itself. */

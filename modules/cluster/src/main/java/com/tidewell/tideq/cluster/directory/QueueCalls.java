@@ -1,12 +1,15 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Directory.Deletion;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.retry.ChangeAttempt;
+import com.tidewell.tideq.cluster.retry.FormerQueue;
+import com.tidewell.tideq.cluster.retry.RecentCalls;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -14,7 +17,10 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Takes clients' changes of queues on one loop: each is an {@link Attempt}, and waits its turn. */
+/**
+ * Takes clients' changes of queues on one loop: each is an {@link ChangeAttempt}, and waits its
+ * turn.
+ */
 final class QueueCalls {
   private final QueueChanges changes;
   private final ChangeSteps steps;
@@ -79,7 +85,7 @@ final class QueueCalls {
       RecentCalls notes,
       QueueName name,
       @Nullable CallStamp call,
-      BiConsumer<Job<T>, Attempt> change) {
+      BiConsumer<Job<T>, ChangeAttempt> change) {
     notes.attempt(
         job,
         name.account(),

@@ -15,6 +15,8 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.retry.ChangeAttempt;
+import com.tidewell.tideq.cluster.retry.RecentCalls;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.function.Consumer;
@@ -75,7 +77,7 @@ final class QueueChanges {
       QueueName name,
       QueueSettings settings,
       Consumer<QueueSettings> checkExisting,
-      Attempt attempt) {
+      ChangeAttempt attempt) {
     create(job, name, settings, checkExisting, attempt, null);
   }
 
@@ -88,7 +90,7 @@ final class QueueChanges {
       QueueName name,
       QueueSettings settings,
       Consumer<QueueSettings> checkExisting,
-      Attempt attempt,
+      ChangeAttempt attempt,
       @Nullable Deletion waitedOut) {
     long asOf = catalog.revision();
     var entry = queues.get(name);
@@ -212,7 +214,7 @@ final class QueueChanges {
   }
 
   void update(
-      Job<Queue> job, QueueName name, UnaryOperator<QueueSettings> change, Attempt attempt) {
+      Job<Queue> job, QueueName name, UnaryOperator<QueueSettings> change, ChangeAttempt attempt) {
     long asOf = catalog.revision();
     var entry = queues.get(name);
     if (entry == null || entry.phase() == QueueEntry.Phase.DELETING) {
@@ -296,7 +298,8 @@ final class QueueChanges {
   }
 
   /** The queue still has the version that it was made from. */
-  private void replace(Job<Queue> job, long asOf, Queue queue, Attempt attempt, Runnable ifRaced) {
+  private void replace(
+      Job<Queue> job, long asOf, Queue queue, ChangeAttempt attempt, Runnable ifRaced) {
     var name = QueueName.of(queue);
     steps.begin(
         job,
@@ -354,13 +357,14 @@ final class QueueChanges {
     delete(job, name, recent.unnoted());
   }
 
-  void delete(Job<Boolean> job, QueueName name, Attempt attempt) {
+  void delete(Job<Boolean> job, QueueName name, ChangeAttempt attempt) {
     var entry = queues.get(name);
     delete(job, name, entry == null ? null : entry.queue(), attempt);
   }
 
   /** Leaves alone any queue that has taken the name since the target was seen. */
-  private void delete(Job<Boolean> job, QueueName name, @Nullable Queue target, Attempt attempt) {
+  private void delete(
+      Job<Boolean> job, QueueName name, @Nullable Queue target, ChangeAttempt attempt) {
     long asOf = catalog.revision();
     var entry = queues.get(name);
     var call = attempt.call();

@@ -1,16 +1,18 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.api.CallStamp;
-import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.retry.CallStamp;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.retry.FormerQueues;
+import com.tidewell.tideq.cluster.retry.SendTraces;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -7,7 +7,7 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
-import com.tidewell.tideq.queue.QueueMemory;
+import com.tidewell.tideq.queue.view.QueueMemory;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

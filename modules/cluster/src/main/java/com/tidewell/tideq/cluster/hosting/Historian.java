@@ -8,9 +8,9 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.catalog.Topology;
-import com.tidewell.tideq.cluster.rpc.Exchange;
-import com.tidewell.tideq.queue.QueueMemory;
+import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import com.tidewell.tideq.queue.history.Frame;
+import com.tidewell.tideq.queue.view.QueueMemory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +48,8 @@ public final class Historian {
     }
   }
 
-  private static final Exchange.Method<Gaps, Frames> FILL =
-      new Exchange.Method<>(
+  private static final RpcExchange.Method<Gaps, Frames> FILL =
+      new RpcExchange.Method<>(
           1,
           in -> new Gaps(in.smallNumber(), in.list(Period::decode)),
           in -> new Frames(in.list(Frame::decode)));
@@ -59,7 +59,7 @@ public final class Historian {
 
   private final int self;
   private final Loop home;
-  private final Exchange exchange;
+  private final RpcExchange exchange;
   private final Topology topology;
   private final Hosting hosting;
   private final QueueMemory memory;
@@ -75,7 +75,7 @@ public final class Historian {
       QueueMemory memory,
       ClusterVersion version) {
     self = peers.self();
-    exchange = new Exchange(home, peers, Ports.HISTORY, topology);
+    exchange = new RpcExchange(home, peers, Ports.HISTORY, topology);
     this.home = home;
     this.topology = topology;
     this.hosting = hosting;

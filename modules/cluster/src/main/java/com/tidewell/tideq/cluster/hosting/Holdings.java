@@ -8,7 +8,7 @@ import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.directory.DiskRoom;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.storage.Storage;
-import com.tidewell.tideq.stream.Admission;
+import com.tidewell.tideq.stream.DiskAdmission;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
@@ -76,7 +76,7 @@ public final class Holdings implements DiskRoom {
   }
 
   /** Counts a shard that has started here, and gives the rule for its stream. On its loop. */
-  Admission add(LocalShard local) {
+  DiskAdmission add(LocalShard local) {
     shards.put(local.shard(), local);
     return (subject, roomBytes) -> admits(local.stream(), subject, roomBytes);
   }

@@ -56,7 +56,7 @@ public final class Hosting {
   /** The shards that have moved, and run here only until their bodies can be spared. */
   private final Set<Integer> bequeathing = new TreeSet<>();
 
-  private BiConsumer<Integer, Runnable> bequest = (_, spared) -> spared.run();
+  private BiConsumer<Integer, Runnable> beforeDrop = (_, spared) -> spared.run();
   private boolean reviewDue;
   private boolean dropping;
   private volatile boolean ready;
@@ -73,8 +73,8 @@ public final class Hosting {
   }
 
   /** Sets what runs its task once a shard that has moved needs no body from here, or is back. */
-  public void bequeathBy(BiConsumer<Integer, Runnable> procedure) {
-    bequest = procedure;
+  public void guardDropsBy(BiConsumer<Integer, Runnable> procedure) {
+    beforeDrop = procedure;
   }
 
   /** Call it once the catalog's copy is loaded. */
@@ -276,7 +276,7 @@ public final class Hosting {
     LOG.info("Offering the bodies of {}, which has moved", Groups.describe(shard));
     bequeathing.add(shard);
     if (running.add(shard)) onLaneWhenDurable(shard, lane -> lane.start(shard, List.of()));
-    bequest.accept(
+    beforeDrop.accept(
         shard,
         () -> {
           bequeathing.remove(shard);

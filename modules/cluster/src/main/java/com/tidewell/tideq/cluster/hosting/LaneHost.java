@@ -7,6 +7,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.recovery.Eras;
 import com.tidewell.tideq.cluster.recovery.ShardRecovery;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.routing.ShardHost;

@@ -5,12 +5,12 @@ import com.tidewell.tideq.base.NodeMemory.Share;
 import com.tidewell.tideq.base.SharedQuota;
 import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
-import com.tidewell.tideq.queue.BodyMemory;
 import com.tidewell.tideq.queue.EngineLimits;
-import com.tidewell.tideq.queue.QueueMemory;
+import com.tidewell.tideq.queue.lease.BodyMemory;
+import com.tidewell.tideq.queue.view.QueueMemory;
 import com.tidewell.tideq.raft.RaftSettings;
-import com.tidewell.tideq.stream.DedupBudget;
 import com.tidewell.tideq.stream.StreamSettings;
+import com.tidewell.tideq.stream.retry.DedupBudget;
 
 /** What one shard's replica may keep in memory, and each loop for its engines' spares. */
 public record ShardSizes(

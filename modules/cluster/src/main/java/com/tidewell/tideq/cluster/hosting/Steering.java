@@ -4,7 +4,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.ReplicaStatus;
-import com.tidewell.tideq.raft.Succession.Fitness;
+import com.tidewell.tideq.raft.election.Succession.Fitness;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -14,7 +14,7 @@ import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
-import com.tidewell.tideq.queue.FormerCopy;
+import com.tidewell.tideq.queue.recovery.FormerCopy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

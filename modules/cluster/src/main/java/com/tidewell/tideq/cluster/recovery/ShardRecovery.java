@@ -5,7 +5,7 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
-import com.tidewell.tideq.queue.Reconciler;
+import com.tidewell.tideq.queue.recovery.Reconciler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

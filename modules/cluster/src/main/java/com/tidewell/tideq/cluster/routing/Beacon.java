@@ -5,8 +5,8 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 
 /**
- * A replica's view of its shard: sent alone to a probe, and at the head of every {@link Answer}.
- * One object serves for one message after another.
+ * A replica's view of its shard: sent alone to a probe, and at the head of every {@link
+ * AnswerWriter}. One object serves for one message after another.
  */
 final class Beacon implements Encodable {
   int shard;

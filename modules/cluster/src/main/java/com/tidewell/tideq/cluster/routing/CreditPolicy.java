@@ -8,8 +8,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * Divides one shard's room among the routers that are busy with it.
  *
  * <p>It grants twice the room, since a call that has credit spends part of its time on the links.
- * What arrives too soon waits in the {@link Backlog}, and the credit falls to nothing as that grows
- * to the size of the room.
+ * What arrives too soon waits in the {@link CallBacklog}, and the credit falls to nothing as that
+ * grows to the size of the room.
  *
  * <p>On a saturated node, more calls under way only make all of them slower. There it grants what
  * the shard answers in a short time, so that the rest wait where tenants take turns.
@@ -28,7 +28,7 @@ final class CreditPolicy {
 
   private final Loop loop;
   private final int roomBytes;
-  private final Backlog backlog;
+  private final CallBacklog backlog;
   private final LongSet counted = new LongOpenHashSet(2);
   private final LongSet busyLately = new LongOpenHashSet(2);
   private int routers;
@@ -42,7 +42,7 @@ final class CreditPolicy {
   private int mostSendBytes = Integer.MAX_VALUE;
   private int mostOtherBytes = Integer.MAX_VALUE;
 
-  CreditPolicy(Loop loop, int roomBytes, Backlog backlog) {
+  CreditPolicy(Loop loop, int roomBytes, CallBacklog backlog) {
     this.loop = loop;
     this.roomBytes = roomBytes;
     this.backlog = backlog;

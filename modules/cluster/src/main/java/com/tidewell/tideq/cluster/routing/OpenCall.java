@@ -31,7 +31,7 @@ final class OpenCall extends Attempt implements Responder {
   boolean hasPayload;
   boolean expectsLargeReply;
 
-  /** Whether it is in the {@link Backlog}. */
+  /** Whether it is in the {@link CallBacklog}. */
   boolean isWaiting;
 
   /** Whether it has waited as long as it may. */

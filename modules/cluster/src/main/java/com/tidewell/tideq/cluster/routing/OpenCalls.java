@@ -1,10 +1,10 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Pool;
@@ -32,7 +32,7 @@ final class OpenCalls {
 
   private final Engine engine;
   private final ShardTransport transport;
-  private final Backlog backlog;
+  private final CallBacklog backlog;
   private final AdmissionQueue<OpenCall> admission;
   private final CreditPolicy credit;
   private final FlowControl flow;
@@ -55,7 +55,7 @@ final class OpenCalls {
   OpenCalls(
       Engine engine,
       ShardTransport transport,
-      Backlog backlog,
+      CallBacklog backlog,
       CreditPolicy credit,
       BiConsumer<Attempt, Encodable> answers,
       Supplier<Reply> retry,

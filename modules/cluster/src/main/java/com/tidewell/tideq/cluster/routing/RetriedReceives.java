@@ -1,6 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.api.AttemptStamp;
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.stream.Stream;

@@ -433,7 +433,7 @@ final class Route {
       return false;
     long waitedMillis = now - call.answerableMillis;
     return now - lead.backlogMillis > RESEND_MILLIS
-        || waitedMillis > Backlog.MAX_WAIT_MILLIS + RESEND_MILLIS;
+        || waitedMillis > CallBacklog.MAX_WAIT_MILLIS + RESEND_MILLIS;
   }
 
   /** Notes when the others will be. */

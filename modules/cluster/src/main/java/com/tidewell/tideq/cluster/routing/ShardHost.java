@@ -35,7 +35,7 @@ public final class ShardHost {
   private final CreditPolicy credit;
   private final Ask ask = new Ask();
   private final CallHead head = new CallHead();
-  private final Answer answer = new Answer();
+  private final AnswerWriter answer = new AnswerWriter();
 
   /** When each router last probed, the oldest first. */
   private final LinkedHashMap<Caller, Long> watchers = new LinkedHashMap<>();
@@ -62,7 +62,7 @@ public final class ShardHost {
     this.engine = engine;
     this.state = state;
     var flow = transport.flow();
-    var backlog = new Backlog(transport.loop(), flow);
+    var backlog = new CallBacklog(transport.loop(), flow);
     credit = new CreditPolicy(transport.loop(), flow.roomBytes(), backlog);
     calls =
         new OpenCalls(

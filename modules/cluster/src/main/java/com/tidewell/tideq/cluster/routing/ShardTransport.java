@@ -81,7 +81,7 @@ public final class ShardTransport {
     send(node, via, Ports.shard(shard), out -> out.choice(ToShard.PROBE).value(caller), true);
   }
 
-  void answer(Answer answer) {
+  void answer(AnswerWriter answer) {
     var to = answer.attempt;
     send(to.node, to.via, Ports.replies(to.lane), answer, false);
   }

@@ -139,7 +139,7 @@ class LedgerTest {
   @Test
   void theSmallestNodeSetsTheLimit() {
     var edit = tables.budgets.put(3, 12_345L);
-    tables.show(new Entry(edit.key(), 1, edit.value()));
+    tables.show(new CatalogEntry(edit.key(), 1, edit.value()));
 
     budgetOf(4096L << 20, tables);
 

@@ -24,7 +24,7 @@ class CodecTest {
       return new Written(ask.toBytes());
     });
     Garbage.assertReadBackOrRefused(in -> {
-      var answer = new Answer();
+      var answer = new AnswerWriter();
       answer.beacon.read(in);
       answer.attempt.read(in);
       answer.reply = new Written(in.rest());

@@ -2,15 +2,15 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.google.common.base.CharMatcher;
 import com.tidewell.tideq.api.Backend;
-import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.http.AnswerLine;
-import com.tidewell.tideq.gateway.message.DedupKeys;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.message.MessageIds;
+import com.tidewell.tideq.gateway.retry.DedupKeys;
 import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.gateway.tenancy.Vault;
+import com.tidewell.tideq.wide.WidePolls;
 import org.jspecify.annotations.Nullable;
 
 /** What the actions on one loop share. */

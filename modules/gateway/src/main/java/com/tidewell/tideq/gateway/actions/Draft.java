@@ -10,7 +10,7 @@ import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Md5;
 import com.tidewell.tideq.gateway.message.Payload;
-import com.tidewell.tideq.gateway.message.SendKey;
+import com.tidewell.tideq.gateway.retry.SendKey;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;

@@ -2,7 +2,6 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.QueueRoute;
-import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.MalformedException;
@@ -13,6 +12,7 @@ import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
+import com.tidewell.tideq.wide.WideCalls;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +23,8 @@ import java.util.function.IntFunction;
  * An action that has a single form and a batch form. Its entries go to their parts in order, with
  * one call for each part. In a batch an entry can fail alone.
  */
-abstract sealed class EntryAction<E extends Entry> extends MessageAction permits Send, UseReceipts {
+abstract sealed class EntryAction<E extends RequestEntry> extends MessageAction
+    permits Send, UseReceipts {
 
   /** Apart from the others, since most requests have no more and a list is two cache misses. */
   private final E first;

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.wide.WideCalls;
 
 /** {@code GetQueueHistory}: a queue's depth, age and traffic over the last day. */
 final class QueueHistory {

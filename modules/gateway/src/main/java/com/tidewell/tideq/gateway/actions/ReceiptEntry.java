@@ -1,7 +1,7 @@
 package com.tidewell.tideq.gateway.actions;
 
 /** A receipt that is presented to delete its message, or to change its visibility. */
-final class ReceiptEntry extends Entry {
+final class ReceiptEntry extends RequestEntry {
   long subject;
   long sequence;
   long claim;

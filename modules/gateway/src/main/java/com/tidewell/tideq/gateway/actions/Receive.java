@@ -3,7 +3,6 @@ package com.tidewell.tideq.gateway.actions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.Allowance;
-import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.Receipt;
@@ -11,6 +10,7 @@ import com.tidewell.tideq.api.ReceiveFrame;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;

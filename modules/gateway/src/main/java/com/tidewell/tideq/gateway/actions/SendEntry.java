@@ -1,13 +1,13 @@
 package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.gateway.message.Md5;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import org.jspecify.annotations.Nullable;
 
 /** What is kept of a message while its send waits. The rest was in a {@link Draft}. */
-final class SendEntry extends Entry {
+final class SendEntry extends RequestEntry {
   /**
    * A message that goes on futures.
    *

@@ -1,9 +1,9 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.Set;

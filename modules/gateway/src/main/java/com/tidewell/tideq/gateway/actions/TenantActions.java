@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
-import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Quotas;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RejectedException;
@@ -12,6 +11,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.auth.Credentials;

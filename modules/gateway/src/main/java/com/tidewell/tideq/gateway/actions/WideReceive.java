@@ -6,8 +6,8 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.WideCalls;
-import com.tidewell.tideq.api.WidePolls;
+import com.tidewell.tideq.wide.WideCalls;
+import com.tidewell.tideq.wide.WidePolls;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.gateway.http;
 
-import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.Shares;
+import com.tidewell.tideq.wide.WidePolls;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that a node's unanswered calls hold. Safe for any thread. */

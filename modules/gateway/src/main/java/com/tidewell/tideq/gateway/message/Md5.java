@@ -47,7 +47,7 @@ public final class Md5 implements Encodable {
     out.fixed64(high).fixed64(low);
   }
 
-  void encodeAsText(Encoder out) {
+  public void encodeAsText(Encoder out) {
     out.number(present ? HEX_DIGITS : 0);
     if (present) hex(out);
   }

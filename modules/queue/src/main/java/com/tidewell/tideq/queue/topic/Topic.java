@@ -6,7 +6,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.queue.MoveMemory;
+import com.tidewell.tideq.queue.move.MoveMemory;
 import com.tidewell.tideq.stream.Stream;
 import java.util.function.Consumer;
 

@@ -3,7 +3,7 @@ package com.tidewell.tideq.server.monitor;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
-import com.tidewell.tideq.queue.Census;
+import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.stream.BodyHealth;
 import java.util.List;

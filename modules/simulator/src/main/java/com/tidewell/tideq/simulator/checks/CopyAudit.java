@@ -3,7 +3,7 @@ package com.tidewell.tideq.simulator.checks;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.queue.Census;
+import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.simulator.clients;
 
-import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Reply.Verdict;
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.CallLimits;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Backend;
-import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.World;

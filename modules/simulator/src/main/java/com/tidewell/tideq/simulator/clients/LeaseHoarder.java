@@ -7,7 +7,7 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.queue.QueueMemory;
+import com.tidewell.tideq.queue.view.QueueMemory;
 import com.tidewell.tideq.simulator.world.Boot;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;

@@ -1,8 +1,8 @@
 package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.SentTag;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.simulator.world.Dice;

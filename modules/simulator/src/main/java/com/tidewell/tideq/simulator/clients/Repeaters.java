@@ -1,14 +1,14 @@
 package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
-import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.wide.WideCalls;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,12 +1,12 @@
 package com.tidewell.tideq.simulator.clients;
 
-import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
-import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.wide.WideCalls;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package com.tidewell.tideq.simulator.clients;
 
-import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.simulator.world.Dice;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,124 @@
+package com.tidewell.tideq.cluster.recovery;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Orphans;
+import com.tidewell.tideq.api.Orphans.Orphan;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.queue.Engine;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the {@link Orphans}, from one loop. The shards alone record them, so nothing can go stale.
+ *
+ * <p>An entry is written before its subjects are configured, and removed after they are dropped. So
+ * a subject is an orphan's if its shard has it, and the catalog lacks it after a later barrier.
+ */
+public final class OrphanSearch {
+  /** For each call, so that a shard which is down leaves time for an answer. */
+  static final long SHARD_MILLIS = 3_000;
+
+  record Findings(List<Orphan> orphans, List<Integer> silentShards) {}
+
+  private record Held(Part part, Reply.Subject subject) {
+    /** Equal for the parts of one queue. */
+    Object queue() {
+      return subject.owner() == null ? part : subject.owner().id();
+    }
+  }
+
+  private final Catalog catalog;
+  private final QueueIndex index;
+  private final Router router;
+
+  public OrphanSearch(Catalog catalog, QueueIndex index, Router router) {
+    this.catalog = catalog;
+    this.index = index;
+    this.router = router;
+  }
+
+  /** The cluster's version must be current. */
+  void run(Job<?> job, Consumer<Findings> next) {
+    var topology = catalog.topology();
+    var held = new ArrayList<Held>();
+    var silent = new TreeSet<Integer>();
+    Gather.<Integer, Boolean>all(
+        IntStream.range(0, topology.hasGaps() ? topology.shards() : 0).boxed().toList(),
+        (shard, done) ->
+            list(
+                job,
+                shard,
+                0,
+                held,
+                answered -> {
+                  if (!answered) silent.add(shard);
+                  done.accept(answered);
+                }),
+        _ -> catalog.sync(job, () -> next.accept(new Findings(among(held), List.copyOf(silent)))));
+  }
+
+  private void list(Job<?> job, int shard, long after, List<Held> into, Consumer<Boolean> done) {
+    router.call(
+        new Part(shard, Part.NOWHERE.subject()),
+        Engine.ANY_VERSION,
+        new Call.ListSubjects(after),
+        SHARD_MILLIS,
+        reply ->
+            job.resume(() -> {
+              if (!(reply instanceof Reply.Subjects(var subjects, long resumeAfter))) {
+                done.accept(false);
+                return;
+              }
+              subjects.stream()
+                  .map(each -> new Held(new Part(shard, each.subject()), each))
+                  .filter(this::isLacking)
+                  .forEach(into::add);
+              if (resumeAfter == 0) done.accept(true);
+              else list(job, shard, resumeAfter, into, done);
+            }));
+  }
+
+  private boolean isLacking(Held held) {
+    var queue = index.withSubject(held.part.subject());
+    return catalog.topology().mayBeForgotten(held.part.subject())
+        && (queue == null || !queue.parts().contains(held.part));
+  }
+
+  /** A queue's subjects rise with the places of its parts. */
+  private List<Orphan> among(List<Held> held) {
+    return held.stream()
+        .filter(this::isLacking)
+        .sorted(
+            Comparator.<Held>comparingLong(each -> each.part.subject())
+                .thenComparingInt(each -> each.part.shard()))
+        .collect(Collectors.groupingBy(Held::queue, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(this::orphan)
+        .toList();
+  }
+
+  private Orphan orphan(List<Held> parts) {
+    var first = parts.getFirst().subject;
+    var owner = first.owner();
+    var tenant = owner == null ? null : catalog.tables().accounts.get(owner.account());
+    return new Orphan(
+        parts.stream().map(Held::part).toList(),
+        owner,
+        tenant != null && tenant.state() != Tenant.State.REMOVED ? tenant.name() : "",
+        first.rules());
+  }
+}

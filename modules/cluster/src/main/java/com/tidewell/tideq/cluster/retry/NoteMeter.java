@@ -1,0 +1,105 @@
+package com.tidewell.tideq.cluster.retry;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.NoteBudget;
+import com.tidewell.tideq.cluster.catalog.NotePageKey;
+import com.tidewell.tideq.cluster.catalog.PeriodicTask;
+import com.tidewell.tideq.cluster.retry.NoteRow.Note;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges the notes of {@link RecentCalls} to this node's {@link NoteBudget}, and gives their room
+ * back when they are old. It belongs to the home loop.
+ */
+public final class NoteMeter {
+  private static final long ROUND_MILLIS = 1_000;
+
+  /** The notes of calls in one page, or in one row, which goes by the key that starts its pages. */
+  private record Batch(NotePageKey key, long newestSeconds, Bytes stored) {}
+
+  private final Loop home;
+  private final Catalog catalog;
+  private final Map<NotePageKey, Batch> charged = new HashMap<>();
+  private final TreeSet<Batch> byAge =
+      new TreeSet<>(Comparator.comparingLong(Batch::newestSeconds).thenComparing(Batch::key));
+
+  /** Added to the monotonic clock, it gives a time that the notes show to have been reached. */
+  private long notedOffsetMillis = Long.MIN_VALUE / 2;
+
+  public NoteMeter(Loop home, Catalog catalog) {
+    this.home = home;
+    this.catalog = catalog;
+  }
+
+  public void start() {
+    var rows = catalog.tables().recentCalls;
+    rows.sorted().forEach((row, stored) -> replace(NotePageKey.startOf(row), stored));
+    rows.listen((row, _, stored) -> replace(NotePageKey.startOf(row), stored));
+    var pages = catalog.tables().notePages;
+    pages.sorted().forEach(this::replace);
+    pages.listen((key, _, stored) -> replace(key, stored));
+    new PeriodicTask<>(home, catalog::isLeader, 0, this::oldPages).start();
+    refundOldRows();
+  }
+
+  private void replace(NotePageKey key, @Nullable Bytes stored) {
+    var before = charged.remove(key);
+    if (before != null) {
+      byAge.remove(before);
+      catalog.notes().refund(accountsOf(decode(key, before.stored)));
+    }
+    if (stored == null) return;
+    var notes = decode(key, stored);
+    if (notes.isEmpty()) return;
+    var batch = new Batch(key, NotePage.newestSeconds(notes), stored);
+    charged.put(key, batch);
+    byAge.add(batch);
+    catalog.notes().charge(accountsOf(notes));
+    notedOffsetMillis = Math.max(notedOffsetMillis, 1000 * batch.newestSeconds - home.nowMillis());
+  }
+
+  /** Rows are few and short, so their old notes can stay until their next write. */
+  private void refundOldRows() {
+    home.onNextBeat(ROUND_MILLIS, this::refundOldRows);
+    old().filter(batch -> batch.key.isStart()).toList().forEach(row -> replace(row.key, null));
+  }
+
+  private Stream<PeriodicTask.Task<Boolean>> oldPages() {
+    return old()
+        .filter(batch -> !batch.key.isStart())
+        .limit(PeriodicTask.MOST_PER_ROUND)
+        .map(page -> new PeriodicTask.Task<>(page.key, true, job -> remove(job, page.key)));
+  }
+
+  private void remove(Job<Boolean> job, NotePageKey page) {
+    var edit = catalog.tables().notePages.remove(page);
+    catalog.write(job, catalog.revision(), List.of(edit), _ -> job.succeed(true));
+  }
+
+  /**
+   * This node's wall clock may have jumped ahead. That of a note had just been checked against a
+   * signature, so both must agree.
+   */
+  private Stream<Batch> old() {
+    long nowSeconds = Math.min(home.wallMillis(), home.nowMillis() + notedOffsetMillis) / 1000;
+    return byAge.stream()
+        .takeWhile(batch -> nowSeconds - batch.newestSeconds > RecentCalls.KEPT_SECONDS);
+  }
+
+  private static List<Note> decode(NotePageKey key, Bytes stored) {
+    return key.isStart() ? NoteRow.decode(stored, 0).calls() : NotePage.decode(stored);
+  }
+
+  private static long[] accountsOf(List<Note> notes) {
+    return notes.stream().mapToLong(Note::account).toArray();
+  }
+}

@@ -1,0 +1,320 @@
+package com.tidewell.tideq.cluster.retry;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import com.tidewell.tideq.api.Directory.Deletion;
+import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.retry.CallStamp;
+import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.NotePageKey;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.retry.NoteRow.Note;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that have asked for changes of the catalog lately, so that no other {@link
+ * ChangeAttempt} at one changes it again. Any thread may read the notes.
+ *
+ * <p>A note begins in the {@linkplain NoteRow row} of its hash, so two attempts at one call always
+ * write the same key. The write that finds a row full moves its notes of calls to a new {@linkplain
+ * NotePage page}, which {@link NoteMeter} removes when they are old.
+ *
+ * <p>Invariant, from version 7: a call's note is in its row or in one of that row's pages for
+ * {@link #KEPT_SECONDS}. A call for whose note there is {@linkplain #hasRoomFor no room} is
+ * refused.
+ */
+public final class RecentCalls {
+  /** The rows that one kind of call has to itself, as version 6 laid them out. */
+  private record Shelf(int firstRow, int rows, int notesPerOldRow) {}
+
+  private static final Shelf CHANGES = new Shelf(0, 1024, 64);
+  private static final Shelf CREATIONS = new Shelf(1024, 2048, 16);
+
+  /** A client's clock may be 15 minutes ahead, and its signature lasts as long again. */
+  static final long KEPT_SECONDS = 1_800;
+
+  /**
+   * Bounds what a look-up reads. Equal calls with no ID stay below it: they leave at most two notes
+   * for each second that they can have been signed in.
+   */
+  private static final long MOST_OF_A_HASH = 8_192;
+
+  private final Loop loop;
+  private final Table<Integer, Bytes> rows;
+  private final Table<NotePageKey, Bytes> pages;
+  private final Catalog catalog;
+  private final Shelf shelf;
+
+  /** The queues that were made after this revision have known only the current version. */
+  private long currentSince = Long.MAX_VALUE;
+
+  public RecentCalls(Loop loop, Catalog catalog) {
+    this(loop, catalog, CHANGES);
+  }
+
+  private RecentCalls(Loop loop, Catalog catalog, Shelf shelf) {
+    this.loop = loop;
+    this.catalog = catalog;
+    this.shelf = shelf;
+    rows = catalog.tables().recentCalls;
+    pages = catalog.tables().notePages;
+  }
+
+  public static RecentCalls ofCreations(Loop loop, Catalog catalog) {
+    return new RecentCalls(loop, catalog, CREATIONS);
+  }
+
+  /** Runs a client's change, on tables that are current. Its note counts as that account's. */
+  public <T> void attempt(
+      Job<T> job,
+      long account,
+      @Nullable CallStamp call,
+      BiConsumer<Job<T>, ChangeAttempt> change) {
+    if (call != null) job.limitToLifeFrom(call.arrivedMillis());
+    catalog.sync(job, () -> new ChangeAttempt(catalog, this, account, call).run(job, change));
+  }
+
+  /** For a change that no client repeats. */
+  public ChangeAttempt unnoted() {
+    return new ChangeAttempt(catalog, this, 0, null);
+  }
+
+  /** The note of an earlier attempt that is surely of this call. */
+  public @Nullable Note find(@Nullable CallStamp call) {
+    if (call == null) return null;
+    return withId(call)
+        .filter(note ->
+            !AttemptTag.isDoubtful(call.attempt()) || note.call().attempt() == call.attempt())
+        .findAny()
+        .orElse(null);
+  }
+
+  /**
+   * Whether a call that was not {@linkplain #find found} may yet be the retry of a noted one. With
+   * no ID a refusal does not count, or it would lock out "delete if it exists, create, delete".
+   */
+  public boolean mayBeRetry(@Nullable CallStamp call) {
+    return call != null
+        && possible(call).anyMatch(note -> note.found() || !AttemptTag.isAnonymous(call.attempt()));
+  }
+
+  /** Whether a later attempt at what may be this call has been noted. */
+  boolean isOvertaken(CallStamp call) {
+    return possible(call).anyMatch(note -> follows(note.call(), call));
+  }
+
+  private static boolean follows(CallStamp later, CallStamp earlier) {
+    if (AttemptTag.isAnonymous(earlier.attempt()) && later.attempt() != earlier.attempt())
+      return later.signedSeconds() > earlier.signedSeconds();
+    return AttemptTag.mayRepeat(later.attempt(), earlier.attempt())
+        || (!AttemptTag.mayRepeat(earlier.attempt(), later.attempt())
+            && later.signedSeconds() > earlier.signedSeconds());
+  }
+
+  /**
+   * Whether a note for a call with no sure ID would stop no attempt that an older one lets pass.
+   */
+  boolean hasEqual(CallStamp call, boolean found) {
+    return AttemptTag.isDoubtful(call.attempt())
+        && possible(call)
+            .filter(note ->
+                AttemptTag.isAnonymous(call.attempt())
+                    || AttemptTag.haveOneNumber(call.attempt(), note.call().attempt()))
+            .anyMatch(note ->
+                (note.found() || !found) && note.call().signedSeconds() == call.signedSeconds());
+  }
+
+  /**
+   * Whether an attempt under its doubtful ID has succeeded. The numbers prove nothing here: a proxy
+   * repeats an attempt as it is. With no ID every call is a new one.
+   */
+  boolean mayHaveSucceeded(@Nullable CallStamp call) {
+    return call != null
+        && AttemptTag.isDoubtful(call.attempt())
+        && !AttemptTag.isAnonymous(call.attempt())
+        && possible(call).anyMatch(Note::found);
+  }
+
+  private Stream<Note> possible(CallStamp call) {
+    return withId(call)
+        .filter(note ->
+            Math.abs(call.signedSeconds() - note.call().signedSeconds())
+                <= AttemptTag.lockOutSeconds(call.attempt()));
+  }
+
+  /** The note of an attempt that has succeeded, and is or may be of this call. */
+  public @Nullable Note findSuccess(@Nullable CallStamp call) {
+    if (call == null) return null;
+    var sure = find(call);
+    if (sure != null) return sure.found() ? sure : null;
+    return possible(call).filter(Note::found).reduce((_, newer) -> newer).orElse(null);
+  }
+
+  public @Nullable Deletion lastDeletion(QueueName name) {
+    return inRow(hashOf(name))
+        .reduce((_, newer) -> newer)
+        .filter(note -> loop.wallMillis() / 1000 - note.notedSeconds() <= KEPT_SECONDS)
+        .map(note -> new Deletion(note.notedSeconds(), note.call().signedSeconds()))
+        .orElse(null);
+  }
+
+  /**
+   * Whether a deleted name is kept free, so that a call which has waited unread in some node can be
+   * told by its age. A lone node cannot have slept through the deletion, and needs no such wait.
+   */
+  public boolean keepsNamesFree() {
+    return !catalog.version().isCurrent()
+        || catalog.topology().members().stream()
+                .filter(node -> node.role() != Member.Role.REMOVED)
+                .count()
+            > 1;
+  }
+
+  /** The queues of that name that may have been deleted within a dedup window. */
+  public List<FormerQueue> formerQueues(QueueName name) {
+    return formerQueues(name, note -> note.isOfYoungDeletion(this::mayBeYoung));
+  }
+
+  /** Those and the older ones that a request can have been meant for while its signature lasts. */
+  public List<FormerQueue> possibleFormerQueues(QueueName name) {
+    return formerQueues(name, note -> isInReach(note.notedSeconds()));
+  }
+
+  private List<FormerQueue> formerQueues(QueueName name, Predicate<Note> wanted) {
+    return inRow(hashOf(name))
+        .filter(wanted)
+        .flatMap(note -> Stream.ofNullable(note.deleted()))
+        .toList();
+  }
+
+  /**
+   * Whether {@link #possibleFormerQueues} may lack one that came before the name's present queue.
+   */
+  public boolean mayHaveForgottenFormer(QueueName name) {
+    if (!read(rowOf(hashOf(name))).mayHaveForgotten(name.account(), inReach())) return false;
+    var entry = catalog.tables().queues.get(name);
+    return entry == null || isInReach(entry.queue().createdSeconds());
+  }
+
+  /** The wall clock only bounds the doubt of a node that has just started. */
+  private boolean mayBeYoung(long revision, long seconds) {
+    return isInReach(seconds) && catalog.ages().mayBeYoung(revision, loop.nowMillis());
+  }
+
+  private NoteRow.Youth inReach() {
+    return (_, seconds) -> isInReach(seconds);
+  }
+
+  /** A signature's life and a dedup window, by the clock that signatures are checked against. */
+  private boolean isInReach(long seconds) {
+    return loop.wallMillis() / 1000 - seconds <= AttemptTag.LOCK_OUT_SECONDS + KEPT_SECONDS;
+  }
+
+  /** Whether that account's call may leave a note. */
+  boolean hasRoomFor(long account, CallStamp call) {
+    return !catalog.version().isCurrent()
+        || (catalog.notes().admits(account) && withHash(call.hash()).count() < MOST_OF_A_HASH);
+  }
+
+  /**
+   * The edits that note the call, if there is one, and the deletion of a queue, if there is one.
+   */
+  List<Edit> note(long account, @Nullable CallStamp call, boolean found, @Nullable Queue deleted) {
+    long nowSeconds = loop.wallMillis() / 1000;
+    var notes = new ArrayList<Note>();
+    if (call != null)
+      notes.add(new Note(account, call, found, nowSeconds, null, NoteRow.THIS_REVISION));
+    if (deleted != null) {
+      long signedSeconds = call == null ? nowSeconds : call.signedSeconds();
+      var byName = new CallStamp(hashOf(QueueName.of(deleted)), AttemptTag.ANY, signedSeconds);
+      var whole = FormerQueue.of(deleted);
+      var former = catalog.version().isCurrent() ? whole : whole.withFirstPartOnly();
+      notes.add(
+          new Note(deleted.account(), byName, true, nowSeconds, former, NoteRow.THIS_REVISION));
+    }
+    return add(notes);
+  }
+
+  private List<Edit> add(List<Note> notes) {
+    boolean isCurrent = catalog.version().isCurrent();
+    if (isCurrent) currentSince = Math.min(currentSince, catalog.revision());
+    long oldestSeconds = loop.wallMillis() / 1000 - KEPT_SECONDS;
+    var changed = new TreeMap<Integer, NoteRow>();
+    var edits = new ArrayList<Edit>();
+    for (var note : notes) {
+      int number = rowOf(note.call().hash());
+      var row = changed.computeIfAbsent(number, this::read);
+      row.expire(oldestSeconds, inReach());
+      if (note.deleted() != null) row.merge(note.call().hash(), this::isRecordedByName);
+      else if (isCurrent && row.calls().size() >= NotePage.NOTES) edits.add(turnPage(number, row));
+      row.add(note, isCurrent ? NotePage.NOTES : shelf.notesPerOldRow, inReach());
+    }
+    edits.addAll(rows.putAll(Maps.transformValues(changed, NoteRow::encode)));
+    return edits;
+  }
+
+  /** No other page has its key, since only one write can follow that revision of the row. */
+  private Edit turnPage(int number, NoteRow row) {
+    var key = new NotePageKey(number, rows.revisionOf(number));
+    return pages.put(key, NotePage.encode(row.takeCalls()));
+  }
+
+  private boolean isRecordedByName(FormerQueue queue) {
+    return QueueEntry.revisionOf(queue.first().subject()) > currentSince;
+  }
+
+  /** A client may reuse even a trusted ID, but one call makes no first attempts in two seconds. */
+  private Stream<Note> withId(CallStamp call) {
+    return withHash(call.hash())
+        .filter(note ->
+            AttemptTag.isDoubtful(call.attempt())
+                || AttemptTag.mayRepeat(call.attempt(), note.call().attempt()));
+  }
+
+  /** The oldest first. The row is read before its pages, so a note that moves is not missed. */
+  private Stream<Note> withHash(long hash) {
+    var newest = inRow(hash);
+    int row = rowOf(hash);
+    var older =
+        pages
+            .sorted()
+            .subMap(NotePageKey.startOf(row), NotePageKey.startOf(row + 1))
+            .values()
+            .stream()
+            .filter(page -> NotePage.has(page, hash))
+            .flatMap(page -> NotePage.decode(page).stream())
+            .filter(note -> note.call().hash() == hash);
+    return Stream.concat(older, newest);
+  }
+
+  private Stream<Note> inRow(long hash) {
+    return read(rowOf(hash)).notes().filter(note -> note.call().hash() == hash);
+  }
+
+  private NoteRow read(int number) {
+    var row = rows.get(number);
+    return row == null ? new NoteRow() : NoteRow.decode(row, rows.revisionOf(number));
+  }
+
+  private int rowOf(long hash) {
+    return shelf.firstRow + Math.floorMod(hash, shelf.rows);
+  }
+
+  static long hashOf(QueueName name) {
+    return Hashing.farmHashFingerprint64().hashBytes(name.toBytes().toArray()).asLong();
+  }
+}

@@ -1,0 +1,106 @@
+package com.tidewell.tideq.cluster.directory;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
+import static com.tidewell.tideq.cluster.TestCluster.shardOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.KnownBug;
+import org.junit.jupiter.api.Test;
+
+class DeadLetterLinkTest {
+  private final TestCluster cluster = new TestCluster(61, 3, 4);
+  private final Queue first = cluster.create(1, "dead");
+
+  private void createSource() {
+    var settings =
+        SETTINGS.withDeadLetter("dead", new Rules.DeadLetter(first.parts().getFirst(), 1));
+    cluster.on(1, node -> node.directory().create(ACCOUNT, "jobs", settings));
+  }
+
+  private Queue createAgain() {
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "dead"));
+    return cluster.create(2, "dead");
+  }
+
+  private void exhaustAMessage() {
+    var source = cluster.lookUp(2, "jobs");
+    cluster.send(2, source, "poison");
+    for (int attempt = 1; attempt <= 2; attempt++)
+      cluster.finish(cluster.call(2, source, new Call.Receive(1, 0, 0, attempt, false)));
+  }
+
+  @Test
+  void sourceUsesADeadLetterQueueAsSoonAsItIsCreatedAgain() {
+    createSource();
+
+    var second = createAgain();
+    exhaustAMessage();
+
+    assertThat(cluster.drain(3, second)).containsExactly("poison");
+  }
+
+  @Test
+  @KnownBug(
+      "A wide queue stops wholly if its dead-letter queue is created again while one of its shards is down")
+  void wideSourceWithAPartDownKeepsItsOtherAndIsMendedLater() {
+    createSource();
+    Queue wide =
+        cluster.on(1, node -> node.directory().update(ACCOUNT, "jobs", old -> old.withWidth(2)));
+    int down = wide.parts().getLast().shard();
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "dead"));
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(down)));
+
+    var _ = cluster.begin(2, node -> node.directory().create(ACCOUNT, "dead", SETTINGS));
+    cluster.simulation.runFor(30_000);
+    assertThatCode(() -> cluster.send(2, cluster.lookUp(2, "jobs"), "poison"))
+        .doesNotThrowAnyException();
+
+    cluster.feedAll();
+    cluster.simulation.runFor(30_000);
+    assertThat(cluster.lookUp(2, "jobs").settings().rules().deadLetter())
+        .isEqualTo(new Rules.DeadLetter(cluster.lookUp(2, "dead").parts().getFirst(), 1));
+  }
+
+  @Test
+  void deadLetterThatArrivesAfterItsSourceWasCreatedAgainIsMovedBack() {
+    createSource();
+    var old = cluster.lookUp(2, "jobs");
+    assertThat(shardOf(old)).isNotEqualTo(shardOf(first));
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(shardOf(first))));
+    exhaustAMessage();
+    cluster.simulation.runFor(10_000);
+
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "jobs"));
+    var second = cluster.create(2, "jobs");
+    cluster.feedAll();
+    cluster.simulation.runFor(30_000);
+    assertThat(cluster.finish(cluster.call(2, first, new Call.Count())).visible()).isEqualTo(1);
+
+    cluster.finish(cluster.call(2, first, new Call.StartTask(7, null, 0)));
+    cluster.simulation.runFor(10_000);
+
+    assertThat(cluster.finish(cluster.call(2, first, new Call.ListRedrives())).tasks())
+        .extracting(Redrive::status)
+        .containsExactly(Redrive.Status.COMPLETED);
+    assertThat(cluster.drain(3, second)).containsExactly("poison");
+  }
+
+  @Test
+  void policyThatRacedTheNewQueueIsMendedUnaided() {
+    var second = createAgain();
+
+    createSource();
+    cluster.simulation.runFor(3_000);
+    exhaustAMessage();
+
+    assertThat(cluster.drain(3, second)).containsExactly("poison");
+  }
+}

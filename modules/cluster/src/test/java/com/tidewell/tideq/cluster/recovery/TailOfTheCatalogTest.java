@@ -1,0 +1,77 @@
+package com.tidewell.tideq.cluster.recovery;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
+import static com.tidewell.tideq.cluster.recovery.LostCatalog.STRANGER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.api.Orphans;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.cluster.TestCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The survivor's last writes took revisions that the lost majority gave to others. */
+class TailOfTheCatalogTest {
+  @Test
+  void unansweredCreationsGetSubjectsOfTheirOwn() {
+    var loss = new LostCatalog(new TestCluster(1, 6, 2));
+
+    loss.acceptTheLosses();
+
+    assertThat(strangersQueues(loss)).hasSameSizeAs(loss.unanswered);
+    assertThatTheStrangerGetsOnlyItsOwn(loss);
+  }
+
+  @Test
+  void lossIsAcceptedStraightAfterAFinalizeThatHadNoCatalog() {
+    var loss = new LostCatalog(TestCluster.unfinalized(1, 6, 2));
+    assertThatThrownBy(loss::acceptTheLosses).hasMessageContaining(ClusterVersion.REMEDY);
+
+    loss.cluster.finalizeUpgrade();
+    loss.acceptTheLosses();
+
+    assertThat(loss.cluster.lookUp(5, "first").name()).isEqualTo("first");
+    assertThatTheStrangerGetsOnlyItsOwn(loss);
+  }
+
+  @Test
+  void queueFromBeforeIdsIsAnOrphanThatTheOperatorMustName() {
+    var cluster = TestCluster.unfinalized(1, 6, 2);
+    var key = new TenantKey("key", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(1, node -> node.tenants().create(new Tenant("acme", ACCOUNT), key));
+    var loss = new LostCatalog(cluster);
+    cluster.finalizeUpgrade();
+    loss.acceptTheLosses();
+    var lost = loss.forgotten.getFirst();
+    String id = Orphans.Orphan.idOf(lost.parts().getFirst());
+
+    assertThatThrownBy(() ->
+            cluster.on(4, node -> node.admin().orphans().restore(id, null, "found", _ -> SETTINGS)))
+        .hasMessageContaining("tenant is not known");
+    cluster.on(4, node -> node.admin().orphans().restore(id, "acme", "found", _ -> SETTINGS));
+
+    assertThat(cluster.drain(5, cluster.lookUp(5, "found"))).containsExactly(lost.name());
+  }
+
+  private static List<Queue> strangersQueues(LostCatalog loss) {
+    return loss.cluster.on(4, node -> node.directory().list(STRANGER, "", "", 100));
+  }
+
+  private static void assertThatTheStrangerGetsOnlyItsOwn(LostCatalog loss) {
+    var cluster = loss.cluster;
+    long newestLost = loss.forgotten.getLast().version();
+    for (String name : loss.unanswered) {
+      Queue queue = cluster.on(4, node -> node.directory().create(STRANGER, name, SETTINGS));
+      cluster.send(4, queue, "own");
+      assertThat(cluster.drain(4, queue)).containsExactly("own");
+      assertThat(queue.parts().getFirst().subject()).isGreaterThan(newestLost);
+    }
+  }
+}

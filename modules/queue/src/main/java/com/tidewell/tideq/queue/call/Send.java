@@ -1,0 +1,122 @@
+package com.tidewell.tideq.queue.call;
+
+import com.tidewell.tideq.api.CallHead;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.SentFrame;
+import com.tidewell.tideq.api.SentTag;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.queue.Workspace;
+import com.tidewell.tideq.queue.retry.LookUps;
+import com.tidewell.tideq.queue.store.Tag;
+import com.tidewell.tideq.queue.view.QueueView;
+import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.StreamOutcome;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One send, which is one append to the stream, and then its own reply. The state store is written
+ * only before a queue's first delayed message.
+ */
+public final class Send extends Operation implements Stream.AppendListener, Encodable {
+  private static final int USUAL_COUNT = 10;
+
+  /** Until they are appended. They are borrowed, unless that has to wait. */
+  private @Nullable Decoder messages;
+
+  private long[] sequences = new long[USUAL_COUNT];
+  private int count;
+  private int outcomes;
+  private boolean delays;
+  private boolean hasGroups;
+
+  /** Whether the tenant has no memory for delays, so that only a resend can be answered. */
+  private boolean onlyLooksUp;
+
+  public Send read(CallHead head, Decoder call, Workspace work) {
+    delays = false;
+    hasGroups = false;
+    for (var reader = work.sendReader.open(head, call); reader.next(); ) {
+      delays |= SentTag.delaySeconds(reader.tag()) > 0;
+      hasGroups |= Tag.group(reader.tag()) != 0;
+    }
+    work.sendReader.forget();
+    messages = call;
+    count = head.count();
+    outcomes = 0;
+    if (count > sequences.length) sequences = new long[count];
+    return this;
+  }
+
+  @Override
+  public void start() {
+    enterWithoutExpiry();
+    if (messages != null && isOpen()) messages = new Decoder(messages.rest());
+  }
+
+  @Override
+  public void entered(QueueView view) {
+    onlyLooksUp = delays && !shard().admission().mayGrow(view);
+    if (count == 0) {
+      reply(this);
+    } else if (hasGroups && view.shouldBecomeFair()) {
+      shard().stores().indexGroups(subject(), ifSure(this::enterWithoutExpiry));
+    } else if (!delays || onlyLooksUp || view.profile().delaysFrom() != 0) {
+      append();
+    } else {
+      long next = view.lastSequence() + 1;
+      shard()
+          .stores()
+          .updateProfile(subject(), profile -> profile.withDelaysFrom(next), ifSure(this::append));
+    }
+  }
+
+  @Override
+  public void confirmed(QueueView view) {
+    throw Invariant.broken("a send asks for no confirmation");
+  }
+
+  @Override
+  public void stored(long sequence, boolean duplicate) {
+    sequences[outcomes++] = sequence;
+    if (outcomes < count) return;
+    reply(this);
+    release();
+  }
+
+  /** A refusal says that nothing was stored. The repeat finds the stored ones by their keys. */
+  @Override
+  public void notStored(StreamOutcome why) {
+    if (onlyLooksUp && why == StreamOutcome.Refused.STALE_VERSION)
+      refuse(Refusal.MEMORY_SHARE_SPENT);
+    else if (outcomes == 0 || why instanceof StreamOutcome.Refused) fail(why);
+    else retry();
+    if (++outcomes == count) release();
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    var stream = shard().stores().stream();
+    SentFrame.begin(out, count);
+    for (int i = 0; i < count; i++) SentFrame.add(out, stream.serial(subject(), sequences[i]));
+  }
+
+  @Override
+  public void recycle(Workspace work) {
+    messages = null;
+    if (sequences.length == USUAL_COUNT) work.sends.giveBack(this);
+  }
+
+  /** See {@link LookUps} for how an append can be a look-up. */
+  private void append() {
+    if (!isOpen()) return;
+    var in = Invariant.present(messages, "a send's messages");
+    messages = null;
+    long fenceVersion = onlyLooksUp ? LookUps.BELOW_EVERY_FENCE : version();
+    hold();
+    shard().stores().stream()
+        .append(subject(), fenceVersion, count, in, streamDeadlineMillis(), this);
+  }
+}

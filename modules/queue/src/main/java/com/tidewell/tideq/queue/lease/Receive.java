@@ -1,0 +1,342 @@
+package com.tidewell.tideq.queue.lease;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallHead;
+import com.tidewell.tideq.api.MessagesFrame;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.ReceiveFrame;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.queue.Workspace;
+import com.tidewell.tideq.queue.call.Operation;
+import com.tidewell.tideq.queue.store.MessageRecord;
+import com.tidewell.tideq.queue.support.TimerHeap;
+import com.tidewell.tideq.queue.view.QueueView;
+import com.tidewell.tideq.queue.view.ReceiveAttempts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One receive, from its arrival until it has messages for a {@link Delivery} or has waited long
+ * enough. This object is all that the engine keeps for a long poll.
+ */
+public final class Receive extends Operation implements TimerHeap.Entry, Runnable {
+  /** How often one turn picks again because all that it picked went to the dead-letter queue. */
+  private static final int PICKS_PER_TURN = 8;
+
+  /** The same for messages whose moves are put off, which costs far less. */
+  private static final int PUT_OFF_PER_TURN = 1024;
+
+  private static final long OVERTIME_STEP_MILLIS = 2;
+
+  /** Long waits end together, a little late, and so share their barriers, writes and wake-ups. */
+  private static final long LONG_WAIT_MILLIS = 4_000;
+
+  private static final Encodable NO_MESSAGES = out -> MessagesFrame.begin(out, 0, 0);
+
+  // Its place while it waits, which WaitingRooms keeps.
+  WaitingRooms.@Nullable Room room;
+  @Nullable Receive previous;
+  @Nullable Receive next;
+  private int timerIndex = TimerHeap.NOT_SET;
+
+  private int max;
+  private int visibilitySeconds;
+  private int allowanceBytes;
+  private boolean takesFewer;
+  private boolean replay;
+  private boolean hurried;
+  private boolean waits;
+  private long attempt;
+  private long waitUntilMillis;
+  private boolean searching;
+  private long lastMoved;
+
+  public Receive read(CallHead head, Decoder call, long nowMillis) {
+    visibilitySeconds = ReceiveFrame.visibilitySeconds(call);
+    max = head.count();
+    allowanceBytes = head.allowanceBytes();
+    takesFewer = head.takesFewer();
+    replay = head.isReplay();
+    hurried = head.isHurried();
+    waits = head.waitMillis() > 0;
+    attempt = head.attempt();
+    waitUntilMillis = nowMillis + head.waitMillis();
+    searching = false;
+    lastMoved = 0;
+    return this;
+  }
+
+  int visibilitySeconds() {
+    return visibilitySeconds;
+  }
+
+  int allowanceBytes() {
+    return allowanceBytes;
+  }
+
+  boolean takesFewer() {
+    return takesFewer;
+  }
+
+  /** Whether it is a long poll. */
+  boolean waits() {
+    return waits;
+  }
+
+  long attempt() {
+    return attempt;
+  }
+
+  boolean isWatch() {
+    return max == 0;
+  }
+
+  /** Whether its last try gave up to keep the turn short. */
+  boolean isSearching() {
+    return searching;
+  }
+
+  @Override
+  public void start() {
+    if (shard().bodyBytes().isSpent()) refuse(Refusal.OVERLOADED);
+    else if (replay) awaitEarlierClaims(this::enter);
+    else enter();
+  }
+
+  @Override
+  public void entered(QueueView view) {
+    if (!tryToClaim(view) && (isPastShare(view) || !tryToWait(view))) confirmBoth();
+  }
+
+  @Override
+  public void confirmed(QueueView view) {
+    if (tryToClaim(view)) return;
+    if (isPastShare(view)) {
+      refuse(Refusal.MEMORY_SHARE_SPENT);
+    } else if (!tryToWait(view)) {
+      boolean full = view.inFlightCount() >= view.maxInFlight();
+      if (full && !view.isFifo() && !waits) refuse(Refusal.TOO_MANY_IN_FLIGHT);
+      else reply(NO_MESSAGES);
+    }
+  }
+
+  /** Starts over in a task of its own, with every check. */
+  void resumeSoon() {
+    hold();
+    shard().stores().loop().execute(this);
+  }
+
+  /** The task of {@link #resumeSoon}. */
+  @Override
+  public void run() {
+    enter();
+    release();
+  }
+
+  /** Its wait is over. */
+  @Override
+  public void due() {
+    shard().waitingRooms().leave(this);
+    hold();
+    run();
+  }
+
+  @Override
+  public int timerIndex() {
+    return timerIndex;
+  }
+
+  @Override
+  public void setTimerIndex(int index) {
+    timerIndex = index;
+  }
+
+  @Override
+  public void cancel() {
+    shard().waitingRooms().leave(this);
+    super.cancel();
+  }
+
+  @Override
+  public void recycle(Workspace work) {
+    Invariant.check(room == null, "a receive has ended in its waiting room");
+    work.receives.giveBack(this);
+  }
+
+  /**
+   * Returns whether it has found messages. It has then left its waiting room, and may have ended.
+   * If their claims fail, it comes back by itself.
+   */
+  boolean tryToClaim(QueueView view) {
+    view.catchUpWithTime();
+    if (isWatch()) return tryToNotify(view);
+    shard().offers().end(attempt);
+    var delivery = shard().workspace().deliveries.take().begin(this, view);
+    if (replay) findReplays(view, delivery);
+    searching = false;
+    if (delivery.size() == 0) pick(view, delivery);
+    if (delivery.size() == 0) {
+      delivery.end();
+      return false;
+    }
+    shard().waitingRooms().leave(this);
+    delivery.claim();
+    return true;
+  }
+
+  /** The answer says nothing that a client sees, so it needs no barrier. */
+  private boolean tryToNotify(QueueView view) {
+    if (roomInFlight(view) <= 0 || !view.hasFree(shard().workspace().picked)) return false;
+    shard().waitingRooms().leave(this);
+    reply(NO_MESSAGES);
+    return true;
+  }
+
+  /**
+   * One lease takes no memory, so a tenant past its share can still empty a queue. Moves do not
+   * count as that one, since no worker can end them.
+   */
+  private long roomInFlight(QueueView view) {
+    long most = view.maxInFlight();
+    if (!shard().admission().mayGrow(view)) most = Math.min(most, 1 + view.movingCount());
+    return most - taken(view);
+  }
+
+  private static long taken(QueueView view) {
+    return view.inFlightCount() + view.reservedCount();
+  }
+
+  /** A receive that has moved a dead letter has had an effect, and so is not refused. */
+  private boolean isPastShare(QueueView view) {
+    if (lastMoved != 0 || shard().admission().mayGrow(view)) return false;
+    boolean heldBack = taken(view) > 0 && view.nextVisible(1) <= view.lastSequence();
+    return heldBack || (waitUntilMillis > nowMillis() && shard().waitingRooms().isOccupied(view));
+  }
+
+  private void findReplays(QueueView view, Delivery delivery) {
+    var work = shard().workspace();
+    long earliestMillis = shard().stores().stateMillis() - ReceiveAttempts.REPLAY_MILLIS;
+    view.heldBy(attempt, work.picked);
+    if (work.picked.isEmpty()) return;
+
+    var held = new ArrayList<Claim>();
+    for (int i = 0; i < work.picked.size(); i++) {
+      var claim = work.claims.take();
+      if (claim.load(shard().stores(), view, work.picked.getLong(i))
+          && claim.record.isLeased()
+          && claim.record.attempt() == attempt
+          && claim.record.claimedMillis() >= earliestMillis) {
+        held.add(claim);
+      } else {
+        work.claims.giveBack(claim);
+      }
+    }
+    // In any other order than the first answer's, a limit on its size could cut it sooner.
+    held.sort(Comparator.comparingLong(claim -> claim.record.claim()));
+    for (var claim : held) {
+      if (delivery.size() < max && delivery.mayAdd(claim)) delivery.addReplay(claim);
+      else work.claims.giveBack(claim);
+    }
+  }
+
+  private void pick(QueueView view, Delivery delivery) {
+    var picked = shard().workspace().picked;
+    boolean mayMove = view.departures() == null || shard().admission().mayGrow(view);
+    if (mayMove) view.resumeMoves();
+    for (int round = 0; round < (mayMove ? PICKS_PER_TURN : PUT_OFF_PER_TURN); round++) {
+      long wanted = Math.min(max, roomInFlight(view));
+      if (wanted <= 0) return;
+      view.pick((int) wanted, picked);
+      for (int i = 0; i < picked.size(); i++) consider(view, picked.getLong(i), delivery);
+      if (mayMove) moveExhausted(view);
+      else putOffExhausted(view);
+      if (picked.isEmpty() || delivery.size() > 0) {
+        searching = picked.isEmpty() && view.hasMoreToSearch();
+        return;
+      }
+    }
+    searching = true;
+  }
+
+  private void consider(QueueView view, long sequence, Delivery delivery) {
+    var claims = shard().workspace().claims;
+    var claim = claims.take();
+    if (!claim.load(shard().stores(), view, sequence)) {
+      delivery.setAside(sequence);
+      claims.giveBack(claim);
+      return;
+    }
+    var deadLetter = view.deadLetter();
+    if (deadLetter != null && isExhausted(claim.record, deadLetter)) {
+      shard().workspace().exhausted.add(claim);
+    } else if (delivery.mayAdd(claim)) {
+      delivery.add(claim);
+    } else {
+      view.offer(sequence);
+      claims.giveBack(claim);
+    }
+  }
+
+  private static boolean isExhausted(MessageRecord record, Rules.DeadLetter deadLetter) {
+    return record.receives() >= deadLetter.maxReceiveCount()
+        && !deadLetter.target().equals(Part.NOWHERE)
+        && record.refusedBy() != deadLetter.target().subject();
+  }
+
+  /** The moves outlive this call. They keep the candidates, which never go back to their pool. */
+  private void moveExhausted(QueueView view) {
+    var exhausted = shard().workspace().exhausted;
+    if (exhausted.isEmpty()) return;
+
+    lastMoved = exhausted.getLast().sequence();
+    shard().deadLetters().send(view, List.copyOf(exhausted));
+    exhausted.clear();
+  }
+
+  /** Past its share, a tenant adds no move to those that are under way: they may be stuck. */
+  private void putOffExhausted(QueueView view) {
+    var exhausted = shard().workspace().exhausted;
+    for (var candidate : exhausted) view.putOffMove(candidate.sequence(), candidate.tag());
+    exhausted.clear();
+  }
+
+  private boolean tryToWait(QueueView view) {
+    long nowMillis = nowMillis();
+    long leftMillis = waitUntilMillis - nowMillis;
+    long dueMillis = waitUntilMillis;
+    if (leftMillis <= 0) {
+      if (leftMillis < -Call.Receive.OVERTIME_MILLIS || !isUnsettled(view)) return false;
+      dueMillis = nowMillis + OVERTIME_STEP_MILLIS;
+    } else if (leftMillis >= LONG_WAIT_MILLIS) {
+      long beatMillis = beatMillis(leftMillis);
+      dueMillis += beatMillis - Math.floorMod(dueMillis, beatMillis);
+    }
+    shard().waitingRooms().enter(view, this, dueMillis);
+    return true;
+  }
+
+  private boolean isUnsettled(QueueView view) {
+    if (searching) return true;
+    return !hurried && (isMoving(view) || (!isWatch() && view.hasReservedVisible()));
+  }
+
+  private boolean isMoving(QueueView view) {
+    return lastMoved != 0
+        && (view.isReserved(lastMoved) || view.nextDeparture(lastMoved) == lastMoved);
+  }
+
+  /** At most a twentieth of the wait, and well short of the router's resend. */
+  private static long beatMillis(long waitMillis) {
+    return waitMillis >= 10_000 ? 500 : 200;
+  }
+
+  private long nowMillis() {
+    return shard().stores().loop().nowMillis();
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Receives, deletes and changes of visibility. {@code Receive} picks messages or waits for them,
+ * {@code Delivery} claims them, and {@code Receipts} ends or changes their leases.
+ */
+@NullMarked
+package com.tidewell.tideq.queue.lease;
+
+import org.jspecify.annotations.NullMarked;

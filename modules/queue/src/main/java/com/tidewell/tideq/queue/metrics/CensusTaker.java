@@ -1,0 +1,123 @@
+package com.tidewell.tideq.queue.metrics;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.metrics.Figures;
+import com.tidewell.tideq.api.topic.Backlog;
+import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.queue.Shard;
+import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.store.Mishaps;
+import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.support.Tour;
+import com.tidewell.tideq.queue.view.QueueView;
+import com.tidewell.tideq.raft.StateMachine;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Works out queues' {@link Figures}: all for a {@link Census}, or those that a call names. */
+public final class CensusTaker {
+  private final Shard shard;
+  private final Stores stores;
+  private final Mishaps mishaps;
+
+  public CensusTaker(Shard shard) {
+    this.shard = shard;
+    stores = shard.stores();
+    mishaps = stores.mishaps();
+  }
+
+  public void take(Consumer<Census> done) {
+    long[] subjects = shard.leads() ? shard.views().loadedSubjects() : new long[0];
+    var found = new ArrayList<Figures>();
+    Tour.of(
+        stores.loop(),
+        subjects.length,
+        i -> {
+          var view = shard.views().ifLoaded(subjects[i]);
+          if (view != null && !view.isDropped() && isOfInterest(view)) found.add(figures(view));
+        },
+        () ->
+            done.accept(
+                new Census(
+                    found,
+                    mishaps.lapsedLeases.total(),
+                    mishaps.refusedReceipts.total(),
+                    mishaps.expiredMessages.total(),
+                    shard.fanouts().totals())));
+  }
+
+  /** One barrier serves all the parts, so each shows what was acknowledged before the call. */
+  public void read(ShardExchange exchange, Call.ReadFigures call) {
+    stores.barriers(
+        exchange.ifSure(() -> {
+          var found = new ArrayList<Figures>();
+          Tour.of(
+              stores.loop(),
+              call.parts().size(),
+              i -> {
+                var figures =
+                    exchange.isOpen() && shard.leads() ? figures(call.parts().get(i)) : null;
+                if (figures != null) found.add(figures);
+              },
+              () -> {
+                if (shard.leads()) exchange.answer(new Reply.PartFigures(found));
+                else exchange.retry();
+              });
+        }));
+  }
+
+  private boolean isOfInterest(QueueView view) {
+    return view.oldest() <= view.lastSequence() || mishaps.hasAny(view.subject());
+  }
+
+  private @Nullable Figures figures(Call.Identified part) {
+    long subject = part.subject();
+    var views = shard.views();
+    // A queue that has been empty since the start has no view, and must not get one for this.
+    var view = views.areAllLoaded() ? views.ifLoaded(subject) : views.get(subject);
+    if (view != null) return view.serves(part.queueId(), Engine.ANY_VERSION) ? figures(view) : null;
+    return views.isLoading(subject) || shard.awaitsCopy(subject)
+        ? null
+        : Figures.idle(subject, sent(subject));
+  }
+
+  private Figures figures(QueueView view) {
+    view.catchUpWithTime();
+    long subject = view.subject();
+    long ageMillis = view.oldestAgeMillis();
+    long visible = view.visibleCount();
+    if (view.isTopic()) {
+      var backlogs = shard.fanouts().backlogs(subject);
+      visible = backlogs.stream().mapToLong(Backlog::messages).sum();
+      ageMillis = backlogs.stream().mapToLong(Backlog::oldestAgeMillis).max().orElse(0);
+    }
+    return new Figures(
+        subject,
+        sent(subject),
+        visible,
+        view.inFlightCount(),
+        view.delayedCount(),
+        ageMillis,
+        nearingRetention(view, ageMillis),
+        mishaps.lapsedLeases.of(subject),
+        mishaps.refusedReceipts.of(subject),
+        mishaps.expiredMessages.of(subject),
+        view.received(),
+        view.deleted(),
+        stores.stream().heldBytes(subject));
+  }
+
+  /** Sequence numbers leap at an accepted loss, which must read as a reset. */
+  private long sent(long subject) {
+    return stores.stream().last(subject) & ((1L << StateMachine.LEAP_BITS) - 1);
+  }
+
+  private long nearingRetention(QueueView view, long oldestAgeMillis) {
+    long nearMillis = view.rules().retentionSeconds() * 1000L * 4 / 5;
+    if (oldestAgeMillis <= nearMillis) return 0;
+    long last = stores.stream().lastBefore(view.subject(), stores.streamMillis() - nearMillis);
+    return view.undelayedThrough(last) + view.delayedThrough(last);
+  }
+}

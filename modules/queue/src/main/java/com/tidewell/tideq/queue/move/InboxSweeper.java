@@ -1,0 +1,119 @@
+package com.tidewell.tideq.queue.move;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.queue.Shard;
+import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.recovery.StrandedLease;
+import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.stream.Inbox;
+import com.tidewell.tideq.stream.Inbox.Channel;
+import com.tidewell.tideq.stream.StreamOutcome;
+
+/**
+ * Removes the rows of the stream's {@link Inbox} that their sources can no longer need. While there
+ * are any, the leader asks each source once a minute. See {@link Mover} for the invariant.
+ */
+public final class InboxSweeper {
+  private static final long PASS_PAUSE_MILLIS = 60_000;
+
+  private final Shard shard;
+  private final Stores stores;
+  private boolean running;
+
+  /** Whether a row has been seen or added since the last pass began. */
+  private boolean hasRows;
+
+  public InboxSweeper(Shard shard) {
+    this.shard = shard;
+    stores = shard.stores();
+  }
+
+  /** There may be rows. */
+  public void notice() {
+    hasRows = true;
+    if (running) return;
+    running = true;
+    stores
+        .loop()
+        .schedule(
+            PASS_PAUSE_MILLIS,
+            () -> {
+              hasRows = false;
+              visitAfter(Channel.FIRST);
+            });
+  }
+
+  /**
+   * The source's side. Under its floor only pinned records can change, so once every replica has
+   * that floor, no loss can bring back a message before the first of those. But {@code
+   * StrandedLeases} resume moves under old numbers, so there is no floor while there may be any.
+   *
+   * <p>A row also stands in for the one before it, as the proof that an earlier queue's copy is
+   * stale. So it stays while this shard's stream could lose that, or has and a copy may turn up.
+   */
+  public void findFloor(ShardExchange exchange) {
+    if (!exchange.isLoaded()) return;
+    var view = shard.views().get(exchange.subject());
+    boolean mayResume =
+        !shard.recall().hasEnded() || StrandedLease.isAnyIn(stores, exchange.subject());
+    long last = view == null || mayResume ? 0 : Math.min(view.floor(), view.nextKeptBody(1) - 1);
+    long number = last == 0 ? 0 : stores.stream().serial(exchange.subject(), last);
+    long losses = stores.stream().replica().lossesAccepted();
+    if (number == 0) exchange.answer(new Reply.MoveFloor(0, losses));
+    else
+      stores.awaitLevel(level -> exchange.answer(new Reply.MoveFloor(level ? number : 0, losses)));
+  }
+
+  private void visitAfter(Channel previous) {
+    var rows = shard.leads() ? inbox().rowsAfter(previous, Long.MAX_VALUE, 1) : null;
+    if (rows == null || rows.isEmpty()) {
+      running = false;
+      if (hasRows && shard.leads()) notice();
+      return;
+    }
+    hasRows = true;
+    var channel = rows.getFirst().channel();
+    shard
+        .courier()
+        .call(
+            new Part(channel.group(), channel.source()),
+            new Call.FindMoveFloor(),
+            reply -> {
+              if (reply instanceof Reply.MoveFloor floor)
+                forget(channel, rows.getFirst().number(), floor);
+              else visitAfter(new Channel(channel.group(), Long.MAX_VALUE, Long.MAX_VALUE));
+            });
+  }
+
+  private void forget(Channel channel, long first, Reply.MoveFloor floor) {
+    long last =
+        first > floor.number() || !shard.leads()
+            ? 0
+            : inbox().rowsAfter(channel, first - 1, Inbox.MOST_FORGOTTEN).stream()
+                .filter(row -> row.channel().equals(channel) && row.number() <= floor.number())
+                .mapToLong(Inbox.Row::number)
+                .max()
+                .orElse(0);
+    if (last == 0) {
+      visitAfter(channel);
+      return;
+    }
+    inbox()
+        .forget(
+            channel,
+            floor.losses(),
+            first,
+            last,
+            outcome -> {
+              if (outcome instanceof StreamOutcome.Done)
+                stores.loop().inBackground(() -> forget(channel, last + 1, floor));
+              else visitAfter(channel);
+            });
+  }
+
+  private Inbox inbox() {
+    return stores.stream().inbox();
+  }
+}

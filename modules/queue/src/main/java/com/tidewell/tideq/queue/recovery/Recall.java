@@ -1,0 +1,472 @@
+package com.tidewell.tideq.queue.recovery;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Call.ListMoves.Which;
+import com.tidewell.tideq.api.CallKind;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.queue.Shard;
+import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.move.MoveMemo;
+import com.tidewell.tideq.queue.store.MessageRecord;
+import com.tidewell.tideq.queue.store.MoveId;
+import com.tidewell.tideq.queue.store.Spaces;
+import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.store.Tag;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.state.WriteListener;
+import com.tidewell.tideq.state.WriteOutcome;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Completes the moves that a loss has undone at this shard. The rule: <b>a copy of a message moves
+ * on to the nearest later stay that any shard remembers.</b>
+ *
+ * <ol>
+ *   <li>Every shard lists the moves that it has taken from this one, and then those of which it has
+ *       only {@link StrandedLeases}. Those whose messages the survivor has as live are marked as
+ *       moved again. Those whose messages had come by a lost move get a stranded lease.
+ *   <li>Every shard lists its {@link MoveGaps}, and a {@link StaleSearch} sends them their
+ *       messages.
+ *   <li>Every shard repeats its moves to this one.
+ *   <li>It ends once every shard is level and has no gap, so that no stale copy is left to come.
+ * </ol>
+ *
+ * <p>Clients wait until each shard has been asked once, and for a while longer if one has moves to
+ * repeat. A silent one is asked until it answers, by this leader or a later one, but must not keep
+ * this shard closed.
+ */
+public final class Recall {
+  private static final Logger LOG = LoggerFactory.getLogger(Recall.class);
+  private static final long POLL_MILLIS = 20;
+  private static final long RETRY_MILLIS = 1_000;
+  private static final long WATCH_MILLIS = 10_000;
+
+  /** No move is taken until a second replica votes, and that may never be. */
+  private static final long LONGEST_HOLD_MILLIS = 30_000;
+
+  // How far it has come. The stored number is the count of losses times four, plus one of these.
+  private static final int ASKED_ALL = 1;
+  private static final int HEARD_ALL = 2;
+  private static final int ENDED = 3;
+
+  private final Shard shard;
+  private final Stores stores;
+
+  /** Null unless this replica has a recall to make. */
+  private @Nullable Run running;
+
+  /** In the state store's time, or 0 until this leader first needs it. */
+  private long followedMillis;
+
+  public Recall(Shard shard) {
+    this.shard = shard;
+    stores = shard.stores();
+  }
+
+  /**
+   * Whether such a call must wait. Those of moves must not, or two shards would wait for each
+   * other.
+   */
+  public boolean holdsBack(CallKind kind) {
+    return running != null && running.holdsClients && !isOfMoves(kind);
+  }
+
+  private static boolean isOfMoves(CallKind kind) {
+    return kind.isMove()
+        || kind == CallKind.FIND_MOVES
+        || kind == CallKind.LIST_MOVES
+        || kind == CallKind.CHECK_LEVEL
+        || kind == CallKind.REPEAT_MOVES;
+  }
+
+  /** Until the lists have been tried, it is too early to take a move or to call it lost. */
+  public boolean isListing() {
+    return running != null && running.isListing;
+  }
+
+  /** Whether every shard has repeated the moves that it knows to have arrived here. */
+  boolean hasHeardAll() {
+    return hasReached(HEARD_ALL);
+  }
+
+  /** Whether the first try at the other shards' inboxes is still under way. */
+  public boolean isListingHeld() {
+    return running != null && running.isListingHeld;
+  }
+
+  public boolean awaitsListOf(int other) {
+    return running != null && running.unlisted.contains(other);
+  }
+
+  /** Each of this shard's lists can grow until it has heard the others' earlier ones. */
+  public boolean mayAddTo(Which list) {
+    return running != null
+        && switch (list) {
+          case HELD -> false;
+          case LOST -> !running.unlisted.isEmpty();
+          case GAPS -> !running.lostUnlisted.isEmpty();
+        };
+  }
+
+  MoveGaps gaps() {
+    return running == null ? MoveGaps.NONE : running.gaps;
+  }
+
+  /** Whether every shard passed the last {@link #checkLevel}. */
+  boolean areAllLevel() {
+    return running == null ? hasEnded() : running.areAllLevel;
+  }
+
+  public boolean hasEnded() {
+    return hasReached(ENDED);
+  }
+
+  public void checkLevel(ShardExchange exchange) {
+    Consumer<Boolean> answer =
+        isLevel -> {
+          if (isLevel) exchange.answer(new Reply.Done());
+          else exchange.refuse(Refusal.OVERLOADED);
+        };
+    if (hasHeardAll() && !shard.mover().hasBeenBusyFor(WATCH_MILLIS)) stores.awaitLevel(answer);
+    else answer.accept(false);
+  }
+
+  /** A source still waits for a move that only a forwarded record leads to. */
+  public void noteFollowed() {
+    followedMillis = stores.stateMillis();
+  }
+
+  /**
+   * When the records of lost arrivals were last needed. They are until every source has asked, and
+   * a new leader must assume that one just was.
+   */
+  public long followedMillis() {
+    if (followedMillis == 0 || (running != null && !running.owing.isEmpty())) noteFollowed();
+    return followedMillis;
+  }
+
+  /** The lead has changed, or the views have been thrown away. */
+  public void restart() {
+    running = null;
+    followedMillis = 0;
+    if (!shard.leads() || shard.views().areSuspended() || hasEnded()) return;
+    running = new Run(!hasReached(ASKED_ALL));
+    stores.loop().execute(running::askOnceLoaded);
+  }
+
+  private long losses() {
+    return stores.stream().losses() + stores.state().losses();
+  }
+
+  private long mark(int stage) {
+    return losses() * 4 + stage;
+  }
+
+  private boolean hasReached(int stage) {
+    var in = new Decoder();
+    return losses() == 0
+        || (stores.state().read(Spaces.SHARD, Spaces.RECALLED_KEY, in) != 0
+            && in.number() >= mark(stage));
+  }
+
+  private final class Run {
+    // The shards that have yet to list the moves that they hold, those that they have lost and
+    // their gaps, and to repeat their own moves.
+    private final Set<Integer> unlisted = new TreeSet<>();
+    private final Set<Integer> lostUnlisted = new TreeSet<>();
+    private final Set<Integer> gapsUnlisted = new TreeSet<>();
+    private final Set<Integer> owing = new TreeSet<>();
+    private final MoveGaps gaps = new MoveGaps();
+    private int gapsSearched;
+    private boolean areAllLevel;
+    private boolean isListingHeld = true;
+    private boolean isListing = true;
+    private boolean holdsClients;
+    private final long beganMillis = stores.loop().nowMillis();
+
+    /** Whether a shard has said in this round that it has more moves to repeat. */
+    private boolean areMovesComing;
+
+    Run(boolean holdsClients) {
+      this.holdsClients = holdsClients;
+      IntStream.range(0, shard.names().shards()).forEach(unlisted::add);
+      lostUnlisted.addAll(unlisted);
+      gapsUnlisted.addAll(unlisted);
+      owing.addAll(unlisted);
+    }
+
+    private boolean isOver() {
+      return !equals(running) || !shard.leads() || shard.views().areSuspended();
+    }
+
+    void askOnceLoaded() {
+      if (isOver()) return;
+      if (shard.views().areAllLoaded()) ask();
+      else stores.loop().schedule(POLL_MILLIS, this::askOnceLoaded);
+    }
+
+    private void ask() {
+      areMovesComing = false;
+      askEach(
+          unlisted,
+          (other, heard) -> list(other, firstPage(Which.HELD), heard),
+          () -> {
+            isListingHeld = false;
+            askForLost();
+          });
+    }
+
+    private void askForLost() {
+      askEach(
+          lostUnlisted,
+          (other, heard) -> {
+            if (unlisted.contains(other)) heard.accept(false);
+            else list(other, firstPage(Which.LOST), heard);
+          },
+          this::askForGaps);
+    }
+
+    private void askForGaps() {
+      askEach(
+          gapsUnlisted,
+          (other, heard) -> {
+            if (unlisted.contains(other)) heard.accept(false);
+            else list(other, firstPage(Which.GAPS), heard);
+          },
+          () -> {
+            isListing = false;
+            search(() -> askEach(owing, this::askToRepeat, this::endRound));
+          });
+    }
+
+    private void search(Runnable next) {
+      if (gapsSearched == gaps.size()) {
+        next.run();
+        return;
+      }
+      Consumer<Boolean> searched =
+          isWhole -> {
+            if (isWhole) gapsSearched = gaps.size();
+            next.run();
+          };
+      new StaleSearch(shard, gaps, this::isOver, searched).start();
+    }
+
+    /** Removes the shards that are heard. */
+    private void askEach(
+        Set<Integer> shards, BiConsumer<Integer, Consumer<Boolean>> question, Runnable next) {
+      if (isOver()) return;
+      Gather.<Integer, Boolean>all(
+          List.copyOf(shards),
+          (other, ended) ->
+              question.accept(
+                  other,
+                  heard -> {
+                    if (heard) shards.remove(other);
+                    ended.accept(heard);
+                  }),
+          _ -> {
+            if (!isOver()) next.run();
+          });
+    }
+
+    private void askToRepeat(int other, Consumer<Boolean> heard) {
+      var call = new Call.RepeatMoves(ownShard(), stores.stream().replica().lossesAccepted());
+      if (unlisted.contains(other)) heard.accept(false);
+      else
+        shard
+            .courier()
+            .call(
+                new Part(other, 0),
+                call,
+                reply -> {
+                  areMovesComing |= reply.equals(new Reply.Refused(Refusal.OVERLOADED));
+                  heard.accept(reply instanceof Reply.Done && !lostUnlisted.contains(other));
+                });
+    }
+
+    private int ownShard() {
+      return shard.part(0).shard();
+    }
+
+    private void endRound() {
+      boolean areListsComing = unlisted.isEmpty() && !gapsUnlisted.isEmpty();
+      if (holdsClients
+          && (areMovesComing || areListsComing)
+          && stores.loop().nowMillis() - beganMillis < LONGEST_HOLD_MILLIS) {
+        stores.loop().schedule(POLL_MILLIS, this::ask);
+        return;
+      }
+      if (holdsClients && !owing.isEmpty())
+        LOG.atWarn()
+            .addKeyValue("shard", ownShard())
+            .addKeyValue("awaited", unlisted.isEmpty() ? owing : unlisted)
+            .log("Messages that moved to or from those shards may be doubled or missing for now");
+      holdsClients = false;
+      boolean isDone = owing.isEmpty() && gapsUnlisted.isEmpty() && gapsSearched == gaps.size();
+      reach(isDone ? HEARD_ALL : ASKED_ALL);
+      stores.loop().schedule(RETRY_MILLIS, isDone && hasHeardAll() ? this::watch : this::ask);
+    }
+
+    private void watch() {
+      if (isOver()) return;
+      if (hasEnded()) {
+        running = null;
+        return;
+      }
+      askAll(
+          new Call.CheckLevel(),
+          Reply.Done.class::isInstance,
+          level -> {
+            areAllLevel = level;
+            if (level) endIfNoGapIsLeft();
+            else stores.loop().schedule(WATCH_MILLIS, this::watch);
+          });
+    }
+
+    private void endIfNoGapIsLeft() {
+      askAll(
+          firstPage(Which.GAPS),
+          reply ->
+              reply instanceof Reply.TakenMoves page && page.isWhole() && page.moves().isEmpty(),
+          areFilled -> {
+            if (areFilled) reach(ENDED);
+            stores.loop().schedule(WATCH_MILLIS, this::watch);
+          });
+    }
+
+    private void askAll(Call<?> call, Predicate<Reply> isGood, Consumer<Boolean> next) {
+      Gather.<Integer, Reply>all(
+          IntStream.range(0, shard.names().shards()).boxed().toList(),
+          (other, answered) -> shard.courier().call(new Part(other, 0), call, answered),
+          replies -> {
+            if (!isOver()) next.accept(replies.stream().allMatch(isGood));
+          });
+    }
+
+    /** One try. */
+    private void reach(int stage) {
+      if (hasReached(stage)) return;
+      long mark = mark(stage);
+      long revision = stores.state().read(Spaces.SHARD, Spaces.RECALLED_KEY, new Decoder());
+      stores.putNote(
+          0, Spaces.RECALLED_KEY, revision, out -> out.number(mark), WriteListener.of(_ -> {}));
+    }
+
+    private Call.ListMoves firstPage(Which which) {
+      return new Call.ListMoves(ownShard(), which, 0, 0, 0);
+    }
+
+    private Call.ListMoves pageAfter(Reply.TakenMove last, Which which) {
+      long number = which == Which.HELD ? last.number() : last.arrival().sequence();
+      return new Call.ListMoves(ownShard(), which, last.source(), last.target(), number);
+    }
+
+    private void list(int other, Call.ListMoves call, Consumer<Boolean> heard) {
+      shard
+          .courier()
+          .call(
+              new Part(other, 0),
+              call,
+              reply -> {
+                if (isOver() || !(reply instanceof Reply.TakenMoves page)) heard.accept(false);
+                else if (!page.moves().isEmpty()) take(other, call.which(), page, heard);
+                else heard.accept(page.isWhole());
+              });
+    }
+
+    private void take(int other, Which which, Reply.TakenMoves page, Consumer<Boolean> heard) {
+      Consumer<Boolean> heardRest = isWhole -> heard.accept(isWhole && page.isWhole());
+      if (which == Which.GAPS) {
+        for (var gap : page.moves())
+          gaps.add(new Part(other, gap.target()), MoveId.decode(new Decoder(gap.memo())));
+        list(other, pageAfter(page.moves().getLast(), which), heardRest);
+        return;
+      }
+      long lossesSurvived = which == Which.LOST ? 0 : page.losses();
+      Gather.<Reply.TakenMove, Boolean>all(
+          page.moves(),
+          (move, marked) -> markMoved(other, move, lossesSurvived, marked),
+          marked -> {
+            if (isOver()) heard.accept(false);
+            else if (!marked.contains(false))
+              list(other, pageAfter(page.moves().getLast(), which), heardRest);
+            else
+              stores
+                  .loop()
+                  .schedule(
+                      POLL_MILLIS,
+                      () -> {
+                        if (isOver()) heard.accept(false);
+                        else take(other, which, page, heard);
+                      });
+          });
+    }
+
+    private void markMoved(int other, Reply.TakenMove move, long losses, Consumer<Boolean> marked) {
+      long subject = move.source();
+      var stream = stores.stream();
+      var memo = MoveMemo.decode(move.memo());
+      var broughtBy = memo.broughtBy();
+      Consumer<MessageRecord> change =
+          record -> {
+            if (record.broughtBy() == null) record.setBroughtBy(broughtBy);
+            // Never as settled: a view learns of a finished message only from the record before.
+            record
+                .move(new Part(other, move.target()), !Tag.isDeadLetter(move.tag()))
+                .numbered(move.number())
+                .skipping(memo.skipped())
+                .arrive(
+                    Reply.Arrival.taken(move.arrival().sequence()), losses, stores.stateMillis());
+          };
+      long sequence = stream.sequenceOf(subject, move.number());
+      if (broughtBy == null
+          || stores.entry(subject, sequence) != null
+          || broughtBy.arrivedAs(stream, subject, move.number())) {
+        changeIfLive(subject, sequence, change, marked);
+        return;
+      }
+      var moved = new MessageRecord().clear(memo.tag());
+      change.accept(moved);
+      // It may have come again while that shard was silent.
+      Consumer<Boolean> noted =
+          sure -> {
+            if (!sure || isOver()) marked.accept(false);
+            else changeIfLive(subject, broughtBy.arrivalIn(stream, subject), change, marked);
+          };
+      shard.strandedLeases().movedOn(subject, broughtBy, moved, noted);
+    }
+
+    private void changeIfLive(
+        long subject, long sequence, Consumer<MessageRecord> change, Consumer<Boolean> marked) {
+      var view = shard.views().get(subject);
+      var entry = stores.entry(subject, sequence);
+      if (view == null || entry == null || view.stateOf(sequence) == null) {
+        marked.accept(!shard.views().isLoading(subject));
+        return;
+      }
+      var record = new MessageRecord();
+      if (!stores.read(subject, sequence, record)) record.clear(entry.tag());
+      change.accept(record);
+      stores.put(
+          subject,
+          sequence,
+          record,
+          Replica.NO_DEADLINE,
+          WriteListener.of(outcome -> marked.accept(outcome instanceof WriteOutcome.Written)));
+    }
+  }
+}

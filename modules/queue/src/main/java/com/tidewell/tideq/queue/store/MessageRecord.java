@@ -1,0 +1,444 @@
+package com.tidewell.tideq.queue.store;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Reply.Arrival;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.queue.retry.LeaseChanges;
+import com.tidewell.tideq.state.StateStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message's record in the state store, to be used again and again: read a record into it, change
+ * it, and write it back at the {@link #revision} that was read. A message without a record was
+ * never received. Times are the state group's log time unless their names say otherwise.
+ *
+ * <pre>
+ * history:  | tag | receives | first receive's wall time | refused by |
+ * leased:   | 0 | history | claim, or 0 for this revision | claimed | until | attempt, 8 bytes |
+ * moving:   | 3 | history | target | cause | number |, or before version 7: 1, and no number
+ * moved:    | 4 | history | target | cause | number | there: sequence number, losses |
+ * finished: | 2 | winning claim | finished |
+ * the same, once a loss has taken the body of one that was moving or moved:
+ *           | 5 | 0 | finished | target | number | sequence number there, or 0 |
+ * </pre>
+ *
+ * <p>If the first byte has gained 64, the {@link MoveId} that brought the message follows it. If it
+ * has gained 32, {@link #skipped} is next. Each ends with the message's {@link LeaseChanges}, if it
+ * has any.
+ */
+public final class MessageRecord implements Encodable {
+  private static final int LEASED = 0;
+  private static final int FORMER_MOVING = 1;
+  private static final int FINISHED = 2;
+  private static final int MOVING = 3;
+  private static final int MOVED = 4;
+  private static final int FORWARDED = 5;
+  private static final int ABSENT = -1;
+  private static final int SKIPS = 32;
+  private static final int NAMES_A_MOVE = 64;
+  private static final long MAX_HIDDEN_MILLIS = 43_200_000;
+
+  /** Why a message moves. It is stored by ordinal, and the last needs version 7. */
+  private enum Cause {
+    DEAD_LETTER,
+    TASK,
+    BY_ID;
+
+    static final Cause[] ALL = values();
+  }
+
+  private final Decoder source = new Decoder();
+  private final LeaseChanges changes = new LeaseChanges();
+  private int kind = ABSENT;
+  private long revision;
+  private long tag;
+  private int receives;
+  private long firstReceiveWallMillis;
+  private long refusedBy;
+  private @Nullable MoveId broughtBy;
+  private long claim;
+
+  /** When it was claimed, or finished. */
+  private long sinceMillis;
+
+  private long untilMillis;
+  private long attempt;
+  private @Nullable Part target;
+  private Cause cause = Cause.DEAD_LETTER;
+  private long number;
+  private int skipped;
+  private long targetSequence;
+  private long targetLosses;
+
+  /** Returns whether there is a record. If not, this is as after {@code clear(0)}. */
+  @CanIgnoreReturnValue
+  public boolean read(StateStore state, long subject, long sequence) {
+    long found = state.read(Spaces.messages(subject), sequence, source);
+    if (found == 0) clear(0);
+    else decode(found, source);
+    return found != 0;
+  }
+
+  @CanIgnoreReturnValue
+  public MessageRecord decode(long storedRevision, Decoder in) {
+    revision = storedRevision;
+    int first = in.u8();
+    kind = first & ~(NAMES_A_MOVE | SKIPS);
+    broughtBy = (first & NAMES_A_MOVE) == 0 ? null : MoveId.decode(in);
+    skipped = (first & SKIPS) == 0 ? 0 : in.smallNumber();
+    if (isFinished()) {
+      claim = in.number();
+      sinceMillis = in.number();
+      if (kind == FORWARDED) {
+        target = Part.decode(in);
+        number = in.number();
+        targetSequence = in.number();
+      }
+    } else {
+      decodeLive(storedRevision, in);
+    }
+    if (in.remaining() > 0) changes.decode(in);
+    else changes.clear();
+    return this;
+  }
+
+  private void decodeLive(long storedRevision, Decoder in) {
+    tag = in.number();
+    receives = in.smallNumber();
+    firstReceiveWallMillis = in.number();
+    refusedBy = in.number();
+    if (kind == LEASED) {
+      long stored = in.number();
+      claim = stored == 0 ? storedRevision : stored;
+      sinceMillis = in.number();
+      untilMillis = in.number();
+      attempt = in.fixed64();
+    } else {
+      Invariant.check(isPinned(), "a message's record is of no known kind");
+      target = Part.decode(in);
+      cause = in.choice(Cause.ALL);
+      number = kind == FORMER_MOVING ? storedRevision : in.number();
+      if (kind == MOVED) {
+        targetSequence = in.number();
+        targetLosses = in.number();
+      }
+    }
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    Invariant.check(kind != ABSENT, "an absent record cannot be written");
+    boolean skips = skipped != 0 && (kind == MOVING || kind == MOVED);
+    out.u8(kind | (broughtBy == null ? 0 : NAMES_A_MOVE) | (skips ? SKIPS : 0));
+    if (broughtBy != null) out.value(broughtBy);
+    if (skips) out.number(skipped);
+    if (isFinished()) out.number(claim).number(sinceMillis);
+    else encodeLive(out);
+    if (kind == FORWARDED) out.value(target()).number(number).number(targetSequence);
+    if (!changes.isEmpty()) out.value(changes);
+  }
+
+  private void encodeLive(Encoder out) {
+    out.number(tag).number(receives).number(firstReceiveWallMillis).number(refusedBy);
+    if (kind == LEASED) out.number(claim).number(sinceMillis).number(untilMillis).fixed64(attempt);
+    else out.value(target()).choice(cause);
+    if (kind == MOVING || kind == MOVED) out.number(number);
+    if (kind == MOVED) out.number(targetSequence).number(targetLosses);
+  }
+
+  /** Stands for a message with that tag which was never received. */
+  @CanIgnoreReturnValue
+  public MessageRecord clear(long messageTag) {
+    kind = ABSENT;
+    changes.clear();
+    revision = 0;
+    tag = messageTag;
+    receives = 0;
+    firstReceiveWallMillis = 0;
+    refusedBy = 0;
+    broughtBy = null;
+    return this;
+  }
+
+  public void setBroughtBy(@Nullable MoveId move) {
+    broughtBy = move;
+  }
+
+  /** One more receive, under a new claim. */
+  @CanIgnoreReturnValue
+  public MessageRecord lease(
+      long nowMillis, long newUntilMillis, long newAttempt, long wallMillis) {
+    if (receives++ == 0) firstReceiveWallMillis = wallMillis;
+    return newClaim(nowMillis).renew(newUntilMillis, newAttempt);
+  }
+
+  /** One receive fewer. The new claim has no receipt, so a repeat of this changes nothing. */
+  public void undoReceive(long nowMillis, long hiddenMillis) {
+    if (receives > 0 && --receives == 0) firstReceiveWallMillis = 0;
+    // A lease of no length would look like the end of a move.
+    newClaim(nowMillis).renew(nowMillis + Math.max(1, hiddenMillis), 0);
+  }
+
+  /** Changes a lease, which keeps its receipt. */
+  @CanIgnoreReturnValue
+  public MessageRecord renew(long newUntilMillis, long newAttempt) {
+    untilMillis = newUntilMillis;
+    attempt = newAttempt;
+    return this;
+  }
+
+  /** Deleted by its lease's receipt or, if it was moving, moved away. */
+  @CanIgnoreReturnValue
+  public MessageRecord finish(long nowMillis) {
+    if (kind != LEASED) claim = 0;
+    kind = FINISHED;
+    changes.endLease();
+    sinceMillis = nowMillis;
+    return this;
+  }
+
+  /** Finished, and by no receipt. */
+  @CanIgnoreReturnValue
+  public MessageRecord expire(long nowMillis) {
+    claim = 0;
+    return finish(nowMillis);
+  }
+
+  /**
+   * A loss has taken its body. If it was leaving, only this says where it may be now. If it had
+   * come by a move, its source will send it again, and no receipt may seem to have deleted it.
+   */
+  @CanIgnoreReturnValue
+  public MessageRecord finishBodiless(long nowMillis) {
+    boolean mayHaveMoved = kind == MOVING || kind == MOVED;
+    if (kind == MOVING) targetSequence = 0;
+    finish(nowMillis);
+    if (mayHaveMoved) kind = FORWARDED;
+    if (Tag.isMoved(tag)) claim = 0;
+    broughtBy = null;
+    return this;
+  }
+
+  @CanIgnoreReturnValue
+  public MessageRecord move(Part newTarget, boolean isRedrive) {
+    kind = MOVING;
+    target = newTarget;
+    cause = isRedrive ? Cause.TASK : Cause.DEAD_LETTER;
+    return numbered(0).skipping(0);
+  }
+
+  @CanIgnoreReturnValue
+  public MessageRecord skipping(int moves) {
+    skipped = moves;
+    return this;
+  }
+
+  @CanIgnoreReturnValue
+  public MessageRecord numbered(long moveNumber) {
+    number = moveNumber;
+    return this;
+  }
+
+  /** Begins that move again. */
+  public void moveAs(MessageRecord pinned) {
+    long sameNumber = pinned.number;
+    int sameSkipped = pinned.skipped;
+    move(pinned.target(), pinned.isRedrive()).numbered(sameNumber).skipping(sameSkipped);
+  }
+
+  /** A redrive that is part of no task. */
+  public void redriveById(Part newTarget) {
+    move(newTarget, /* isRedrive= */ true).cause = Cause.BY_ID;
+  }
+
+  /** Gives a move the form that version 6 reads. */
+  void useFormerKind() {
+    if (kind == MOVING) kind = FORMER_MOVING;
+  }
+
+  /** Its target, whose shard has accepted so many losses, has taken the message. */
+  @CanIgnoreReturnValue
+  public MessageRecord arrive(Arrival arrival, long losses, long nowMillis) {
+    Invariant.check(isPinned() && !arrival.isAbsent(), "a message cannot have arrived");
+    if (arrival.isSettled()) return finish(nowMillis);
+    kind = MOVED;
+    changes.endLease();
+    targetSequence = arrival.sequence();
+    targetLosses = losses;
+    return this;
+  }
+
+  /** Ends a move: visible at once, under a claim for which nobody has a receipt. */
+  @CanIgnoreReturnValue
+  public MessageRecord undoMove(long nowMillis) {
+    return newClaim(nowMillis).renew(nowMillis, 0);
+  }
+
+  /** The same, and never to be moved to that target again. */
+  @CanIgnoreReturnValue
+  public MessageRecord sendBack(long nowMillis) {
+    refusedBy = target().subject();
+    return undoMove(nowMillis);
+  }
+
+  /** The revision that was read, or 0 if there was no record. No change here alters it. */
+  public long revision() {
+    return revision;
+  }
+
+  public boolean isAbsent() {
+    return kind == ABSENT;
+  }
+
+  /** Hidden until {@link #untilMillis}, and then free to be claimed again. */
+  public boolean isLeased() {
+    return kind == LEASED;
+  }
+
+  /** On its way to another queue. The record's revision gives the move's place in its line. */
+  public boolean isMoving() {
+    return kind == MOVING || kind == FORMER_MOVING;
+  }
+
+  /** Moving since before version 7. */
+  public boolean isFormerMove() {
+    return kind == FORMER_MOVING;
+  }
+
+  /** Gone from this queue, which keeps its body in case its target loses it. */
+  public boolean isMoved() {
+    return kind == MOVED;
+  }
+
+  /** Whether it outlasts a purge, and its body with it. */
+  public boolean isPinned() {
+    return isMoving() || isMoved();
+  }
+
+  /** Final. It keeps only {@link #claim}, {@link #broughtBy} and {@link #finishedMillis}. */
+  public boolean isFinished() {
+    return kind == FINISHED || kind == FORWARDED;
+  }
+
+  /** Finished, and it still has its {@link #target} and its {@link #arrival}. */
+  public boolean isForwarded() {
+    return kind == FORWARDED;
+  }
+
+  /** Whether it looks like what {@link #undoMove} leaves. */
+  public boolean isFromAMove() {
+    return kind == LEASED && attempt == 0 && untilMillis == sinceMillis;
+  }
+
+  /** A copy of the stream's, so that a replica whose stream lags can still follow. */
+  public long tag() {
+    return tag;
+  }
+
+  /** A copy of the body's, for {@code StrandedLeases}. */
+  public @Nullable MoveId broughtBy() {
+    return broughtBy;
+  }
+
+  /** In this queue. */
+  public int receives() {
+    return receives;
+  }
+
+  public int allReceives() {
+    return Tag.earlierReceives(tag) + receives;
+  }
+
+  long firstReceiveWallMillis() {
+    return firstReceiveWallMillis;
+  }
+
+  /** 0, or a deleted subject that would not take the message. */
+  public long refusedBy() {
+    return refusedBy;
+  }
+
+  /**
+   * The revision that the valid receipt names. It is 0 for a message that was moved away, and for a
+   * new claim, which cannot know the revision that it will get.
+   */
+  public long claim() {
+    return claim;
+  }
+
+  public long claimedMillis() {
+    return sinceMillis;
+  }
+
+  public long untilMillis() {
+    return untilMillis;
+  }
+
+  /** No lease is made to last beyond this. */
+  public long latestUntilMillis() {
+    return sinceMillis + MAX_HIDDEN_MILLIS;
+  }
+
+  /** The receive that may have the lease replayed, or 0. */
+  public long attempt() {
+    return attempt;
+  }
+
+  /** They outlast the lease, and are written with the record. */
+  public LeaseChanges changes() {
+    return changes;
+  }
+
+  public long finishedMillis() {
+    return sinceMillis;
+  }
+
+  public Part target() {
+    return Invariant.present(target, "a move's target");
+  }
+
+  /** Its move's, which no loss changes. It is 0 until the move is first written. */
+  public long number() {
+    return number;
+  }
+
+  /** See {@link MoveId#skipped}. */
+  public int skipped() {
+    return skipped;
+  }
+
+  public boolean isRedrive() {
+    return cause != Cause.DEAD_LETTER;
+  }
+
+  public boolean isOfTask() {
+    return cause == Cause.TASK;
+  }
+
+  /** Whether a receive or a task has reached it, and so has passed all older messages. */
+  public boolean wasPicked() {
+    return receives > 0 || (isPinned() && cause != Cause.BY_ID);
+  }
+
+  /** What its target last said. */
+  public Arrival arrival() {
+    return kind == MOVED || kind == FORWARDED ? Arrival.taken(targetSequence) : Arrival.ABSENT;
+  }
+
+  /** How many losses the target's shard had accepted when it last said that it had the message. */
+  public long targetLosses() {
+    return targetLosses;
+  }
+
+  private MessageRecord newClaim(long nowMillis) {
+    kind = LEASED;
+    claim = 0;
+    sinceMillis = nowMillis;
+    changes.endLease();
+    return this;
+  }
+}

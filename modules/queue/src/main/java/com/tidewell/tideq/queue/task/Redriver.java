@@ -1,0 +1,302 @@
+package com.tidewell.tideq.queue.task;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Reply.Stepped.Outcome;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.queue.Shard;
+import com.tidewell.tideq.queue.move.MoveMemory;
+import com.tidewell.tideq.queue.store.Envelope;
+import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.view.Candidate;
+import com.tidewell.tideq.queue.view.QueueView;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.state.WriteListener;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses a batch of a part's messages for a move task, and begins their moves. */
+public final class Redriver {
+  private static final long ARRIVAL_POLL_MILLIS = 2;
+  private static final long ARRIVAL_PATIENCE_MILLIS = 1_000;
+
+  /** A part is not told that a task has ended, so it forgets a search that has rested so long. */
+  private static final long IDLE_MILLIS = 5_000;
+
+  /**
+   * What is asked for, and how it is recorded.
+   *
+   * @param begun how many moves the task has begun on this part
+   * @param isCurrent whether the records are still as they were when the batch was asked for
+   * @param counting adds a number of moves to them
+   */
+  record Batch(
+      Call.MoveStep step,
+      long begun,
+      Predicate<Tasks> isCurrent,
+      BiFunction<Tasks, Integer, Tasks> counting) {}
+
+  /** What the leader keeps from one of a task's batches to the next. */
+  private static final class Search {
+    final long task;
+    final long through;
+    final Detour detour = new Detour();
+    boolean isBusy;
+    Loop.Timer expiry = () -> {};
+
+    /** Ends the reservations that keep unreadable messages out of the way of the others. */
+    final List<Runnable> unreadable = new ArrayList<>();
+
+    Search(Call.MoveStep step) {
+      task = step.task();
+      through = step.through();
+    }
+
+    void releaseUnreadable() {
+      var releases = List.copyOf(unreadable);
+      unreadable.clear();
+      releases.forEach(Runnable::run);
+    }
+  }
+
+  private record Job(QueueView view, Batch batch, Search search, Consumer<Outcome> done) {
+    Call.MoveStep step() {
+      return batch.step;
+    }
+  }
+
+  private final Shard shard;
+  private final Stores stores;
+  private final Engine.Names names;
+  private final MoveMemory memory;
+
+  /** By subject. */
+  private final Long2ObjectMap<Search> searches = new Long2ObjectOpenHashMap<>();
+
+  public Redriver(Shard shard, MoveMemory memory) {
+    this.shard = shard;
+    this.stores = shard.stores();
+    this.names = shard.names();
+    this.memory = memory;
+  }
+
+  /** For just after a barrier on both stores, or a stream that lags passes for an empty queue. */
+  void begin(QueueView view, Batch batch, Consumer<Outcome> done) {
+    var search = searchFor(view.subject(), batch.step);
+    if (search.isBusy) {
+      done.accept(Outcome.HELD_UP);
+      return;
+    }
+    search.isBusy = true;
+    search.expiry.cancel();
+    var job = new Job(view, batch, search, done);
+    if (view.redrivenCount() > 0 && !mayGoAround(job)) {
+      end(job, Outcome.HELD_UP);
+      return;
+    }
+    var hold = memory.newHold();
+    hold.awaitTurn(
+        stores.loop(),
+        () -> {
+          boolean reads = mayGoOn(job) && pick(job, hold);
+          if (!reads) hold.set(0);
+        });
+  }
+
+  /**
+   * Has the queue's task take over a message that a receive could not read, if it is one of its
+   * own. Waiting polls would otherwise hold it in turns, and the task would wait for it for ever.
+   */
+  public void noticeUnreadable(QueueView view, long sequence) {
+    var search = searches.get(view.subject());
+    if (search != null && sequence <= search.through) setAside(view, search, sequence);
+  }
+
+  private Search searchFor(long subject, Call.MoveStep step) {
+    var known = searches.get(subject);
+    if (known != null && (known.task == step.task() || known.isBusy)) return known;
+    if (known != null) forget(subject);
+    var search = new Search(step);
+    searches.put(subject, search);
+    return search;
+  }
+
+  private void forget(long subject) {
+    var search = searches.remove(subject);
+    search.expiry.cancel();
+    search.releaseUnreadable();
+  }
+
+  private void end(Job job, Outcome outcome) {
+    job.search.isBusy = false;
+    job.search.expiry = stores.loop().schedule(IDLE_MILLIS, () -> forget(job.view.subject()));
+    job.done.accept(outcome);
+  }
+
+  /**
+   * Whether the moves under way are this task's, all wait for silent shards, and other messages may
+   * have other sources. A FIFO queue is not searched out of order.
+   */
+  private boolean mayGoAround(Job job) {
+    return job.step().destination() == null
+        && job.batch.begun > 0
+        && !job.view.isFifo()
+        && awaitsOnlySilentShards(job.view);
+  }
+
+  private boolean awaitsOnlySilentShards(QueueView view) {
+    return view.shardsAwaitedByRedrive().stream().allMatch(memory::isSilent);
+  }
+
+  /** Whether the batch is still wanted, and no message is due to expire. If not, it has ended. */
+  private boolean mayGoOn(Job job) {
+    var view = job.view;
+    if (!shard.leads()
+        || view.isDiscarded()
+        || view.isDropped()
+        || !job.batch.isCurrent.test(view.profile().tasks())) end(job, Outcome.GOES_ON);
+    else if (shard.retention().isDue(view))
+      shard.retention().enforce(view, _ -> end(job, Outcome.GOES_ON));
+    else return true;
+    return false;
+  }
+
+  /** Returns whether it reads bodies, and so gives the memory back itself. */
+  private boolean pick(Job job, MoveMemory.Hold hold) {
+    var view = job.view;
+    view.catchUpWithTime();
+    long left = job.step().toMove() - job.batch.begun - job.search.unreadable.size();
+    int max = (int) Math.min(left, job.step().max());
+    var picked = new LongArrayList();
+    if (max > 0) job.search.detour.pick(view, job.step().through(), max, picked);
+    if (picked.isEmpty()) {
+      var outcome = whyNone(job, max > 0);
+      if (outcome == Outcome.UNREADABLE) job.search.releaseUnreadable();
+      end(job, outcome);
+      return false;
+    }
+
+    picked.forEach(view::reserve);
+    var candidates = new ArrayList<Candidate>();
+    long bytes = 0;
+    for (long sequence : picked) {
+      var candidate = Candidate.of(stores, view, sequence);
+      if (candidate == null || bytes >= memory.batchBytes()) break;
+      candidates.add(candidate);
+      bytes += candidate.bodyBytes();
+    }
+    var entries = candidates.stream().map(Candidate::entry).toList();
+    hold.set(bytes);
+    Runnable unreserve = () -> picked.forEach(sequence -> shard.unreserve(view, sequence));
+    stores.readBodies(
+        view.subject(),
+        entries,
+        bodies -> {
+          hold.set(0);
+          if (mayGoOn(job)) address(job, candidates, bodies, unreserve);
+          else unreserve.run();
+        });
+    return true;
+  }
+
+  /** Messages may wait behind one in flight, and a dead letter comes back if its move is undone. */
+  private static Outcome whyNone(Job job, boolean wantsMore) {
+    var view = job.view;
+    long through = job.step().through();
+    if (wantsMore && view.hasMoreToSearch()) return Outcome.GOES_ON;
+    if (view.redrivenCount() > 0) return Outcome.HELD_UP;
+    if (!job.search.unreadable.isEmpty()) return Outcome.UNREADABLE;
+    boolean mayYetPick = view.hasVisibleThrough(through) || view.isMovingThrough(through);
+    return wantsMore && mayYetPick ? Outcome.HELD_UP : Outcome.DRAINED;
+  }
+
+  private void address(
+      Job job, List<Candidate> candidates, List<@Nullable Bytes> bodies, Runnable unreserve) {
+    var view = job.view;
+    var movers = new ArrayList<Candidate>();
+    var targets = new ArrayList<Part>();
+    boolean hasNoSource = false;
+    boolean isHeldBack = false;
+    for (int i = 0; i < candidates.size() && !hasNoSource; i++) {
+      var candidate = candidates.get(i);
+      var body = bodies.get(i);
+      if (body == null) {
+        setAside(view, job.search, candidate.sequence());
+        break;
+      }
+      var envelope = Envelope.open(candidate.tag(), body);
+      candidate.record.setBroughtBy(envelope.move());
+      isHeldBack = shard.strandedLeases().holdsBack(view, candidate.sequence(), candidate.record);
+      if (isHeldBack) break;
+      var target = target(job, envelope);
+      if (target == null) {
+        hasNoSource = true;
+      } else if (!view.shardsAwaitedByRedrive().contains(target.shard())) {
+        movers.add(candidate);
+        targets.add(target);
+      } else if (movers.isEmpty()) {
+        job.search.detour.passOver(candidate.sequence(), target.shard());
+      }
+    }
+    if (!targets.isEmpty()) {
+      move(job, movers, targets, unreserve);
+      return;
+    }
+    unreserve.run();
+    if (!hasNoSource) end(job, isHeldBack ? Outcome.HELD_UP : Outcome.GOES_ON);
+    else end(job, view.redrivenCount() > 0 ? Outcome.HELD_UP : Outcome.NO_SOURCE);
+  }
+
+  /**
+   * The moves and their record win or lose together. So the count is exact, no message overtakes
+   * its group's first, and none moves under a step that has been spent.
+   */
+  private void move(Job job, List<Candidate> candidates, List<Part> targets, Runnable unreserve) {
+    long subject = job.view.subject();
+    stores.state().beginTogether();
+    var unheard = WriteListener.of(_ -> {});
+    for (int i = 0; i < targets.size(); i++) {
+      var candidate = candidates.get(i);
+      var moving = candidate.record.move(targets.get(i), /* isRedrive= */ true);
+      stores.put(subject, candidate.sequence(), moving, Replica.NO_DEADLINE, unheard);
+    }
+    stores.putProfile(
+        subject,
+        profile -> profile.withTasks(tasks -> job.batch.counting.apply(tasks, targets.size())),
+        WriteListener.of(_ -> {
+          unreserve.run();
+          awaitArrivals(job, stores.loop().nowMillis() + ARRIVAL_PATIENCE_MILLIS);
+        }));
+    stores.state().endTogether();
+  }
+
+  /** So that the outcome can usually count the batch as moved. */
+  private void awaitArrivals(Job job, long untilMillis) {
+    if (awaitsOnlySilentShards(job.view) || stores.loop().nowMillis() >= untilMillis)
+      end(job, Outcome.GOES_ON);
+    else stores.loop().schedule(ARRIVAL_POLL_MILLIS, () -> awaitArrivals(job, untilMillis));
+  }
+
+  private void setAside(QueueView view, Search search, long sequence) {
+    view.reserve(sequence);
+    search.unreadable.add(() -> shard.unreserve(view, sequence));
+  }
+
+  private @Nullable Part target(Job job, Envelope envelope) {
+    var destination = job.step().destination();
+    if (destination != null) return destination;
+    var origin = envelope.origin();
+    return origin == null
+        ? null
+        : names.successorOf(origin.source(), envelope.sourceName(), job.view.subject());
+  }
+}

@@ -1,0 +1,158 @@
+package com.tidewell.tideq.queue.topic;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.topic.Backlog;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.queue.Shard;
+import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.move.MoveCalls;
+import com.tidewell.tideq.queue.move.MoveMemory;
+import com.tidewell.tideq.queue.store.Spaces;
+import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.view.QueueView;
+import com.tidewell.tideq.state.WriteListener;
+import com.tidewell.tideq.stream.Stream;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Keeps a {@link Fanout} for each topic that holds messages, while this replica leads. */
+public final class Fanouts {
+  private final Shard shard;
+  private final Stores stores;
+  private final MoveCalls calls;
+  private final MoveMemory memory;
+  private final CopyCounts counts = new CopyCounts();
+  private final Long2ObjectMap<Fanout> running = new Long2ObjectLinkedOpenHashMap<>();
+
+  public Fanouts(Shard shard, MoveCalls calls, MoveMemory memory) {
+    this.shard = shard;
+    this.calls = calls;
+    this.memory = memory;
+    stores = shard.stores();
+  }
+
+  public void notice(QueueView view) {
+    var fanout = running.get(view.subject());
+    if (fanout == null) {
+      if (view.floor() >= view.lastSequence()) return;
+      fanout = new Fanout(new Hosted(view), () -> stop(view));
+      running.put(view.subject(), fanout);
+    }
+    fanout.wake();
+  }
+
+  public void stop(QueueView view) {
+    var fanout = running.remove(view.subject());
+    if (fanout != null) fanout.stop();
+  }
+
+  public void stopAll() {
+    running.values().forEach(Fanout::stop);
+    running.clear();
+  }
+
+  public List<Backlog> backlogs(long subject) {
+    var fanout = running.get(subject);
+    return fanout == null ? List.of() : fanout.backlogs();
+  }
+
+  public void list(ShardExchange exchange) {
+    exchange.confirmState(view -> exchange.answer(new Reply.Backlogs(backlogs(view.subject()))));
+  }
+
+  public CopyCounts.Totals totals() {
+    return counts.totals();
+  }
+
+  private final class Hosted implements Topic {
+    private final QueueView view;
+    private final Part part;
+
+    Hosted(QueueView view) {
+      this.view = view;
+      part = shard.part(view.subject());
+    }
+
+    @Override
+    public Loop loop() {
+      return stores.loop();
+    }
+
+    @Override
+    public Stream stream() {
+      return stores.stream();
+    }
+
+    @Override
+    public MoveMemory memory() {
+      return memory;
+    }
+
+    @Override
+    public CopyCounts counts() {
+      return counts;
+    }
+
+    @Override
+    public Part part() {
+      return part;
+    }
+
+    @Override
+    public Owner owner() {
+      return Invariant.present(view.profile().owner(), "a topic's owner");
+    }
+
+    @Override
+    public long floor() {
+      return view.floor();
+    }
+
+    @Override
+    public void raiseFloor(long sequence, Runnable done) {
+      stores.raiseFloor(view.subject(), sequence, _ -> done.run());
+    }
+
+    @Override
+    public Bytes progress() {
+      var saved = stores.state().get(Spaces.profile(view.subject()), Spaces.CURSORS_KEY);
+      return saved == null ? Bytes.EMPTY : saved.value();
+    }
+
+    @Override
+    public void saveProgress(Bytes progress, Runnable done) {
+      long subject = view.subject();
+      long revision =
+          stores.state().read(Spaces.profile(subject), Spaces.CURSORS_KEY, new Decoder());
+      stores.putNote(
+          subject,
+          Spaces.CURSORS_KEY,
+          revision,
+          out -> out.raw(progress),
+          WriteListener.of(_ -> done.run()));
+    }
+
+    @Override
+    public void call(Part queue, Call<?> call, Consumer<Reply> done) {
+      calls.call(queue, call, done);
+    }
+
+    @Override
+    public boolean isOverQuota(Part queue) {
+      return shard.names().isSubscriberOverQuota(view.subject(), queue.subject());
+    }
+
+    @Override
+    public void charge(long bytes) {
+      view.chargeWaiting(bytes);
+    }
+  }
+}

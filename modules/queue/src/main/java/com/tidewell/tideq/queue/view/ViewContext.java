@@ -1,0 +1,30 @@
+package com.tidewell.tideq.queue.view;
+
+import com.tidewell.tideq.queue.store.MessageRecord;
+import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.support.TurnQuota;
+
+/** What the views of one shard share. */
+public final class ViewContext {
+  /** Of 32 messages each, which takes some milliseconds in all. */
+  private static final int DUE_BLOCKS_PER_TURN = 512;
+
+  public final Stores stores;
+  final QueueMemory memory;
+  final Reservations reservations = new Reservations();
+  final TurnQuota dueBlocks;
+
+  private final MessageRecord record = new MessageRecord();
+
+  ViewContext(Stores stores, QueueMemory memory) {
+    this.stores = stores;
+    this.memory = memory;
+    dueBlocks = new TurnQuota(stores.loop(), DUE_BLOCKS_PER_TURN);
+  }
+
+  /** It is valid until any view of the shard reads another. */
+  public MessageRecord read(long subject, long sequence) {
+    record.read(stores.state(), subject, sequence);
+    return record;
+  }
+}

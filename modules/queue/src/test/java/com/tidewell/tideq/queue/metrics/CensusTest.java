@@ -1,0 +1,107 @@
+package com.tidewell.tideq.queue.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.metrics.Figures;
+import com.tidewell.tideq.queue.SimulatedShards;
+import com.tidewell.tideq.queue.topic.CopyCounts;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+class CensusTest {
+  private final SimulatedShards shards = new SimulatedShards(1);
+
+  @Test
+  void aSlowWorkersLapsedLeaseAndRefusedReceiptCountAgainstItsQueueAlone() {
+    var slow = shards.queueOn(0, SimulatedShards.STANDARD);
+    var healthy = shards.queueOn(0, SimulatedShards.STANDARD);
+    slow.send("invoice");
+    healthy.send("ping");
+    healthy.delete(healthy.receiveOne(1));
+    var first = slow.receiveOne(1);
+    shards.simulation.runFor(2_000);
+    slow.delete(slow.receiveOne(30));
+    slow.delete(first);
+
+    shards.simulation.runFor(3_000);
+    var census = census(shards.leader(0));
+    assertThat(census.queues())
+        .containsExactly(new Figures(slow.part.subject(), 1, 0, 0, 0, 0, 0, 1, 1, 0, 2, 1, 0));
+    assertThat(census(shards.leader(0) % 3 + 1))
+        .isEqualTo(new Census(List.of(), 0, 0, 0, new CopyCounts.Totals(0, 0, 0)));
+  }
+
+  @Test
+  void onlyLiveMessagesInTheLastFifthOfTheirRetentionAreNearingIt() {
+    var queue = shards.queueOn(0, new Rules(false, 100, 1_000, null));
+    queue.send("held", "done", "waiting");
+    queue.receiveOne(600);
+    queue.delete(queue.receiveOne(600));
+    shards.simulation.runFor(70_000);
+    queue.send("young");
+    assertThat(census(shards.leader(0)).queues().getFirst().nearingRetention()).isZero();
+
+    shards.simulation.runFor(15_000);
+    assertThat(census(shards.leader(0)).queues().getFirst().nearingRetention()).isEqualTo(2);
+  }
+
+  @Test
+  void aMessageThatWillExpireWhileItIsDelayedIsNearingItToo() {
+    var queue = shards.queueOn(0, new Rules(false, 100, 1_000, null));
+    queue.sendDelayed("never seen", 600);
+    shards.simulation.runFor(70_000);
+    queue.sendDelayed("young", 600);
+
+    shards.simulation.runFor(15_000);
+
+    assertThat(census(shards.leader(0)).queues().getFirst().nearingRetention()).isEqualTo(1);
+  }
+
+  @Test
+  void messagesThatExpireAreCountedAndThoseDeletedOrPurgedAreNot() {
+    var queue = shards.queueOn(0, new Rules(false, 60, 1_000, null));
+    queue.send("held", "done", "waiting");
+    queue.receiveOne(600);
+    queue.delete(queue.receiveOne(600));
+    shards.simulation.runFor(40_000);
+    queue.send("purged");
+    shards.simulation.runFor(30_000);
+    queue.purge();
+
+    var census = census(shards.leader(0));
+    assertThat(census.expiredMessages()).isEqualTo(2);
+    assertThat(census.queues().getFirst().expiredMessages()).isEqualTo(2);
+  }
+
+  @Test
+  void aCensusThatTakesSeveralTurnsMissesNoQueue() {
+    for (int i = 0; i < 300; i++) shards.queueOn(0, SimulatedShards.STANDARD).send("job");
+    assertThat(census(shards.leader(0)).queues()).hasSize(300).doesNotHaveDuplicates();
+  }
+
+  private Census census(int node) {
+    var taken = new AtomicReference<Census>();
+    shards.local(node, 0).engine().census(taken::set);
+    shards.simulation.runFor(100);
+    return taken.get();
+  }
+
+  @Test
+  void anExpiryThatCommitsUnderTheNextLeaderIsCounted() {
+    var queue = shards.queueOn(0, new Rules(false, 60, 1_000, null));
+    queue.send("old", "older");
+    shards.simulation.runFor(59_000);
+    int old = shards.leader(0);
+    // The followers write the entry only after their leader has died.
+    for (int node : shards.nodes.followers(SimulatedShards.stateGroup(0)))
+      shards.nodes.disk(node).stall(2_500);
+    shards.simulation.runFor(2_400);
+    shards.nodes.powerCut(old);
+    shards.simulation.runFor(5_000);
+
+    assertThat(queue.tally().visible()).isZero();
+    assertThat(census(shards.leader(0)).expiredMessages()).isEqualTo(2);
+  }
+}

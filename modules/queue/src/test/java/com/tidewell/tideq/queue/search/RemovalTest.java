@@ -1,0 +1,214 @@
+package com.tidewell.tideq.queue.search;
+
+import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
+import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
+import static com.tidewell.tideq.queue.TestQueue.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Reply.Removal.Outcome;
+import com.tidewell.tideq.queue.SimulatedShards;
+import com.tidewell.tideq.queue.TestQueue;
+import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.queue.store.Spaces;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RemovalTest {
+  private static final int DAY_SECONDS = 86_400;
+
+  private final SimulatedShards shards = new SimulatedShards(1);
+  private TestQueue queue = shards.queue(STANDARD);
+  private final TestQueue other = shards.queueOn(1, STANDARD);
+
+  @Test
+  void oneMessageGoesFromTheMiddleAndItsRetrySucceedsUnderAnotherLeader() {
+    queue.send("a", "b", "c");
+    var read = read(1);
+    assertThat(outcome(Call.Remove.deleting(read))).isEqualTo(Outcome.DONE);
+
+    shards.failOver(0);
+    assertThat(outcome(Call.Remove.deleting(read))).isEqualTo(Outcome.DONE);
+    assertThat(outcome(Call.Remove.redriving(read, other.part))).isEqualTo(Outcome.GONE);
+    assertThat(queue.drain()).containsExactly("a", "c");
+  }
+
+  @Test
+  void aReceiveAfterTheReadRefusesEveryAttemptEvenOnceItsLeaseHasLapsed() {
+    queue.send("a");
+    var late = Call.Remove.deleting(read(0));
+    var held = queue.receiveOne(5);
+    assertThat(outcome(late)).isEqualTo(Outcome.CHANGED);
+
+    shards.simulation.runFor(6_000);
+    assertThat(outcome(late)).isEqualTo(Outcome.CHANGED);
+    assertThat(outcome(Call.Remove.deleting(read(0)))).isEqualTo(Outcome.DONE);
+    assertThat(queue.delete(held)).isEqualTo(Reply.Verdict.STALE_RECEIPT);
+  }
+
+  @Test
+  void aWorkerThatRenewsItsLapsedLeaseKeepsItsMessage() {
+    queue.send("a");
+    var held = queue.receiveOne(0);
+    var removal = Call.Remove.deleting(read(0));
+    queue.changeVisibility(held, 60);
+
+    assertThat(outcome(removal)).isEqualTo(Outcome.CHANGED);
+    assertThat(queue.delete(held)).isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
+  void aDeadLetterGoesBackOnceAndOneSentStraightNeedsADestination() {
+    other.deadLetterTo(queue.part, 1);
+    queue.send("straight");
+    other.send("failed");
+    other.receiveAll(0);
+    shards.simulation.runFor(1_000);
+
+    assertThat(outcome(Call.Remove.redriving(read(0), null))).isEqualTo(Outcome.NO_SOURCE);
+    var back = Call.Remove.redriving(read(1), null);
+    assertThat(outcome(back)).isEqualTo(Outcome.DONE);
+    shards.simulation.runFor(60_000);
+    assertThat(outcome(back)).isEqualTo(Outcome.DONE);
+    assertThat(other.drain()).containsExactly("failed");
+    assertThat(queue.drain()).containsExactly("straight");
+  }
+
+  @Test
+  void aRedriveThatComesBackFailsNoTask() {
+    queue.send(numbered("m", 30));
+    var deleted = shards.queueOn(1, STANDARD);
+    deleted.call(new Call.Drop());
+    var last = read(29);
+    queue.call(new Call.StartTask(1, other.part, 5));
+    shards.simulation.runFor(1_500);
+
+    assertThat(outcome(Call.Remove.redriving(last, deleted.part))).isEqualTo(Outcome.DONE);
+    shards.simulation.runFor(30_000);
+    assertThat(queue.newestRedrive().status()).isEqualTo(Redrive.Status.COMPLETED);
+    assertThat(queue.newestRedrive().moved()).isEqualTo(30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, DAY_SECONDS})
+  void aDelayedMessageIsDeletedOrMovedAndItsNeighboursWaitOn(int seconds) {
+    List.of("a", "b", "c", "d").forEach(body -> queue.sendDelayed(body, seconds));
+    var removals =
+        List.of(Call.Remove.deleting(read(1)), Call.Remove.redriving(read(2), other.part));
+    var replies = new ArrayList<Reply>();
+    removals.forEach(removal -> queue.start(removal, replies::add));
+    shards.simulation.runFor(400);
+
+    assertThat(replies).hasSize(2).containsOnly(new Reply.Removal(Outcome.DONE));
+    assertThat(queue.tally()).isEqualTo(new Tally(0, 0, 2));
+    shards.restartAll();
+    assertThat(queue.tally()).isEqualTo(new Tally(0, 0, 2));
+    assertThat(other.drain()).containsExactly("c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartBetweenASleepersSwapAndItsWakingCompletesTheRemoval(boolean redrives) {
+    List.of("a", "b", "c").forEach(body -> queue.sendDelayed(body, DAY_SECONDS));
+    var read = read(1);
+    queue.start(
+        redrives ? Call.Remove.redriving(read, other.part) : Call.Remove.deleting(read), _ -> {});
+    var leader = shards.local(shards.leader(0), 0);
+    long space = Spaces.messages(queue.part.subject());
+    shards.simulation.runUntil(() -> leader.state().get(space, read.sequence()) != null);
+
+    shards.restartAll();
+    assertThat(queue.tally().delayed()).isEqualTo(2);
+    shards.simulation.runFor(10_000);
+    assertThat(queue.tally()).isEqualTo(new Tally(0, 0, 2));
+    assertThat(other.drain()).hasSize(redrives ? 1 : 0);
+  }
+
+  @Test
+  void aReplicaThatLoadsItsViewBeforeItHearsOfTheWakingKnowsOfTheMove() {
+    shards.steer(SimulatedShards.streamGroup(0), 1);
+    shards.steer(SimulatedShards.stateGroup(0), 2);
+    List.of("a", "b", "c").forEach(body -> queue.sendDelayed(body, DAY_SECONDS));
+    var read = read(1);
+    shards.courierIsCut = true;
+    queue.start(Call.Remove.redriving(read, other.part), _ -> {});
+    long space = Spaces.messages(queue.part.subject());
+    shards.simulation.runUntil(() -> shards.local(2, 0).state().get(space, 2) != null);
+    shards.nodes.network().delay(1, 3, 60_000);
+    shards.simulation.runFor(20_000);
+    shards.nodes.powerCut(3);
+    shards.nodes.restart(3);
+    shards.simulation.runFor(1_000);
+    shards.nodes.network().delay(1, 3, 0);
+    shards.simulation.runFor(70_000);
+
+    shards.steer(SimulatedShards.stateGroup(0), 3);
+    shards.courierIsCut = false;
+    shards.simulation.runFor(10_000);
+    assertThat(other.drain()).containsExactly("b");
+  }
+
+  @Test
+  void aFifoGroupClosesUpBehindItsHeadAndItsMiddle() {
+    queue = shards.queue(FIFO);
+    queue.sendToGroup(1L << 32, numbered("m", 100));
+    queue.receive(2, 0);
+    for (int index : new int[] {70, 5, 0}) queue.call(Call.Remove.deleting(read(index)));
+    queue.call(Call.Remove.redriving(read(48), shards.queue(FIFO).part));
+
+    shards.failOver(0);
+    var expected = new ArrayList<>(numbered("m", 100));
+    expected.removeAll(List.of("m0", "m5", "m50", "m70"));
+    assertThat(queue.drain()).isEqualTo(expected);
+  }
+
+  @Test
+  void aFollowerWhoseStreamHearsOfTheDeleteFirstDoesNotKeepTheGroupWaiting() {
+    queue = shards.queue(FIFO);
+    shards.steer(SimulatedShards.streamGroup(0), 1);
+    shards.steer(SimulatedShards.stateGroup(0), 2);
+    queue.sendToGroup(1L << 32, List.of("held", "deleted", "next"));
+    queue.sendToGroup(2L << 32, List.of("other"));
+    shards.simulation.runFor(500);
+    var held = queue.receiveOne(600);
+    queue.delete(queue.receiveOne(600));
+    shards.simulation.runFor(500);
+    shards.nodes.network().delay(2, 3, 4_000);
+    queue.call(Call.Remove.deleting(read(1)));
+    var follower = shards.local(3, 0);
+    shards.simulation.runUntil(() -> follower.stream().isReleased(queue.part.subject(), 2));
+    assertThat(follower.state().get(Spaces.messages(queue.part.subject()), 2)).isNull();
+    shards.nodes.network().delay(2, 3, 0);
+    shards.simulation.runFor(10_000);
+
+    shards.steer(SimulatedShards.stateGroup(0), 3);
+    queue.delete(held);
+    assertThat(queue.drain()).containsExactly("next");
+  }
+
+  @Test
+  void aRedriveFromDeepInAFifoQueueTakesNoMemoryForTheGroupsBeforeIt() {
+    queue = shards.queue(FIFO);
+    queue.sendAll(
+        LongStream.range(1, 3_000).mapToObj(i -> queue.outgoing("m", 0, i << 32)).toList());
+    queue.call(Call.Remove.redriving(read(2_900), shards.queue(FIFO).part));
+    shards.simulation.runFor(5_000);
+
+    assertThat(shards.chargedBytes()).isLessThan(2_000);
+  }
+
+  private Message read(int index) {
+    return queue.call(new Call.Get(queue.list().get(index).serial())).messages().getFirst();
+  }
+
+  private Outcome outcome(Call.Remove call) {
+    return queue.call(call).outcome();
+  }
+}

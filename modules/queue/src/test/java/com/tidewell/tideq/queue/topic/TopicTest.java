@@ -1,0 +1,197 @@
+package com.tidewell.tideq.queue.topic;
+
+import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
+import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
+import static com.tidewell.tideq.queue.TestQueue.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.topic.Addressee;
+import com.tidewell.tideq.api.topic.Backlog;
+import com.tidewell.tideq.api.topic.Publication;
+import com.tidewell.tideq.api.topic.Topics;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.queue.SimulatedShards;
+import com.tidewell.tideq.queue.TestQueue;
+import com.tidewell.tideq.stream.Inbox;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TopicTest {
+  private static final long ACCOUNT = 7;
+  private static final Owner OWNER = new Owner(1, ACCOUNT, Topics.entryName("invoices"));
+
+  private final SimulatedShards shards = new SimulatedShards(1);
+  private final TestQueue near = shards.queueOn(0, FIFO);
+  private final TestQueue far = shards.queueOn(1, FIFO);
+  private final TestQueue topic = new TestQueue(shards, new Part(0, shards.freshNumber()));
+
+  @BeforeEach
+  void createTheTopic() {
+    configure(STANDARD);
+  }
+
+  @Test
+  void eachQueueGetsItsOwnInOrderAndThenTheTopicHoldsNothing() {
+    publish(numbered("both ", 600), near, far);
+    publish(List.of("far only"), far);
+    publish(List.of("for nobody"));
+    shards.simulation.runFor(10_000);
+
+    assertThat(topic.heldBytes()).isZero();
+    assertThat(shards.chargedBytes()).isZero();
+    assertThat(near.drain()).isEqualTo(numbered("both ", 600));
+    assertThat(far.drain()).hasSize(601).endsWith("both 599", "far only");
+  }
+
+  @Test
+  void copiesWhoseAnswersWereLostAreNotStoredAgainByTheNextLeader() {
+    shards.losesRepliesToMoves = true;
+    publish(numbered("invoice ", 20), far);
+    shards.simulation.runFor(3_000);
+
+    shards.failOver(0);
+    shards.losesRepliesToMoves = false;
+    shards.simulation.runFor(10_000);
+
+    assertThat(backlogs()).isEmpty();
+    assertThat(far.drain()).isEqualTo(numbered("invoice ", 20));
+  }
+
+  @Test
+  void copiesLeaveNoRowsToSweep() {
+    publish(numbered("invoice ", 20), far);
+    shards.simulation.runFor(1_000);
+
+    var inbox = shards.local(shards.leader(1), 1).stream().inbox();
+    assertThat(far.tally().visible()).isEqualTo(20);
+    assertThat(inbox.rowsAfter(Inbox.Channel.FIRST, 0, 1)).isEmpty();
+  }
+
+  @Test
+  void aQueueOnADeadShardHoldsUpNoOtherAndItsCursorOutlastsARestart() {
+    shards.silentShards.add(1);
+    publish(numbered("invoice ", 300), near, far);
+    shards.simulation.runFor(100);
+    assertThat(near.tally().visible()).isEqualTo(300);
+
+    shards.simulation.runFor(5_000);
+    shards.restartAll();
+    shards.simulation.runFor(10_000);
+    assertWaiting(300, Backlog.Obstacle.UNAVAILABLE);
+    shards.silentShards.clear();
+    shards.simulation.runFor(10_000);
+
+    assertThat(far.drain()).isEqualTo(numbered("invoice ", 300));
+    assertThat(near.drain()).isEqualTo(numbered("invoice ", 300));
+  }
+
+  @Test
+  void whatWaitsForAFullQueueExpires() {
+    configure(new Rules(false, 60, 1, null));
+    shards.fullShards.add(1);
+    publish(numbered("old ", 5), near, far);
+    shards.simulation.runFor(5_000);
+    assertWaiting(5, Backlog.Obstacle.FULL);
+
+    shards.simulation.runFor(65_000);
+    assertThat(topic.heldBytes()).isZero();
+    shards.fullShards.clear();
+    publish(List.of("new"), far);
+    shards.simulation.runFor(2_000);
+
+    assertThat(far.drain()).containsExactly("new");
+    assertThat(near.drain()).hasSize(5);
+  }
+
+  @Test
+  void copiesWithGroupsMakeTheirQueueFairAndNotTheirTopic() {
+    var jobs = shards.queueOn(0, STANDARD);
+
+    publish(List.of("invoice"), jobs);
+    shards.simulation.runFor(1_000);
+
+    var labels = shards.local(shards.leader(0), 0).stream().labels();
+    assertThat(labels.areIndexed(jobs.part.subject())).isTrue();
+    assertThat(labels.areIndexed(topic.part.subject())).isFalse();
+  }
+
+  @Test
+  void copiesForADeletedQueueAreDropped() {
+    far.call(new Call.Drop());
+
+    publish(List.of("invoice"), near, far);
+    shards.simulation.runFor(10_000);
+
+    assertThat(near.drain()).containsExactly("invoice");
+    assertThat(topic.heldBytes()).isZero();
+  }
+
+  @Test
+  void aDeletedTopicStillDeliversWhatItHasAcknowledged() {
+    shards.silentShards.add(1);
+    publish(List.of("invoice"), far);
+    topic.call(new Call.Drop(OWNER));
+    shards.restartAll();
+    shards.simulation.runFor(10_000);
+
+    shards.silentShards.clear();
+    shards.simulation.runFor(15_000);
+
+    assertThat(far.drain()).containsExactly("invoice");
+    assertThat(topic.heldBytes()).isZero();
+  }
+
+  @Test
+  void whileAReplicaIsAwayABodyIsKeptForSomeMinutesThoughALaterCopyIsDeleted() {
+    var jobs = shards.queueOn(1, STANDARD);
+    shards.nodes.powerCut(shards.leader(0) % 3 + 1);
+    publish(List.of("slow", "quick"), jobs);
+    shards.simulation.runFor(5_000);
+
+    jobs.delete(jobs.receiveAll(600).getLast());
+    shards.simulation.runFor(100_000);
+    assertThat(topic.tally().visible()).isEqualTo(2);
+
+    shards.simulation.runFor(210_000);
+    assertThat(topic.tally().visible()).isZero();
+  }
+
+  private void configure(Rules rules) {
+    topic.version++;
+    topic.call(new Call.Configure(OWNER, rules, false));
+  }
+
+  private void publish(List<String> bodies, TestQueue... queues) {
+    var addressees =
+        Arrays.stream(queues).map(queue -> new Addressee(queue.part, ACCOUNT, 0, true)).toList();
+    topic.sendAll(
+        bodies.stream()
+            .map(body -> {
+              var out = new Encoder(64);
+              Publication.begin(out, 1, addressees);
+              return new Call.Outgoing(
+                  topic.freshKey(),
+                  Publication.tagFor(addressees),
+                  out.raw(Bytes.utf8(body)).toBytes());
+            })
+            .toList());
+  }
+
+  private List<Backlog> backlogs() {
+    return topic.call(new Call.ListBacklogs()).backlogs();
+  }
+
+  private void assertWaiting(long messages, Backlog.Obstacle obstacle) {
+    assertThat(backlogs())
+        .singleElement()
+        .extracting(Backlog::queue, Backlog::messages, Backlog::obstacle)
+        .containsExactly(far.part, messages, obstacle);
+  }
+}

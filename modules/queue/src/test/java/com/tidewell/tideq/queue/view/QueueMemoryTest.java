@@ -1,0 +1,324 @@
+package com.tidewell.tideq.queue.view;
+
+import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
+import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
+import static com.tidewell.tideq.queue.TestQueue.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.queue.SimulatedShards;
+import com.tidewell.tideq.queue.SimulatedShards.Sizes;
+import com.tidewell.tideq.queue.TestQueue;
+import com.tidewell.tideq.queue.TestQueue.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A greedy tenant grows all that it can in the engine, beside a neighbour that must be served. */
+class QueueMemoryTest {
+  private static final long LIMIT_BYTES = 128 << 10;
+  private static final long AMPLE_BYTES = 1 << 30;
+  private static final int HOURS = 43_200;
+  private static final Reply REFUSED = new Reply.Refused(Refusal.MEMORY_SHARE_SPENT);
+
+  private SimulatedShards shards;
+  private long memoryBytes = LIMIT_BYTES;
+
+  @Test
+  void tenantThatHoardsLeasesIsRefusedAndGetsRoomBackByDeleting() {
+    start(_ -> LIMIT_BYTES);
+    var queue = greedyQueue(0, STANDARD);
+    queue.send(numbered("job", 4_000));
+
+    var held = hoard(queue);
+
+    assertThat(held).hasSizeGreaterThan(1_000);
+    assertThat(queue.reply(queue.receiveCall(1, 30, 20_000))).isEqualTo(REFUSED);
+    assertNeighbourIsServed();
+    queue.deleteAll(held.subList(0, 500));
+    assertThat(queue.receive(10, 30)).hasSize(10);
+    queue.purge();
+    assertNothingStaysCharged();
+  }
+
+  @Test
+  void leasesThatCanNoLongerBeReplayedAreNotCharged() {
+    start(_ -> LIMIT_BYTES);
+    var abandoned = greedyQueue(0, STANDARD);
+    abandoned.send(numbered("job", 1_000));
+    abandoned.receiveAll(30);
+    shards.simulation.runFor(280_000);
+    assertThat(shards.chargedBytes()).isGreaterThan(900L * ReceiveAttempts.ENTRY_BYTES);
+
+    shards.simulation.runFor(35_000);
+    assertThat(shards.chargedBytes()).as("on any replica").isLessThan(4_000);
+
+    abandoned.send("moves the log's time on");
+    abandoned.receiveOne(30);
+    shards.restartAll();
+    abandoned.tally();
+    shards.simulation.runFor(10_000);
+    assertThat(shards.chargedBytes()).as("after a restart").isLessThan(4_000);
+  }
+
+  @Test
+  void claimsThatFoundNoRoomInTheIndexAreNeverDenied() {
+    memoryBytes = AMPLE_BYTES;
+    start(_ -> memoryBytes);
+    var deep = greedyQueue(0, STANDARD);
+    var shallow = greedyQueue(0, STANDARD);
+    claimInTens(deep, 600);
+    claimInTens(shallow, 300);
+
+    memoryBytes = LIMIT_BYTES;
+    shards.restartAll();
+
+    assertThat(IntStream.rangeClosed(1, 600)).allMatch(attempt -> mayHaveClaimed(deep, attempt));
+    assertThat(IntStream.rangeClosed(1, 300)).allMatch(attempt -> mayHaveClaimed(shallow, attempt));
+    assertThat(mayHaveClaimed(shallow, 301)).isFalse();
+  }
+
+  private static void claimInTens(TestQueue queue, int attempts) {
+    queue.send(numbered("job", 10 * attempts));
+    for (int attempt = 1; attempt <= attempts; attempt++)
+      queue.reply(new Call.Receive(10, HOURS, 0, attempt, false));
+  }
+
+  private static boolean mayHaveClaimed(TestQueue queue, long attempt) {
+    return ((Reply.Found) queue.reply(Call.FindClaim.ofAnyAge(attempt))).has(0);
+  }
+
+  @Test
+  void shareCoversAllOfATenantsQueuesAndShards() {
+    start(_ -> LIMIT_BYTES);
+    var held = new ArrayList<Integer>();
+    for (int i = 0; i < 12; i++) {
+      var queue = greedyQueue(i % 2, i % 3 == 0 ? FIFO : STANDARD);
+      queue.sendAll(IntStream.range(0, 300).mapToObj(n -> queue.outgoing("m", 0, n + 1)).toList());
+      held.add(hoard(queue).size());
+    }
+
+    assertThat(held).startsWith(300).endsWith(1, 1, 1, 1);
+    assertNeighbourIsServed();
+  }
+
+  @Test
+  void tenantPastItsShareStillEmptiesAQueueOneMessageAtATime() {
+    start(_ -> LIMIT_BYTES);
+    var hoarded = greedyQueue(0, STANDARD);
+    hoarded.send(numbered("job", 4_000));
+    hoard(hoarded);
+    var other = greedyQueue(1, FIFO);
+    other.sendToGroup(1, numbered("order", 20));
+
+    assertThat(other.drain()).isEqualTo(numbered("order", 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tenantPastItsShareEmptiesAQueueWhoseDeadLettersCannotLeave(boolean fifo) {
+    start(_ -> LIMIT_BYTES);
+    var rules = fifo ? FIFO : STANDARD;
+    var dead = greedyQueue(1, rules);
+    var queue = greedyQueue(0, rules);
+    queue.deadLetterTo(dead.part, 1);
+    queue.sendAll(IntStream.range(0, 50).mapToObj(n -> queue.outgoing("bad", 0, n + 2)).toList());
+    assertThat(queue.receiveAll(30)).hasSize(50);
+    var hoarded = greedyQueue(0, STANDARD);
+    hoarded.send(numbered("job", 6_000));
+    shards.simulation.runFor(31_000);
+    hoard(hoarded);
+    shards.courierIsCut = true;
+    queue.reply(queue.receiveCall(1, 30, 0));
+    queue.sendToGroup(1, numbered("order", 20));
+
+    for (var body : numbered("order", 20)) {
+      var message = queue.receiveOne(30);
+      assertThat(message.payload().asUtf8()).isEqualTo(body);
+      queue.delete(message);
+    }
+
+    assertThat(queue.tally()).as("no more moves, which take memory").isEqualTo(new Tally(49, 1, 0));
+    shards.courierIsCut = false;
+    for (int i = 0; i < 100; i++) {
+      queue.reply(queue.receiveCall(1, 30, 0));
+      shards.simulation.runFor(100);
+    }
+    assertThat(dead.tally()).isEqualTo(new Tally(50, 0, 0));
+  }
+
+  @Test
+  void receivesThatArriveTogetherAreChargedBeforeTheyCommit() {
+    start(_ -> LIMIT_BYTES);
+    var queue = greedyQueue(0, STANDARD);
+    queue.send(numbered("job", 10_000));
+    var replies = new ArrayList<Reply>();
+
+    for (int i = 0; i < 1_000; i++) queue.start(queue.receiveCall(10, HOURS, 0), replies::add);
+    shards.simulation.runUntil(() -> replies.size() == 1_000);
+
+    assertThat(replies).contains(REFUSED);
+    assertThat(queue.tally().inFlight() * ReceiveAttempts.ENTRY_BYTES).isLessThan(LIMIT_BYTES);
+  }
+
+  @Test
+  void smallFollowerMakesALargeLeaderRefuse() {
+    start(node -> node == 3 ? LIMIT_BYTES : AMPLE_BYTES);
+    shards.steer(SimulatedShards.stateGroup(0), 1);
+    var queue = greedyQueue(0, STANDARD);
+    queue.send(numbered("job", 4_000));
+
+    var held = hoard(queue);
+    shards.simulation.runFor(30_000);
+
+    assertThat(queue.reply(queue.receiveCall(1, 30, 0))).isEqualTo(REFUSED);
+    assertThat(held.size() * ReceiveAttempts.ENTRY_BYTES).isLessThan((int) LIMIT_BYTES);
+    assertNeighbourIsServed();
+    queue.deleteAll(held.subList(0, 500));
+    shards.simulation.runFor(5_000);
+    assertThat(queue.receive(10, 30)).hasSize(10);
+  }
+
+  @Test
+  void nodesStartOnFarMoreLeasesThanTheirBudgetWouldHaveAllowed() {
+    memoryBytes = AMPLE_BYTES;
+    start(_ -> memoryBytes);
+    var queue = greedyQueue(0, STANDARD);
+    queue.send(numbered("job", 20_010));
+    var held = new ArrayList<Message>();
+    while (held.size() < 20_000) held.addAll(queue.receive(10, HOURS));
+
+    memoryBytes = LIMIT_BYTES;
+    shards.restartAll();
+
+    assertThat(queue.tally()).isEqualTo(new Tally(10, 20_000, 0));
+    assertThat(shards.chargedBytes()).isLessThan(LIMIT_BYTES + (32 << 10));
+    assertThat(queue.reply(queue.receiveCall(1, 30, 0))).isEqualTo(REFUSED);
+    queue.deleteAll(held);
+    assertThat(queue.drain()).hasSize(10);
+    assertNothingStaysCharged();
+  }
+
+  @Test
+  void longPollsPastTheShareAreRefusedAndANeighboursStillWait() {
+    start(_ -> LIMIT_BYTES);
+    var queue = greedyQueue(0, STANDARD);
+    var neighbour = shards.queue(STANDARD);
+    var refused = new ArrayList<Reply>();
+    var served = new ArrayList<Reply>();
+
+    for (int i = 0; i < 500; i++) queue.start(queue.receiveCall(1, 30, 20_000), refused::add);
+    shards.simulation.runFor(1_000);
+    for (int i = 0; i < 3; i++) neighbour.start(neighbour.receiveCall(1, 30, 20_000), served::add);
+    shards.simulation.runFor(1_000);
+
+    assertThat(refused).hasSizeBetween(372, 420).containsOnly(REFUSED);
+    assertThat(served).isEmpty();
+    shards.simulation.runFor(20_000);
+    assertThat(served).hasSize(3).containsOnly(new Reply.Messages(List.of()));
+    assertNothingStaysCharged();
+  }
+
+  @Test
+  void delayedSendsPastTheShareAreRefusedButResendsAndPlainSendsGoOn() {
+    start(_ -> LIMIT_BYTES);
+    var queue = greedyQueue(0, STANDARD);
+    var first = new Call.Send(List.of(queue.outgoing("first", 900, 0)));
+    var firstReply = queue.reply(first);
+    int stored = 1;
+    while (true) {
+      var batch = IntStream.range(0, 200).mapToObj(n -> queue.outgoing("m", 900 - n, 0)).toList();
+      if (queue.reply(new Call.Send(batch)).equals(REFUSED)) break;
+      stored += batch.size();
+      assertThat(stored).isLessThan(300_000);
+    }
+
+    assertThat(queue.reply(first)).isEqualTo(firstReply);
+    queue.send("plain");
+    assertThat(queue.tally()).isEqualTo(new Tally(1, 0, stored));
+    assertNeighbourIsServed();
+    shards.simulation.runFor(900_000);
+    assertThat(queue.tally()).isEqualTo(new Tally(stored + 1, 0, 0));
+    queue.sendDelayed("again", 1);
+    queue.purge();
+    assertNothingStaysCharged();
+  }
+
+  @Test
+  void blockedGroupsBacklogCostsBitsAndLoadsOverManyTurns() {
+    shards = new SimulatedShards(1, new Sizes(200_000, 100, _ -> LIMIT_BYTES));
+    var queue = greedyQueue(0, FIFO);
+    queue.sendToGroup(1, List.of("head"));
+    var head = queue.receiveOne(HOURS);
+    queue.sendAll(
+        IntStream.range(0, 20_000).mapToObj(n -> queue.outgoing("m", 0, 1 + n % 2)).toList());
+    assertThat(queue.drain()).hasSize(10_000);
+    shards.simulation.runFor(400_000);
+    assertThat(queue.recordKeys()).containsExactly(1L);
+    assertThat(shards.chargedBytes()).isLessThan(16 << 10);
+
+    shards.restartAll();
+    shards.simulation.runFor(20);
+    long partlyLoadedBytes = shards.chargedBytes();
+
+    assertThat(queue.tally()).isEqualTo(new Tally(10_000, 1, 0));
+    assertThat(partlyLoadedBytes).isPositive().isLessThan(shards.chargedBytes());
+    queue.delete(head);
+    assertThat(queue.drain()).hasSize(10_000);
+    assertNothingStaysCharged();
+  }
+
+  @Test
+  void deletedQueueLeavesMemoryWithinSeconds() {
+    start(_ -> LIMIT_BYTES);
+    var queue = greedyQueue(0, STANDARD);
+    queue.send(numbered("job", 100));
+    queue.deleteAll(queue.receiveAll(HOURS).subList(10, 20));
+
+    queue.call(new Call.Drop());
+    shards.simulation.runFor(5_000);
+
+    assertThat(queue.recordKeys()).isEmpty();
+    assertThat(shards.chargedBytes()).isZero();
+  }
+
+  private void start(IntToLongFunction memoryBytesOfNode) {
+    shards = new SimulatedShards(1, new Sizes(200_000, 8192, memoryBytesOfNode));
+  }
+
+  private TestQueue greedyQueue(int shard, Rules rules) {
+    var queue = shards.queueOn(shard, rules);
+    shards.accounts.put(queue.part.subject(), 7);
+    return queue;
+  }
+
+  /** Receives until it is refused, or has all. */
+  private static List<Message> hoard(TestQueue queue) {
+    var held = new ArrayList<Message>();
+    while (true) {
+      var reply = queue.reply(queue.receiveCall(10, HOURS, 0));
+      if (reply.equals(REFUSED) || !held.addAll(((Reply.Messages) reply).messages())) return held;
+    }
+  }
+
+  private void assertNeighbourIsServed() {
+    var neighbour = shards.queue(STANDARD);
+    neighbour.send(numbered("order", 50));
+    var batches = IntStream.range(0, 5).mapToObj(_ -> neighbour.receive(10, 30)).toList();
+    assertThat(batches).allMatch(batch -> batch.size() == 10);
+    batches.forEach(neighbour::deleteAll);
+  }
+
+  private void assertNothingStaysCharged() {
+    shards.simulation.runFor(10_000);
+    assertThat(shards.chargedBytes()).isZero();
+  }
+}

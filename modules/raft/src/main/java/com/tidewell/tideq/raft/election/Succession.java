@@ -1,0 +1,152 @@
+package com.tidewell.tideq.raft.election;
+
+import com.tidewell.tideq.raft.health.Delays;
+import com.tidewell.tideq.raft.health.RoundTrip;
+import com.tidewell.tideq.raft.health.Ticker;
+import com.tidewell.tideq.raft.message.Message.Heartbeat;
+import com.tidewell.tideq.raft.message.Message.Vitals;
+import com.tidewell.tideq.raft.replica.Core;
+import com.tidewell.tideq.raft.replica.Group;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Who is fit to lead, for whoever steers a replica's lead. Followers tell their leader of their
+ * nodes' delays, and whether they decline. An idle and willing one says nothing.
+ */
+public final class Succession {
+  /** From worst to best. */
+  public enum Fitness {
+    /** It is no voter, is silent, suspect or full, or lacks what was committed two ticks ago. */
+    BEHIND,
+    /** It could take over at once, but declines, or is slower than this node. */
+    RELUCTANT,
+    FIT
+  }
+
+  /** The message that withdraws a report may be lost. */
+  private static final int REPORT_TICKS = 20;
+
+  private record Report(Vitals vitals, long tick) {}
+
+  private final Core<?> core;
+  private final Group group;
+  private final Ticker ticker;
+  private final Map<Integer, Report> reports = new TreeMap<>();
+  private long ticks;
+  private boolean declines;
+  private long reportedTerm;
+  private boolean reportStands;
+  private long toldCommit;
+  private long commitAtLastTick;
+  private long recentCommit;
+
+  public Succession(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    ticker = group.node.ticker(group.loop);
+  }
+
+  /** Whether this replica would rather not lead. It still does if a group needs it to. */
+  public void decline(boolean declines) {
+    if (this.declines == declines) return;
+    this.declines = declines;
+    report();
+  }
+
+  /** Names the node that should lead. If it lags, this group catches it up before others do. */
+  public void prefer(int node) {
+    group.preferredLeader = node;
+  }
+
+  /** Whether this follower lacks what its leader had committed two ticks ago. */
+  public boolean isBehind() {
+    return core.leadership() == null && core.log.appliedIndex() < recentCommit;
+  }
+
+  /** Whether this replica leads, and that voter or learner is sound and close behind. */
+  private boolean keepsUp(int node) {
+    var leadership = core.leadership();
+    return leadership != null && leadership.reconfiguration.hasCaughtUp(node);
+  }
+
+  /** Only a leader can tell. To any other replica, all are behind. */
+  public Fitness fitness(int node) {
+    var leadership = core.leadership();
+    if (leadership == null || !leadership.transfer.accepts(node) || !keepsUp(node))
+      return Fitness.BEHIND;
+    var report = reports.get(node);
+    boolean reluctant =
+        (report != null && report.vitals.declines()) || delays(node).isAbove(ticker.nodeDelays());
+    return reluctant ? Fitness.RELUCTANT : Fitness.FIT;
+  }
+
+  /** Whether this replica leads, and its node is ejected, or faulty beside both its peers here. */
+  public boolean isSlow() {
+    // Behind a full link one follower may never keep up.
+    if (group.node.isSlow()) return core.leadership() != null;
+    var own = ticker.nodeDelays();
+    return own.isFaultyBeside(Delays.NONE)
+        && core.log
+            .membership()
+            .hasMajority(node -> keepsUp(node) && own.isFaultyBeside(delays(node)));
+  }
+
+  public boolean isFarSlower(int node) {
+    return delays(node).isFarAbove(ticker.nodeDelays());
+  }
+
+  /** For the log: this node's delays, and those of each member that has reported any. */
+  public String describeDelays() {
+    var text = new StringBuilder("here ").append(ticker.nodeDelays());
+    for (int node : reports.keySet()) text.append("; on node %d %s".formatted(node, delays(node)));
+    return text.toString();
+  }
+
+  public boolean declines() {
+    return declines;
+  }
+
+  public void onHeartbeat(Heartbeat heartbeat) {
+    toldCommit = heartbeat.commit();
+    if (heartbeat.term() != reportedTerm) report();
+  }
+
+  public void onVitals(int node, Vitals vitals) {
+    reports.put(node, new Report(vitals, ticks));
+  }
+
+  public void tick() {
+    ticks++;
+    if (!reports.isEmpty())
+      reports
+          .values()
+          .removeIf(each -> each.tick < ticks - REPORT_TICKS || each.vitals.term() != core.term());
+    if (core.leadership() != null) toldCommit = 0;
+    recentCommit = commitAtLastTick;
+    commitAtLastTick = toldCommit;
+    report();
+  }
+
+  private Delays delays(int node) {
+    var report = reports.get(node);
+    var reported = report == null ? Delays.NONE : report.vitals.delays();
+    return reported.withLink(group.node.latencyProbes().linkOf(node));
+  }
+
+  private void report() {
+    int leader = core.leader();
+    if (leader == 0 || leader == group.self) return;
+    reportedTerm = core.term();
+    // A rebuild fills the node's disk or link, and a lead's calls would queue behind it.
+    boolean reluctant =
+        declines
+            || group.peers.isCongested(leader)
+            || group.node.isBeingRebuilt(group.loop.nowMillis());
+    boolean hasNews =
+        reluctant || !ticker.nodeDelays().withLink(RoundTrip.NONE).equals(Delays.NONE);
+    if (hasNews || reportStands)
+      group.sendUrgent(leader, new Vitals(core.term(), reluctant, ticker.nodeDelays()));
+    reportStands = hasNews;
+  }
+}

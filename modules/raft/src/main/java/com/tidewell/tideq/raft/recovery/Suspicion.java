@@ -1,0 +1,73 @@
+package com.tidewell.tideq.raft.recovery;
+
+import com.tidewell.tideq.raft.Terms;
+import com.tidewell.tideq.raft.message.Message.Vouch;
+import com.tidewell.tideq.raft.replica.Core;
+import com.tidewell.tideq.raft.replica.Group;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Whether this replica may have forgotten a vote or an entry. {@link Vouching} ends that. */
+public final class Suspicion {
+  private static final Logger LOG = LoggerFactory.getLogger(Suspicion.class);
+
+  private final Core<?> core;
+  private final Group group;
+  private Doubts doubts;
+  private long incarnation;
+
+  /** What it was before a clearing that is not yet synced. */
+  private Trust untilSynced = Trust.TRUSTED;
+
+  public Suspicion(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    doubts = group.rollbackDetector.doubts(group.id);
+    incarnation = Group.randomId(group.loop);
+  }
+
+  /** Takes up a doubt that the node has raised since. It runs before any message is handled. */
+  public void refresh() {
+    var current = group.rollbackDetector.doubts(group.id);
+    if (current.equals(doubts)) return;
+    doubts = current;
+    if (!isSuspect()) return;
+    incarnation = Group.randomId(group.loop);
+    core.withdraw();
+  }
+
+  public Trust trust() {
+    if (isOfEarlierEra()) return Trust.LOST;
+    var trust = doubts.trustOf(core.hardStateLog.cleared());
+    return trust == Trust.TRUSTED ? untilSynced : trust;
+  }
+
+  public boolean isSuspect() {
+    return trust() != Trust.TRUSTED;
+  }
+
+  /** Whether a loss has been accepted since this log was written, which makes it worthless. */
+  public boolean isOfEarlierEra() {
+    return !Terms.sameEra(core.term(), core.log.lastTerm());
+  }
+
+  public long incarnation() {
+    return incarnation;
+  }
+
+  public void onVouch(int leader, Vouch vouch) {
+    if (vouch.incarnation() != incarnation || core.following.syncedIndex() < vouch.index()) return;
+    if (untilSynced != Trust.TRUSTED) return;
+    // Were it to look sound now, a power cut could make it suspect again just as a peer is
+    // replaced.
+    untilSynced = trust();
+    clear(leader);
+    group.whenSynced(() -> untilSynced = Trust.TRUSTED);
+  }
+
+  public void clear(int leader) {
+    if (doubts.trustOf(core.hardStateLog.cleared()) == Trust.TRUSTED) return;
+    LOG.info("Node {} is trusted in group {}", group.self, group.id);
+    core.hardStateLog.clear(doubts.withSoundFrom(group.rollbackDetector.boot()), leader);
+  }
+}

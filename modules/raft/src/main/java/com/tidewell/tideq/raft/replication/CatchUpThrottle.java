@@ -1,0 +1,70 @@
+package com.tidewell.tideq.raft.replication;
+
+import com.tidewell.tideq.raft.replica.Group;
+
+/**
+ * Holds new entries to a little less than a lagging follower takes, so that it gains on them.
+ *
+ * <p>A follower with the same disk and links as the others can never gain on a load that saturates
+ * those. One that is much slower is left behind, since waiting for it would be an outage.
+ */
+final class CatchUpThrottle {
+  /** A follower is watched for this long at a time, so a short lag holds nothing back. */
+  private static final int PERIOD_SECONDS = 5;
+
+  /** New entries may come at this share of the follower's pace. */
+  private static final double NEW_SHARE = 0.8;
+
+  /** The least that a follower must take, as a share of the group's usual pace. */
+  private static final double LEAST_PACE = 0.75;
+
+  private final int periodTicks;
+  private int ticks;
+  private long lastAtStart;
+  private long syncedAtStart;
+
+  /** What the group wrote in the latest period in which nothing was held back. */
+  private long usualEntries;
+
+  private boolean heldBack;
+  private double entriesPerTick = Double.POSITIVE_INFINITY;
+  private double limitIndex = Double.POSITIVE_INFINITY;
+
+  CatchUpThrottle(Group group) {
+    periodTicks = group.ticks(1000L * PERIOD_SECONDS);
+  }
+
+  /** Whether the leader's log may grow past that index now. */
+  boolean admitsAfter(long lastIndex) {
+    if (lastIndex < limitIndex) return true;
+    heldBack = true;
+    return false;
+  }
+
+  /** The backlog counts committed entries that wait to be sent to a follower that is being fed. */
+  void tick(long lastIndex, long syncedIndex, long backlog) {
+    if (backlog <= 0 || syncedIndex == 0) {
+      ticks = 0;
+      heldBack = false;
+      entriesPerTick = Double.POSITIVE_INFINITY;
+    } else if (ticks++ % periodTicks == 0) {
+      if (ticks > 1) judge(lastIndex - lastAtStart, syncedIndex - syncedAtStart, backlog);
+      lastAtStart = lastIndex;
+      syncedAtStart = syncedIndex;
+    }
+    limitIndex = Math.min(limitIndex, (double) lastIndex) + entriesPerTick;
+  }
+
+  private void judge(long written, long taken, long backlog) {
+    if (!heldBack) usualEntries = written;
+    boolean farBehind = heldBack || backlog > usualEntries / PERIOD_SECONDS;
+    boolean withinReach = usualEntries > 0 && taken >= LEAST_PACE * usualEntries;
+    // A limit above the mean pace would still hold back every burst.
+    boolean gainsUnaided = !heldBack && NEW_SHARE * taken >= written;
+    entriesPerTick =
+        farBehind && withinReach && !gainsUnaided
+            ? NEW_SHARE * taken / periodTicks
+            : Double.POSITIVE_INFINITY;
+    heldBack = false;
+  }
+}

@@ -1,0 +1,186 @@
+package com.tidewell.tideq.raft.replication;
+
+import com.tidewell.tideq.raft.Upcoming;
+import com.tidewell.tideq.raft.log.LogEntry;
+import com.tidewell.tideq.raft.log.RaftLog;
+import com.tidewell.tideq.raft.message.Ack;
+import com.tidewell.tideq.raft.message.Append;
+import com.tidewell.tideq.raft.message.Message.Heartbeat;
+import com.tidewell.tideq.raft.message.Message.Reject;
+import com.tidewell.tideq.raft.replica.Core;
+import com.tidewell.tideq.raft.replica.Group;
+
+/** The follower's side of replication, within one term. */
+public final class Following {
+  /** Entries wait to be applied only while they take less memory than this. */
+  private static final int GATHERED_BYTES = 128 << 10;
+
+  private final Core<?> core;
+  private final Group group;
+  private final RaftLog log;
+  private final Runnable ackSoon;
+
+  /**
+   * How far this log is known to equal the leader's. The follower works that out for itself, so it
+   * applies nothing wrong even if the leader's idea of it dates from before a lost disk.
+   */
+  private long agreedIndex;
+
+  private long leaderCommit;
+
+  /** Entries up to here are applied as soon as they are committed and in this log. */
+  private long dueIndex;
+
+  private long round;
+
+  /** Whether a round that it had answered has been repeated since the last tick. */
+  private boolean owesAck;
+
+  public Following(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    log = core.log;
+    ackSoon = group.oncePerTurn(this::acknowledge);
+  }
+
+  public void forgetAgreement() {
+    agreedIndex = 0;
+    leaderCommit = 0;
+    dueIndex = 0;
+    round = 0;
+    owesAck = false;
+  }
+
+  public long agreedIndex() {
+    return agreedIndex;
+  }
+
+  public long syncedIndex() {
+    return Math.min(agreedIndex, log.syncedIndex());
+  }
+
+  public void onHeartbeat(int leader, Heartbeat heartbeat) {
+    if (heartbeat.round() >= round) core.roomBytes = heartbeat.roomBytes();
+    // An answer to this round may be what the leader needs to vouch for any of them.
+    for (int member : log.membership().seats().keySet()) {
+      if (member != group.self) group.rollbackDetector.noteLed(member, group.id);
+    }
+    for (int i = 0; i < heartbeat.newcomers().size(); i++) {
+      var newcomer = heartbeat.newcomers().get(i);
+      if (newcomer.node() != group.self) group.rollbackDetector.noteLed(newcomer, group.id);
+    }
+    owesAck = heartbeat.round() <= round;
+    round = Math.max(round, heartbeat.round());
+    core.clock.heard(heartbeat.term(), heartbeat.timeMillis(), log);
+    if (!owesAck && mayAnswer()) group.sendUrgent(leader, ack());
+    learnCommit(heartbeat.commit());
+    core.heldByAll = heartbeat.heldByAll();
+    log.forgetUpTo(heartbeat.heldByAll());
+  }
+
+  public void tick() {
+    if (owesAck && mayAnswer()) group.sendUrgent(core.leader(), ack());
+    owesAck = false;
+  }
+
+  public void onAppend(int leader, Append append) {
+    if (core.puller.isInstalling()) return;
+    if (core.suspicion.isOfEarlierEra() || !holds(append.previousIndex, append.previousTerm)) {
+      group.send(leader, reject(append));
+      return;
+    }
+    boolean wrote = false;
+    for (int i = 0; i < append.entries.size(); i++) {
+      var entry = group.scratch.entry.read(append.entries.get(i));
+      if (holds(entry.index, entry.term)) {
+        group.scratch.entryArrays.giveBack(entry.encoded());
+      } else {
+        if (entry.kind == LogEntry.Kind.COMMAND && core.machine.isHeavy(entry.command()))
+          dueIndex = Math.max(dueIndex, entry.index);
+        log.append(entry);
+        wrote = true;
+      }
+    }
+    agreedIndex = Math.max(agreedIndex, append.previousIndex + append.entries.size());
+    append.entries.clear();
+    long commit = append.commit;
+    if (wrote) core.puller.discard();
+    else ackSoon.run();
+    leaderCommit = Math.max(leaderCommit, commit);
+    if (!wrote || !mayGather()) applyCommitted();
+  }
+
+  /** Takes it as known that this log equals the leader's up to that index. */
+  public void agree(long index) {
+    agreedIndex = Math.max(agreedIndex, index);
+    ackSoon.run();
+  }
+
+  public void learnCommit(long index) {
+    leaderCommit = Math.max(leaderCommit, index);
+    dueIndex = Math.max(dueIndex, index);
+    applyCommitted();
+  }
+
+  /** A sync comes once a turn at most, so its acknowledgement need not wait for the turn's end. */
+  public void acknowledge() {
+    if (mayAnswer()) group.send(core.leader(), ack());
+  }
+
+  /** An index and a term name one entry, unless their leader forgot that it had written one. */
+  private boolean holds(long index, long term) {
+    return log.contains(index, term)
+        && (index <= certainIndex() || !core.rollCall.mayHaveWrittenTwiceIn(term));
+  }
+
+  private long certainIndex() {
+    return Math.max(agreedIndex, log.appliedIndex());
+  }
+
+  private boolean mayAnswer() {
+    return core.leader() != 0 && core.leader() != group.self && !core.rollCall.isOpen();
+  }
+
+  /**
+   * Whether committed entries can wait for more, or for the next heartbeat. A run of them costs far
+   * less than each by itself, and a follower usually has nobody to answer.
+   */
+  private boolean mayGather() {
+    return dueIndex <= log.appliedIndex()
+        && leaderCommit - log.appliedIndex() < Upcoming.MAX_COMMANDS
+        && log.unappliedBytes() < GATHERED_BYTES
+        && core.proposals.isEmpty();
+  }
+
+  private void applyCommitted() {
+    core.applyUpTo(Math.min(leaderCommit, agreedIndex));
+  }
+
+  private Ack ack() {
+    var ack = group.scratch.ackOut;
+    ack.term = core.term();
+    ack.incarnation = core.suspicion.incarnation();
+    ack.trust = core.suspicion.trust();
+    ack.round = round;
+    ack.agreed = agreedIndex;
+    ack.synced = syncedIndex();
+    ack.roomBytes = group.storage.roomBytes();
+    ack.exhausted = group.storage.isExhausted();
+    if (ack.exhausted) {
+      ack.unspentBytes = group.storage.unspentBytes();
+      ack.retainedBytes = group.storage.retainedBytes();
+    }
+    return ack;
+  }
+
+  private Reject reject(Append append) {
+    if (core.suspicion.isOfEarlierEra())
+      return new Reject(core.term(), append.previousIndex, -1, 0);
+    long hint =
+        Math.max(
+            log.baseIndex(),
+            log.window().newestWithTermAtMost(append.previousIndex, append.previousTerm));
+    if (!holds(hint, log.window().term(hint))) hint = certainIndex();
+    return new Reject(core.term(), append.previousIndex, hint, log.window().term(hint));
+  }
+}

@@ -1,0 +1,287 @@
+package com.tidewell.tideq.raft.replication;
+
+import com.tidewell.tideq.raft.StateMachine;
+import com.tidewell.tideq.raft.election.Succession;
+import com.tidewell.tideq.raft.log.RaftLog;
+import com.tidewell.tideq.raft.message.Message.Commit;
+import com.tidewell.tideq.raft.message.Message.Offer;
+import com.tidewell.tideq.raft.message.Message.Reject;
+import com.tidewell.tideq.raft.replica.Core;
+import com.tidewell.tideq.raft.replica.Group;
+import com.tidewell.tideq.raft.replication.Progress.Mode;
+
+/**
+ * Brings each follower's log up to the leader's, with one append a turn while it keeps up. One that
+ * lacks committed entries gets them in the background and at a pace, unless commits wait for it.
+ */
+final class Replication {
+  /** Room that another program took may be back by then, and the log is cheaper than a snapshot. */
+  private static final long STARVED_MILLIS = 5_000;
+
+  /**
+   * For so long after a follower's return, a leader that is short of time gives only what it can
+   * spare. By then the follower has taken some leads off it.
+   */
+  static final long RESPITE_MILLIS = 15_000;
+
+  /** Pages pass through a database at both ends, so each byte costs more than one of the log. */
+  private static final int SNAPSHOT_BYTE_COST = 2;
+
+  private final Group group;
+  private final StateMachine<?> machine;
+  private final boolean retainsCommands;
+  private final Succession succession;
+  private final RaftLog log;
+  private final Followers followers;
+  private final long term;
+  private final EntryReader reader;
+  private final Runnable feedAll = this::feedAll;
+  private final Runnable feedSoon = this::feedSoon;
+  private boolean feedDue;
+  private boolean ended;
+
+  Replication(Core<?> core, Followers followers) {
+    group = core.group;
+    log = core.log;
+    machine = core.machine;
+    succession = core.succession;
+    retainsCommands = core.machine.retainsCommands();
+    term = core.term();
+    this.followers = followers;
+    reader = new EntryReader(group, log);
+  }
+
+  /** Sends, at the end of the turn, whatever there is to send by then. */
+  void feedSoon() {
+    if (feedDue) return;
+    feedDue = true;
+    group.loop.atEndOfTurn(feedAll);
+  }
+
+  /** Most acknowledgements leave nothing to send. */
+  void feedSoonIfOwed() {
+    for (var follower : followers.all()) {
+      if (follower.nextIndex <= log.lastIndex() || awaitsCommit(follower)) feedSoon();
+    }
+  }
+
+  void onReject(Progress follower, Reject reject) {
+    boolean current =
+        switch (follower.mode) {
+          case STREAMING ->
+              reject.previousIndex() > follower.syncedIndex || follower.syncedIndex == 0;
+          case PROBING -> reject.previousIndex() == follower.nextIndex - 1;
+          case SNAPSHOT -> false;
+        };
+    if (!current) return;
+    long candidate = log.window().newestWithTermAtMost(reject.hintIndex(), reject.hintTerm());
+    if (candidate < log.baseIndex()) {
+      offerSnapshot(follower, Math.max(1, log.baseIndex()));
+    } else if (isSnapshotCheaper(candidate)) {
+      offerSnapshot(follower, log.appliedIndex());
+    } else {
+      follower.nextIndex = candidate + 1;
+      follower.enter(Mode.PROBING);
+      probe(follower);
+    }
+  }
+
+  /**
+   * Where consumers keep up, nearly all the bodies in the log that a follower has missed are dead.
+   */
+  private boolean isSnapshotCheaper(long heldIndex) {
+    long logBytes = log.window().bytesBetween(heldIndex, log.appliedIndex());
+    return (logBytes - group.settings.inFlightBytes()) / SNAPSHOT_BYTE_COST
+        > machine.snapshotBytes();
+  }
+
+  /** Spares the reading and sending of entries for a follower that is not there to take them. */
+  void suspend(Progress follower) {
+    if (follower.mode == Mode.STREAMING) follower.enter(Mode.PROBING);
+  }
+
+  void tick() {
+    for (var follower : followers.all()) {
+      boolean stuck =
+          follower.syncedIndex == follower.syncedAtLastTick
+              && follower.syncedIndex < follower.nextIndex - 1;
+      follower.syncedAtLastTick = follower.syncedIndex;
+      boolean starved =
+          follower.mode != Mode.SNAPSHOT
+              && follower.nextIndex <= log.appliedIndex()
+              && isLeftOut(follower);
+      follower.starvedTicks = starved ? follower.starvedTicks + 1 : 0;
+      if (follower.silentTicks >= group.electionTicks()) {
+        suspend(follower);
+        follower.respiteEndMillis = group.loop.nowMillis() + RESPITE_MILLIS;
+      } else if (follower.mode == Mode.SNAPSHOT) {
+        offerSnapshot(follower, Math.max(follower.neededIndex, log.baseIndex()));
+      } else if (follower.starvedTicks > group.ticks(STARVED_MILLIS)) {
+        // What would free its disk lies behind entries that it cannot take. A snapshot skips them.
+        offerSnapshot(follower, log.appliedIndex());
+      } else if (stuck || follower.mode == Mode.PROBING) {
+        probe(follower);
+      }
+      long backlog =
+          follower.mode == Mode.STREAMING && !starved
+              ? log.appliedIndex() + 1 - follower.nextIndex
+              : 0;
+      if (backlog <= 0) follower.floor.reset();
+      // Right of way is for an equal. A sick node must not set the pace.
+      boolean sick = backlog > 0 && succession.isFarSlower(follower.node);
+      follower.catchUpThrottle.tick(log.lastIndex(), follower.syncedIndex, sick ? 0 : backlog);
+    }
+    feedSoon();
+  }
+
+  /** It queues behind what was sent before, so it is refused only if some of that was lost. */
+  void probe(Progress follower) {
+    follower.nextIndex = Math.max(follower.nextIndex, log.baseIndex() + 1);
+    send(follower);
+  }
+
+  /**
+   * Whether the follower's disk has no room for what it lacks. While the majority has none either,
+   * new entries are small and may need this follower, so it gets those unless it is behind. If
+   * nothing can commit without it, it also gets what it lacks, if that fits before its disk is
+   * spent.
+   */
+  boolean isLeftOut(Progress follower) {
+    return follower.exhausted
+        && retainsCommands
+        && (follower.nextIndex <= log.appliedIndex()
+            ? !isUrgent() || !canBecomeLevel(follower)
+            : followers.roomOfMajority() > 0);
+  }
+
+  /** To take a part of it would only use up the room that the node's other groups need. */
+  private boolean canBecomeLevel(Progress follower) {
+    // A new leader may hear a rejection first, which says nothing of the disk.
+    if (retainsCommands && follower.incarnation == 0) return false;
+    if (!follower.exhausted || !retainsCommands) return true;
+    long lackedBytes =
+        follower.mode != Mode.SNAPSHOT && follower.nextIndex > log.baseIndex()
+            ? log.window().bytesBetween(follower.nextIndex - 1, log.lastIndex())
+            : group.storage.retainedBytes() - follower.retainedBytes;
+    return Math.max(0, lackedBytes) < follower.unspentBytes;
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  private void feedAll() {
+    feedDue = false;
+    if (ended || group.isClosed()) return;
+    for (var follower : followers.all()) feed(follower);
+  }
+
+  private void feed(Progress follower) {
+    while (canTakeMore(follower)) {
+      if (follower.nextIndex <= log.appliedIndex() && !isUrgent()) {
+        feedInBackground(follower);
+        break;
+      }
+      sendBatch(follower);
+    }
+    // Otherwise the commit waits for the next append or heartbeat, which spares a wake-up.
+    if (awaitsCommit(follower)) {
+      follower.toldCommit = log.appliedIndex();
+      group.send(follower.node, new Commit(term, follower.toldCommit));
+    }
+  }
+
+  private boolean isUrgent() {
+    return followers.needCatchUp(log.appliedIndex());
+  }
+
+  private void feedInBackground(Progress follower) {
+    if (follower.inLine || !(isOwed(follower) || hasWindow(follower))) return;
+    follower.inLine = true;
+    group.loop.inBackground(
+        group.whileOpen(() -> {
+          follower.inLine = false;
+          if (ended || !follower.equals(followers.find(follower.node))) return;
+          if (canTakeMore(follower)) catchUp(follower);
+          if (follower.nextIndex > log.appliedIndex())
+            group.scratch.catchUpWindow.withdraw(follower);
+          feed(follower);
+        }));
+  }
+
+  private void catchUp(Progress follower) {
+    long previous = follower.nextIndex - 1;
+    if (isOwed(follower)) {
+      sendBatch(follower);
+      follower.floor.take(follower.nextIndex - 1 - previous);
+    } else if (hasWindow(follower)) {
+      sendBatch(follower);
+      if (follower.nextIndex - 1 == previous) return;
+      long bytes = log.window().bytesBetween(previous, follower.nextIndex - 1);
+      group.scratch.catchUpWindow.add(follower, bytes, group.loop.nowMillis());
+    }
+  }
+
+  private boolean isOwed(Progress follower) {
+    return !isSpared(follower) && follower.floor.isDue(log.lastIndex());
+  }
+
+  private boolean isSpared(Progress follower) {
+    return group.loop.nowMillis() < follower.respiteEndMillis
+        && group.catchUpRestMillis() > 0
+        && !isUrgent();
+  }
+
+  private boolean hasWindow(Progress follower) {
+    return group.scratch.catchUpWindow.hasRoom(follower, group, group.loop.nowMillis());
+  }
+
+  private void sendBatch(Progress follower) {
+    if (follower.nextIndex <= log.baseIndex()) {
+      offerSnapshot(follower, log.baseIndex());
+      return;
+    }
+    var batch = group.scratch.appendOut.entries;
+    reader.gather(follower.nextIndex, follower.readAhead, batch);
+    if (!batch.isEmpty()) {
+      send(follower);
+      follower.readAhead.advanceTo(follower.nextIndex, isSpared(follower), feedSoon);
+    } else if (follower.readAhead.isUnreadable(follower.nextIndex)) {
+      offerSnapshot(follower, follower.nextIndex);
+    } else {
+      follower.readAhead.begin(follower.nextIndex, feedSoon);
+    }
+  }
+
+  private boolean awaitsCommit(Progress follower) {
+    return follower.toldCommit < Math.min(follower.awaitedIndex, log.appliedIndex());
+  }
+
+  private boolean canTakeMore(Progress follower) {
+    return follower.mode == Mode.STREAMING
+        && follower.nextIndex <= log.lastIndex()
+        && !follower.readAhead.isAwaited(follower.nextIndex)
+        && !isLeftOut(follower)
+        && follower.inFlightBytes(log.window()) < group.settings.inFlightBytes()
+        && !group.peers.isCongested(follower.node);
+  }
+
+  /** Sends the entries that have been gathered, if any. */
+  private void send(Progress follower) {
+    long previous = follower.nextIndex - 1;
+    follower.toldCommit = log.appliedIndex();
+    var append = group.scratch.appendOut;
+    append.set(term, previous, log.window().term(previous), follower.toldCommit);
+    group.send(follower.node, append);
+    follower.nextIndex += append.entries.size();
+    reader.release(previous + 1, append.entries);
+  }
+
+  private void offerSnapshot(Progress follower, long neededIndex) {
+    follower.enter(Mode.SNAPSHOT);
+    follower.neededIndex = neededIndex;
+    // A refusal can come before the first acknowledgement, and says nothing of the follower's disk.
+    boolean urgent = follower.incarnation != 0 && isUrgent() && canBecomeLevel(follower);
+    group.send(follower.node, new Offer(term, neededIndex, urgent));
+  }
+}

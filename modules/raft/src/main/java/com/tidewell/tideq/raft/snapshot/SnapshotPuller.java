@@ -1,0 +1,209 @@
+package com.tidewell.tideq.raft.snapshot;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.raft.log.SnapshotPoint;
+import com.tidewell.tideq.raft.message.Message.Chunk;
+import com.tidewell.tideq.raft.message.Message.Offer;
+import com.tidewell.tideq.raft.message.Message.Pull;
+import com.tidewell.tideq.raft.replica.Core;
+import com.tidewell.tideq.raft.replica.Group;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches a snapshot into the spare table, at its own pace, and installs it. The cursor is saved
+ * with the pages, so a pull goes on where it was after a restart.
+ */
+public final class SnapshotPuller {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotPuller.class);
+
+  /** How long a machine without room may use a snapshot to drop what it no longer needs. */
+  private static final long STARVED_MILLIS = 10_000;
+
+  private enum Stage {
+    IDLE,
+    PULLING,
+    /** The machine is fetching what the pages refer to. */
+    PREPARING,
+    /** Loaded but not yet durable, so nothing may be built on it. */
+    INSTALLING
+  }
+
+  private final Core<?> core;
+  private final Group group;
+  private Stage stage = Stage.IDLE;
+
+  /** The snapshot that the spare table holds a part of, or 0. */
+  private long snapshotId;
+
+  private Bytes cursor = Bytes.EMPTY;
+  private boolean urgent;
+  private int ticksSinceOffer;
+  private int ticksSincePull;
+
+  /** For how long the disk has been exhausted since this snapshot's pages came. */
+  private int starvedTicks;
+
+  /** Counts down a rest between snapshots that found no room. */
+  private int restTicks;
+
+  private Runnable cancelPreparation = () -> {};
+
+  /** Counts pauses, so that a preparation that ends after one is ignored. */
+  private long attempt;
+
+  public SnapshotPuller(Core<?> core) {
+    this.core = core;
+    group = core.group;
+  }
+
+  public boolean isInstalling() {
+    return stage == Stage.INSTALLING;
+  }
+
+  /** Whether the group's commits wait for the snapshot that is being fetched. */
+  public boolean isUrgent() {
+    return urgent && holdsSlot();
+  }
+
+  /** See {@code Replica.hasRoomForSnapshot}. */
+  public boolean hasRoom() {
+    return urgent ? group.storage.unspentBytes() > 0 : !group.storage.isExhausted();
+  }
+
+  public void onOffer(Offer offer) {
+    if (core.following.agreedIndex() >= offer.neededIndex()) return;
+    ticksSinceOffer = 0;
+    urgent = offer.urgent();
+    if (stage != Stage.IDLE || restTicks > 0 || !group.node.snapshotSlots().tryAcquire()) return;
+    stage = Stage.PULLING;
+    pull();
+  }
+
+  public void onChunk(int donor, Chunk chunk) {
+    if (stage != Stage.PULLING || isNeedless(chunk.point())) return;
+    var batch = chunk.batch();
+    if (chunk.snapshotId() != snapshotId && batch.fromKey().length() == 0) {
+      clearSpare();
+      snapshotId = chunk.snapshotId();
+    }
+    if (chunk.snapshotId() != snapshotId || !batch.fromKey().equals(cursor)) return;
+    var spare = core.tables.spare();
+    batch.pages().forEach(page -> spare.put(page.key(), page.value()));
+    var nextKey = batch.nextKey();
+    if (nextKey == null) {
+      prepare(donor, chunk.point());
+    } else {
+      cursor = nextKey.compact();
+      ticksSincePull = 0;
+      group.after(urgent ? 0 : batch.restMillis(group.settings), this::pull);
+    }
+  }
+
+  public void tick() {
+    boolean exhausted = !hasRoom();
+    restTicks = exhausted ? Math.max(0, restTicks - 1) : 0;
+    starvedTicks = exhausted && stage == Stage.PREPARING ? starvedTicks + 1 : 0;
+    if (!holdsSlot()) return;
+    if (core.suspicion.isSuspect()) group.node.noteRebuilding(group.loop.nowMillis());
+    if (starvedTicks > group.ticks(STARVED_MILLIS)) giveUp();
+    else if (++ticksSinceOffer > group.ticks(group.settings.requestMillis())) pause();
+    else if (++ticksSincePull > group.electionTicks() / 2) pull();
+  }
+
+  /** Stops fetching, and keeps what has come in case the same snapshot is offered again. */
+  public void pause() {
+    if (!holdsSlot()) return;
+    boolean preparing = stage == Stage.PREPARING;
+    attempt++;
+    stage = Stage.IDLE;
+    group.node.snapshotSlots().release();
+    if (preparing) cancelPreparation.run();
+  }
+
+  /** Drops what has come, since the log has proved to be enough. */
+  public void discard() {
+    pause();
+    if (snapshotId != 0) clearSpare();
+  }
+
+  void saveProgress(Encoder out) {
+    out.fixed64(snapshotId).bytes(cursor);
+  }
+
+  void restoreProgress(Decoder in) {
+    snapshotId = in.fixed64();
+    cursor = in.bytes().compact();
+  }
+
+  /** Only a newer snapshot can show more that may be dropped, and other groups want the slot. */
+  private void giveUp() {
+    discard();
+    restTicks = group.ticks(STARVED_MILLIS);
+  }
+
+  /** Whether a snapshot is being fetched. */
+  public boolean holdsSlot() {
+    return stage == Stage.PULLING || stage == Stage.PREPARING;
+  }
+
+  private void pull() {
+    // Pages stay on the heap until a checkpoint takes them. The next tick looks again.
+    boolean mustWait = group.storage.arePagesBackedUp();
+    ticksSincePull = mustWait ? group.electionTicks() : 0;
+    if (mustWait || stage != Stage.PULLING || core.leader() == 0) return;
+    group.send(core.leader(), new Pull(core.term(), snapshotId, cursor));
+  }
+
+  /** A log that reaches the snapshot must be kept: its later entries may have been promised. */
+  private boolean isNeedless(SnapshotPoint point) {
+    if (core.suspicion.isOfEarlierEra() || !core.log.contains(point.index(), point.term()))
+      return false;
+    discard();
+    core.following.agree(point.index());
+    return true;
+  }
+
+  private void prepare(int donor, SnapshotPoint point) {
+    stage = Stage.PREPARING;
+    long thisAttempt = attempt;
+    // Deferred, so that the machine is never loaded inside its own call.
+    cancelPreparation =
+        core.machine.prepare(
+            core.tables.spare(),
+            donor,
+            () ->
+                group.after(
+                    0,
+                    () -> {
+                      if (attempt == thisAttempt && !isNeedless(point)) install(point);
+                    }));
+  }
+
+  private void install(SnapshotPoint point) {
+    LOG.info("Node {} installs a snapshot of group {} at {}", group.self, group.id, point.index());
+    long term = core.term();
+    stage = Stage.INSTALLING;
+    group.node.snapshotSlots().release();
+    snapshotId = 0;
+    cursor = Bytes.EMPTY;
+    // A record in the log, so that witnesses see this node move on.
+    core.hardStateLog.saveTime();
+    core.loadSnapshot(point);
+    if (group.isClosed()) return;
+    group.storage.checkpoint(
+        group.whileOpen(() ->
+            group.whenSynced(() -> {
+              stage = Stage.IDLE;
+              if (core.term() == term) core.following.agree(point.index());
+            })));
+  }
+
+  private void clearSpare() {
+    core.tables.spare().clear();
+    snapshotId = 0;
+    cursor = Bytes.EMPTY;
+  }
+}

@@ -1,0 +1,145 @@
+package com.tidewell.tideq.raft.snapshot;
+
+import static com.tidewell.tideq.raft.Trio.numbers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.raft.RaftSettings;
+import com.tidewell.tideq.raft.Story;
+import com.tidewell.tideq.raft.Trio;
+import com.tidewell.tideq.raft.message.Message.Chunk;
+
+class SnapshotTest {
+  private static final RaftSettings SHORT_WINDOW =
+      RaftSettings.defaults().withWindow(16, 1 << 20).withBuffers(1 << 20, 256, 1 << 20);
+
+  @Story
+  void followerBehindTheWindowGetsASnapshotThatSurvivesAPowerCut(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 300));
+    assertThat(trio.nodes.get(follower).snapshots).isOne();
+    trio.write(301, 305);
+    trio.read(follower);
+    trio.nodes.powerCut(follower);
+    trio.nodes.restart(follower);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 305));
+  }
+
+  @Story
+  void snapshotIsAcknowledgedOnlyOnceItIsDurable(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+    var leader = trio.replica(trio.leader());
+    trio.nodes.disk(follower).setLatency(20_000, 30_000);
+
+    trio.simulation.runUntil(() -> !trio.values(follower).isEmpty());
+    trio.simulation.runUntil(() -> leader.status().members().get(follower - 1).lagEntries() == 0);
+    trio.nodes.powerCut(follower);
+    trio.nodes.restart(follower);
+
+    assertThat(trio.values(follower)).isEqualTo(numbers(1, 300));
+  }
+
+  @Story
+  void pullGoesOnWhereItWasAfterARestart(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 600);
+    trio.nodes.network().delay(trio.leader(), follower, 50);
+    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() == 50);
+
+    trio.nodes.powerCut(follower);
+    trio.nodes.restart(follower);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 600));
+    assertThat(trio.sent(Chunk.class))
+        .filteredOn(chunk -> chunk.batch().fromKey().length() == 0)
+        .hasSize(1);
+  }
+
+  @Story
+  void nextLeaderFinishesWhatADeadDonorBegan(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+    trio.nodes.get(follower).prepareMillis = 2_000;
+    trio.simulation.runUntil(() -> trio.nodes.get(follower).snapshots == 1);
+
+    trio.nodes.crash(trio.leader());
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 300));
+  }
+
+  @Story
+  void leaderThatCannotReadAnEntrySendsASnapshot(long seed) {
+    var trio = new Trio(seed);
+    int follower = leaveBehind(trio, 1_000);
+    var disk = trio.nodes.disk(trio.leader());
+
+    for (var file : disk.files("log").subList(1, 3)) disk.truncate(file, 4096);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 1_000));
+    assertThat(trio.nodes.get(follower).snapshots).isOne();
+  }
+
+  @Story
+  void snapshotThatOutlastsTheUsualWindowIsNotRepeated(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+    trio.nodes.get(follower).prepareMillis = 2_000;
+
+    writeSlowly(trio, 301, 700, 20);
+
+    assertThat(trio.values(follower)).hasSizeGreaterThan(690);
+    assertThat(trio.nodes.get(follower).snapshots).isOne();
+  }
+
+  @Story
+  void snapshotThatOutlastsTheSpareEntriesTooIsFollowedByAnother(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+    trio.nodes.get(follower).prepareMillis = 20_000;
+    trio.simulation.runUntil(() -> trio.nodes.get(follower).snapshots == 1);
+    trio.nodes.get(follower).prepareMillis = 2_000;
+
+    trio.write(301, 900);
+    writeSlowly(trio, 901, 1_200, 100);
+
+    assertThat(trio.values(follower)).hasSizeGreaterThan(1_190);
+    assertThat(trio.nodes.get(follower).snapshots).isEqualTo(2);
+  }
+
+  @Story
+  void pagesAreNotPulledFasterThanCheckpointsTakeThemOffTheHeap(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW.withBuffers(1 << 20, 4 << 10, 1 << 20), 0);
+    int follower = leaveBehind(trio, 10_000);
+    trio.simulation.runUntil(() -> !trio.sent(Chunk.class).isEmpty());
+
+    trio.nodes.disk(follower).stall(5_000);
+    trio.simulation.runFor(4_000);
+
+    // The share of changed pages is 256 KiB, and each counts for 140 bytes.
+    assertThat(trio.sent(Chunk.class).stream().mapToInt(c -> c.batch().pages().size()).sum())
+        .isLessThan(2_500);
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 10_000));
+  }
+
+  private static void writeSlowly(Trio trio, long first, long last, long pauseMillis) {
+    for (long value = first; value <= last; value++) {
+      trio.write(value, value);
+      trio.simulation.runFor(pauseMillis);
+    }
+  }
+
+  /** Writes that many numbers while a follower is down, and starts it again. */
+  private static int leaveBehind(Trio trio, int count) {
+    int follower = trio.follower(0);
+    trio.read(follower);
+    trio.nodes.crash(follower);
+    trio.write(1, count);
+    trio.simulation.runFor(3_000);
+    trio.nodes.restart(follower);
+    trio.sent.clear();
+    return follower;
+  }
+}

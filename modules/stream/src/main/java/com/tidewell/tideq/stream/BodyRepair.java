@@ -1,0 +1,246 @@
+package com.tidewell.tideq.stream;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.base.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records {@link Gaps} and fills them from the other replicas. It begins at once, and passes over
+ * them again for as long as any is left, since a replica that is away may return with the body.
+ */
+final class BodyRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(BodyRepair.class);
+
+  private static final long LEAST_PAUSE_MILLIS = 20;
+  private static final long MOST_PAUSE_MILLIS = 10_000;
+  private static final long LEAST_TIMEOUT_MILLIS = 1_000;
+  private static final int PAGES_PER_SEEK = BacklogCursor.MAX_BATCH_BODIES / PageId.SLOTS;
+
+  private final StreamContext context;
+  private final BodyFetcher fetcher;
+  private final Gaps gaps;
+
+  private List<Runnable> waiters = new ArrayList<>();
+  private boolean passing;
+  private long pauseMillis = LEAST_PAUSE_MILLIS;
+
+  private Loop.@Nullable Timer nextPass;
+
+  private long durableOpened;
+  private long durableFilled;
+
+  /** The nodes that have lacked all that a pass left, which holds until another gap is found. */
+  private List<Integer> lackingNodes = List.of();
+
+  /** Those of them that said so in the last pass. */
+  private Set<Integer> lastLacking = Set.of();
+
+  private long lackingAsOfOpened;
+  private long lostSinceMillis;
+  private long loggedLost;
+
+  BodyRepair(StreamContext context, BodyFetcher fetcher) {
+    this.context = context;
+    this.fetcher = fetcher;
+    gaps = context.bodies().gaps();
+  }
+
+  void start() {
+    if (gaps.count() > 0) passAfter(LEAST_PAUSE_MILLIS);
+  }
+
+  /** Takes note that a body could not be read here. Returns false if it is not live anyway. */
+  @CanIgnoreReturnValue
+  boolean unreadable(BodyRef ref) {
+    boolean live = !context.isClosed() && context.index().holds(ref);
+    if (live) missing(ref);
+    return live;
+  }
+
+  /** Takes note of a gap, which may be in a snapshot that is about to be loaded. */
+  void missing(BodyRef ref) {
+    if (gaps.has(ref.subject(), ref.sequence())) return;
+    gaps.open(ref.subject(), ref.sequence());
+    hurry();
+  }
+
+  /** Runs the task once each gap that is known now has been filled, or asked for in vain. */
+  void afterTrying(Runnable task) {
+    if (missingCount() == 0) {
+      task.run();
+    } else {
+      waiters.add(task);
+      hurry();
+    }
+  }
+
+  BodyHealth health() {
+    long missing = missingCount();
+    if (missing == 0) return BodyHealth.WHOLE;
+    boolean current = lackingAsOfOpened == gaps.openedCount() && missing == gaps.count();
+    var lacking = current ? lackingNodes : List.<Integer>of();
+    boolean lost = !lacking.isEmpty() && lacking.containsAll(context.otherReplicas(0));
+    return new BodyHealth(missing, lost ? missing : 0, lacking);
+  }
+
+  /** Whether every gap has counted as lost for that long. A new one starts the time again. */
+  boolean areAllLostFor(long millis) {
+    return health().lost() > 0 && context.loop().nowMillis() - lostSinceMillis >= millis;
+  }
+
+  /** Whether bodies count as lost on the earlier word of a replica that is silent now. */
+  boolean isLossInDoubt() {
+    return health().lost() > 0 && !lastLacking.containsAll(context.otherReplicas(0));
+  }
+
+  /** A power cut would undo a repair that no checkpoint has, so such a body is still missing. */
+  private long missingCount() {
+    return gaps.count() + gaps.filledCount() - durableFilled;
+  }
+
+  private void hurry() {
+    if (passing || (nextPass != null && pauseMillis == LEAST_PAUSE_MILLIS)) return;
+    passAfter(LEAST_PAUSE_MILLIS);
+  }
+
+  private void passAfter(long delayMillis) {
+    if (nextPass != null) nextPass.cancel();
+    pauseMillis = delayMillis;
+    nextPass = context.loop().schedule(delayMillis, () -> new Pass().step());
+  }
+
+  private void logLoss(@Nullable BodyRef example) {
+    long lost = health().lost();
+    if (lost > loggedLost && example != null) {
+      LOG.error(
+          "Group {} found no copy of {} bodies on any replica, such as message {} of subject {}",
+          context.group(),
+          lost,
+          example.sequence(),
+          example.subject());
+    }
+    loggedLost = Math.min(Math.max(loggedLost, lost), gaps.count());
+  }
+
+  /** Asks once for every body that is missing, and then makes the outcome durable. */
+  private final class Pass {
+    private final List<Runnable> ownWaiters = waiters;
+    private final long openedBefore = gaps.openedCount();
+    private final ArrayDeque<BodyRef> ahead = new ArrayDeque<>();
+    private @Nullable Bytes position = RowKind.GAPS.key();
+
+    /** The nodes that have lacked all that is left so far. Null while nothing is. */
+    private @Nullable Set<Integer> lacking;
+
+    private @Nullable BodyRef example;
+
+    Pass() {
+      passing = true;
+      nextPass = null;
+      waiters = new ArrayList<>();
+    }
+
+    void step() {
+      if (context.isClosed()) return;
+      if (context.storage().isExhausted()) {
+        leave(List.of());
+        end();
+      } else if (context.storage().isBackedUp()) {
+        context.later(LEAST_PAUSE_MILLIS, this::step);
+      } else if (!ahead.isEmpty()) {
+        mend(BacklogCursor.takeBatch(ahead, context.settings().batchBytes(), _ -> true));
+      } else if (position != null) {
+        seek(position);
+        context.later(0, this::step);
+      } else {
+        save();
+      }
+    }
+
+    private void seek(Bytes from) {
+      var pages = gaps.from(from, PAGES_PER_SEEK);
+      position = pages.isEmpty() ? null : RowKind.after(RowKind.GAPS.key(pages.lastKey()));
+      pages.forEach((page, slots) -> {
+        long held = context.index().heldSlots(page);
+        if (!context.isPreparingSnapshot()) gaps.forget(page, ~held);
+        else if ((slots & ~held) != 0) leave(List.of());
+        for (long rest = slots & held; rest != 0; rest &= rest - 1) {
+          var ref = context.index().find(page.subject(), page.sequenceOf(SlotPage.firstOf(rest)));
+          if (ref != null) ahead.add(ref);
+        }
+      });
+    }
+
+    /** This node's own copy is tried first: it may be cached, or its read may work this time. */
+    private void mend(List<BodyRef> batch) {
+      Gather.<BodyRef, @Nullable Bytes>all(
+          batch,
+          context.bodies()::read,
+          own -> {
+            if (context.isClosed()) return;
+            var wanted = new ArrayList<BodyRef>();
+            for (int i = 0; i < batch.size(); i++) {
+              var body = own.get(i);
+              if (body != null) fetcher.keep(batch.get(i), body);
+              else wanted.add(batch.get(i));
+            }
+            // It grows with the pause, or a slow link would never get a batch through.
+            fetcher.fetch(wanted, Math.max(LEAST_TIMEOUT_MILLIS, pauseMillis), this::fetched);
+          });
+    }
+
+    private void fetched(BodyFetcher.Result result) {
+      if (!result.missing().isEmpty()) {
+        example = result.missing().getFirst();
+        leave(result.lackingNodes());
+      }
+      // Copies that ran ahead of the disk would back the log up, and have sends refused.
+      if (!context.isClosed()) context.storage().whenSynced(this::step);
+    }
+
+    private void leave(List<Integer> nodesWithout) {
+      if (lacking == null) lacking = new TreeSet<>(nodesWithout);
+      else lacking.retainAll(nodesWithout);
+    }
+
+    private void save() {
+      long opened = gaps.openedCount();
+      long filled = gaps.filledCount();
+      if (opened == durableOpened && filled == durableFilled) {
+        end();
+        return;
+      }
+      context
+          .storage()
+          .checkpoint(() -> {
+            durableOpened = opened;
+            durableFilled = filled;
+            if (!context.isClosed()) end();
+          });
+    }
+
+    private void end() {
+      passing = false;
+      if (health().lost() == 0) lostSinceMillis = context.loop().nowMillis();
+      lastLacking = lacking == null ? Set.of() : Set.copyOf(lacking);
+      // One that has said so and then fallen silent is no copy that anyone can count on.
+      if (lacking != null && lackingAsOfOpened == openedBefore) lacking.addAll(lackingNodes);
+      lackingNodes = lacking == null ? List.of() : List.copyOf(lacking);
+      lackingAsOfOpened = openedBefore;
+      logLoss(example);
+      boolean hasNews = gaps.openedCount() != openedBefore || !waiters.isEmpty();
+      if (hasNews) passAfter(LEAST_PAUSE_MILLIS);
+      else if (missingCount() > 0) passAfter(Math.min(2 * pauseMillis, MOST_PAUSE_MILLIS));
+      ownWaiters.forEach(Runnable::run);
+    }
+  }
+}
