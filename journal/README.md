@@ -1,7 +1,7 @@
 # The journal
 
 Why Tideq is as it is: each entry has a problem, the options with their numbers, and what failed. It opens with today's decision.
-The rest describes the code of its time, so class names and figures may be old. [The manual](../README.md#manual) describes today's.
+The rest describes the code of its time, so class names and figures may be old. [The manual](../README.md#where-to-go-next) describes today's.
 
 Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and the seam between them](two-groups-a-shard.md), [One log for all groups, which is also the body store](shared-log-as-body-store.md), [Credit in place of limits and resends](credit.md) and [Rebuilding the data path](rebuilding-the-data-path.md).
 
@@ -18,12 +18,23 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Refusals after a repeat](refusals-after-a-repeat.md)
 - [Suspended machines](suspended-machines.md)
 
+## Features
+
+- [Topics](topics.md), their [filter policies](filter-policies.md) and their [cost](topic-costs.md)
+- [Fair queues](fair-queues.md)
+- [Long delays](long-delays.md)
+- [Finding one message, and removing it by its ID](finding-one-message.md)
+- [Import and export](import-and-export.md)
+- [Denials and conditions in policies](denials-and-conditions.md)
+- [Encryption at rest](encryption-at-rest.md)
+- [Widening a queue while it serves](wide-queues.md)
+- [Widening a queue unasked](widening-unasked.md)
+- [Tenants watch their own queues](tenants-watch-their-queues.md)
+
 ## The gateway
 
 - [A slot for each call](a-slot-for-each-call.md)
 - [Actions in place](actions-in-place.md)
-- [Denials and conditions in policies](denials-and-conditions.md)
-- [Topics](topics.md), their [filter policies](filter-policies.md) and their [cost](topic-costs.md)
 - [The forms of a request](forms-of-a-request.md)
 - [What is left in the gateway](what-is-left-in-the-gateway.md)
 - [What a request costs in the gateway](the-cost-of-a-request.md), overtaken by [Actions in place](actions-in-place.md)
@@ -36,20 +47,15 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Operations from pools](pooled-operations.md)
 - [Frames for calls and replies](frames-for-calls.md)
 - [FIFO groups](fifo-groups.md)
-- [Fair queues](fair-queues.md)
-- [Long delays](long-delays.md)
-- [Finding one message, and removing it by its ID](finding-one-message.md)
-- [Import and export](import-and-export.md)
 - [The sweeper](sweeper.md)
+- [Markers of deleted queues](markers-of-deleted-queues.md)
+- [Cold objects on the message path](cold-objects-on-the-message-path.md), overtaken by [A queue's view in one object](a-queue-in-one-object.md)
+
+## Dead letters and redrives
+
 - [Moving messages between queues](moving-messages.md)
-- [Moves across an accepted loss](moves-across-losses.md)
-- [Any number of moves across a loss](chains-of-moves.md)
 - [One record for a move task](one-record-for-a-move-task.md)
 - [A dead-letter queue that is created again](dead-letter-queues-by-name.md)
-- [Markers of deleted queues](markers-of-deleted-queues.md)
-- [Widening a queue while it serves](wide-queues.md)
-- [Widening a queue unasked](widening-unasked.md)
-- [Cold objects on the message path](cold-objects-on-the-message-path.md), overtaken by [A queue's view in one object](a-queue-in-one-object.md)
 
 ## The stream and the state store
 
@@ -68,21 +74,9 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Time in the log](time-in-the-log.md)
 - [An entry is encoded once](entries-encoded-once.md)
 - [Applying entries in runs](applying-in-runs.md)
-- [Noticing a failed leader](noticing-a-failed-leader.md)
 - [Exchanging voters](exchanging-voters.md)
 - [The next membership is one pure function](reconciling-members.md)
-- [One voter takes no message](one-voter.md)
 - [Snapshots are pulled into a spare table](pulled-snapshots.md)
-- [Catching up under load](catching-up-under-load.md)
-- [Two donors for a rebuild](two-donors.md)
-- [A zone's return, and rebuilding a node](a-zones-return.md)
-- [Suspect replicas](suspect-replicas.md)
-- [Data that does not say whose it is](unmarked-data.md)
-- [An epoch after every full stop](epochs-after-a-restore.md)
-- [Going on after a majority has lost its data](accepting-a-loss.md)
-- [Recovering a shard in place](recovering-in-place.md)
-- [Breaking the recovery](breaking-the-recovery.md)
-- [Finishing a salvage that 0.2 left after several losses](finishing-an-old-salvage.md)
 
 ## Storage
 
@@ -97,19 +91,46 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 ## Catalog, placement and routing
 
 - [Every read of the catalog comes from a local copy](catalog-copies.md)
-- [A shard knows whose queue a subject is](whose-queue-a-subject-is.md)
-- [Choosing the catalog's copy by term and index](choosing-the-catalogs-copy.md)
-- [Only the shards record orphans](orphans.md)
-- [A restore that only adds](restoring-the-catalog.md)
 - [Moving replicas](moving-replicas.md)
 - [Balancing by measured load](balancing-by-weight.md)
 - [Cells](cells.md)
-- [Steering the leads](steering-the-leads.md)
-- [Slow networks, and stand-ins for an unfit leader](slow-nodes.md)
 - [Nine nodes in three zones on one machine](nine-nodes-on-one-machine.md)
 - [Finding a shard's leader](finding-the-leader.md)
 - [The router holds bytes](calls-in-slots.md)
 - [Routing stock SDKs to their queues' leaders](routing-to-leaders.md)
+
+## Lost data and recovery
+
+- [Suspect replicas](suspect-replicas.md)
+- [Data that does not say whose it is](unmarked-data.md)
+- [An epoch after every full stop](epochs-after-a-restore.md)
+- [Going on after a majority has lost its data](accepting-a-loss.md)
+- [Recovering a shard in place](recovering-in-place.md)
+- [One voter takes no message](one-voter.md)
+- [Moves across an accepted loss](moves-across-losses.md)
+- [Any number of moves across a loss](chains-of-moves.md)
+- [Finishing a salvage that 0.2 left after several losses](finishing-an-old-salvage.md)
+- [Breaking the recovery](breaking-the-recovery.md)
+- [A shard knows whose queue a subject is](whose-queue-a-subject-is.md)
+- [Choosing the catalog's copy by term and index](choosing-the-catalogs-copy.md)
+- [Only the shards record orphans](orphans.md)
+- [A restore that only adds](restoring-the-catalog.md)
+
+## Failovers and stalls
+
+- [Noticing a failed leader](noticing-a-failed-leader.md)
+- [Steering the leads](steering-the-leads.md)
+- [Slow networks, and stand-ins for an unfit leader](slow-nodes.md)
+- [Catching up under load](catching-up-under-load.md)
+- [Two donors for a rebuild](two-donors.md)
+- [A zone's return, and rebuilding a node](a-zones-return.md)
+- [Kills and returns under load](kills-and-returns.md)
+- [Warming a returning node up](warming-up.md)
+- [Stopping a node without failing a call](stopping-a-node.md)
+- [A hung node behind a load balancer](a-hung-node-behind-a-load-balancer.md)
+- [Health checks in a storm of handshakes](health-checks-in-a-storm.md)
+- [Timing faults](timing-faults.md)
+- [Where a stall goes](where-a-stall-goes.md), overtaken by [Timing faults](timing-faults.md)
 
 ## Overload and budgets
 
@@ -133,10 +154,10 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Slack for pauses, and long turns for slow calls](slack-for-pauses.md)
 - [Staging the turn](staging-the-turn.md)
 - [Catch-up and cleanup as background work](background-work.md)
+- [Who gets the core](who-gets-the-core.md)
 - [The garbage collector](garbage-collector.md)
 - [What is left in the tail](what-is-left-in-the-tail.md)
 - [Room for a hot shard](room-for-a-hot-shard.md)
-- [Warming a returning node up](warming-up.md)
 - [Packets between nodes](packets-between-nodes.md), overtaken by [Threads that follow load](threads-that-follow-load.md)
 - [One busy queue](one-busy-queue.md), overtaken by [Threads that follow load](threads-that-follow-load.md)
 - [What an idle node spends its time on](idle-wake-ups.md), overtaken by [Threads that follow load](threads-that-follow-load.md)
@@ -146,16 +167,12 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 - [Hosts that differ from ours](real-hosts.md)
 - [Containers, and a node for tests](containers.md)
-- [Encryption at rest](encryption-at-rest.md)
 - [Securing the two ports](securing-links.md)
 - [Reading settings files](reading-settings.md)
 - [Rotating the cluster's own credentials](rotating-credentials.md)
 - [Shutting out keys and nodes](shutting-out.md)
-- [Stopping a node without failing a call](stopping-a-node.md)
 - [Rolling upgrades: a version that spreads by greeting](rolling-upgrades.md)
-- [A hung node behind a load balancer](a-hung-node-behind-a-load-balancer.md)
 - [Metrics that cost the data path nothing](metrics-without-cost.md)
-- [Tenants watch their own queues](tenants-watch-their-queues.md)
 - [A console without sessions](a-console-without-sessions.md)
 - [Following the manual](following-the-manual.md)
 - [Saying what is so, on call and in the console](saying-what-is-so.md)
@@ -175,23 +192,20 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Measuring
 
-- [What the fixes of 0.2.0 cost the main job](what-the-fixes-cost.md)
-- [What recovery in place, the version gate and encryption cost it](what-0.3.0-costs.md)
+- [What recovery in place, the version gate and encryption cost the main job](what-0.3.0-costs.md)
 - [Rebuilding the data path](rebuilding-the-data-path.md)
-- [Timing faults](timing-faults.md)
 - [The peak on 27 nodes](the-peak-on-27-nodes.md)
 - [Where the other half goes, on 27 machines](where-the-other-half-goes.md)
+- [The runs of 0.3.0's features](feature-runs-of-0.3.0.md)
 - [The load generator](load-generator.md)
 - [Tuning the peers](tuning-the-peers.md)
-- [The baseline](baseline.md)
 - [What bounds the main job](what-bounds-the-main-job.md), overtaken by [Rebuilding the data path](rebuilding-the-data-path.md)
-- [Kills and returns under load](kills-and-returns.md)
-- [Who gets the core](who-gets-the-core.md)
-- [Health checks in a storm of handshakes](health-checks-in-a-storm.md)
-- [Where a stall goes](where-a-stall-goes.md), overtaken by [Timing faults](timing-faults.md)
 
 ## Records of earlier builds
 
+- [The figures of 0.2.0](figures-of-0.2.0.md)
+- [What the fixes of 0.2.0 cost the main job](what-the-fixes-cost.md)
+- [The baseline](baseline.md)
 - [The main job in 0.1.0](main-job-in-0.1.0.md)
 - [Tideq 0.1.0 beside other queues](peers-in-0.1.0.md)
 - [What features cost in 0.1.0](feature-costs-in-0.1.0.md)

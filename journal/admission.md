@@ -101,3 +101,17 @@ These were reasoned from counts, and not timed one by one:
 | Up to 140 calls a second a node ran into their clients' timeouts within seconds of a shard's resuming, when nothing is refused | A hand-over with no silence does not count as resuming |
 
 Refusing after 0.5 s instead of 1 quadrupled the refusals, and cost a third of the goodput.
+
+## The first figures against the goals
+
+One run each of [`bin/stress`](../docs/internals/benchmarking.md#nine-nodes-under-stress), on nine one-core nodes of a virtual machine whose caches and disk other work shared. The ceiling was 30,600 to 35,500 messages a second, and every message was checked.
+
+| Case | Result | Goal |
+|---|---|---|
+| 1.2 times the ceiling for 40 s, with timeouts of 15 s | 86% of the ceiling | 85% |
+| 2 times for a minute, with timeouts of 2 s | 86% | 85% |
+| 3 times, likewise | **80%** | 85% |
+| From the backlog's end to a normal p99 | 1 to 2 s | 10 s |
+| A flood, beside 60% of the ceiling | Together 89%. A quiet tenant's p99 went from 49 to **377 ms**. | 98 ms |
+
+When many tenants shared an overload, a quiet one's median was 150 to 350 ms.

@@ -36,7 +36,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 - When all nodes slow down a quarter of a second apart, the first can pass its leads on for nothing. `SlowNodeTest.overloadOfAllNodesMovesNoLeadAsItBeginsOrEnds` passes with its own seed, and fails with 5 of the first 100. In four of those a throttled peer measured its loops as at most 3 ms late.
 - While 60,000 queues were being set up on 27 nodes, one node stalled, and one call then got an immediate 503 from every node for 55 s. Not traced.
-- Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/operations/cluster.md#old-calls); not traced.
+- Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/internals/placement.md#deadlines); not traced.
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
 - `QuietGroups` [excuses a leader whose stream is behind for any length of time](tests-changed-after-failing.md#a-second-reading-of-the-checks-of-moves-fairness-and-load), where the manual says "just after a failover".
 

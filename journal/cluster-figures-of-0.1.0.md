@@ -59,7 +59,7 @@ The first row had no failed attempt. On 81 nodes the next three had 5,219, 689 a
 ## The peak
 
 150,000 unbatched messages a second of that workload, in an open loop from 25 generators. Each called three to five nodes of one zone, and none called the node that was to fail.
-The ten-minute runs had about 300,000 client connections open, of which 100,000 held idle long polls. The [history checker](../docs/guarantees.md#on-your-own-cluster) recorded about 600 further sends a second beside them.
+The ten-minute runs had about 300,000 client connections open, of which 100,000 held idle long polls. The [history checker](../docs/guarantees.md#checking-your-own-cluster) recorded about 600 further sends a second beside them.
 
 | | 57 nodes | 48 nodes | 39 nodes |
 |---|---|---|---|
@@ -108,7 +108,7 @@ no failed attempt and a send p99 of 63 ms. The pace of snapshots bound it, at fo
 | 1 minute, and the next two | 90 to 120% | 87 to 108% |
 | 30 s after six more queues were widened to 2, and the next 90 s | 91 to 107% | 91 to 109% |
 
-These are the catalog's [weights](../docs/operations/cluster.md#balancing), as `nodes list` shows them. `status` named no queue, since none had 1,000 sends a second in a part. No attempt failed. Send p99 was 73 ms, and the longest stall 6.0 s.
+These are the catalog's [weights](../docs/internals/placement.md#balancing), as `nodes list` shows them. `status` named no queue, since none had 1,000 sends a second in a part. No attempt failed. Send p99 was 73 ms, and the longest stall 6.0 s.
 
 | Change | Result |
 |---|---|

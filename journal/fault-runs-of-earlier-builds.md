@@ -1,6 +1,6 @@
 # Fault runs of earlier builds
 
-**A record.** These runs are of 0.1.0 and of the builds just after it. [Guarantees](../docs/guarantees.md#evidence) has those of today's build.
+**A record.** These runs are of the builds from 0.1.0 to 0.2.0.
 
 Each row is one run on AMD EPYC virtual machines. A run holds for its commit only.
 
@@ -30,7 +30,7 @@ A process has at most 90% of its limit on open files in calls, in equal shares f
 Three nodes of `0ce8757`, with TLS and `bufferedWrites: true`, had an 8-core machine each. In 360 s they met two power cuts of all, one of a single node and one of a starting node, a pause of 16 s,
 a full and a one-way cut, and a wiped disk. In a further 65 s a wiped node was killed twice while it installed snapshots. `bin/faults` recorded 327,508 acknowledged sends
 with no violation, and `tideq bench` beside it passed 1,245,936 messages, with a longest stall of 17.7 s. In the first run a checker that shares no code with the harness found none either.
-It saw five messages stored twice under a [doubtful ID](../docs/apps/retries.md#sends).
+It saw five messages stored twice under a [doubtful ID](../docs/internals/retries.md#sends).
 
 Two clusters of `e6dd33b` with TLS shared four 4-core machines, and so their faults. One had three nodes with `bufferedWrites: true`, and the other
 four with `O_DIRECT`. Each was recorded from a machine of its own, for 420 s at `--rate 400`. A power cut ends the process without closing its
@@ -70,3 +70,24 @@ before the point that it had reported as synced, and no send is acknowledged aga
 Node 1 restarted on damaged pages at 34.4 s. A queue was deleted at about 40.9 s, to be created again. What node 1 sent was cut from 43.2 to 46.25 s.
 Four calls that began through it from 45.4 s on were told at 46.4 s that the queue did not exist, and no recorded re-creation overlaps them.
 The check reported nothing else. [The likely cause](bugs/absent-after-recreation.md) is fixed.
+
+## 0.2.0, and the build before it
+
+On 0.2.0, an independent tester's checker judged 151,483 attempts under 13 episodes of faults on real processes. It found no loss and no job with two workers.
+It showed two known issues: 222 sends with no ID were stored twice, and one repeated release was refused.
+
+The runs below are of the product as of `757266d1`, on AMD EPYC virtual machines. **0.2.0 has not had them all again,** and testers found [many bugs](bugs.md) that they had missed. The journal has [the runs of earlier builds](fault-runs-of-earlier-builds.md).
+
+| Check | Result |
+|---|---|
+| [Simulation](../docs/internals/simulation.md) | Seeds 1 to 100,100 pass, and 7,000 of the ranges with wide queues, balancing, hoarding, floods and cells. |
+| Planted bugs | All 83 of that build are caught. One survived until [a test was added](planted-bugs.md#a-test-that-no-longer-reached-its-case). |
+| Scenarios | All 29 pass at full size, each on an 8-core machine.  |
+
+### Upgraded, on four machines
+
+Four nodes with TLS and `bufferedWrites: true` began on 0.1.0 with a backlog, receipts and dedup IDs, and were upgraded. In 440 s they met five power cuts, two of them of all nodes,
+two pauses, four partitions, two floods, 900 flipped bits followed by a drain, and a wiped disk.
+
+A checker that shares no code with Tideq found no violation, in 405,248 cases of `NOTHING_LOST` among others. Nor did `bin/faults record`, in 148,812 sends.
+15 sends were stored twice under a [doubtful ID](../docs/internals/retries.md#sends). That run had no `O_DIRECT`, full or slow disk, clock jump, suspension, restore or load balancer.

@@ -35,7 +35,7 @@ them in at 788,602 a second, with `memoryMb: 16384` for so large a dedup window,
 | Deep node, two runs of 20 s | 236 and 225 µs | 2.6 / 14 and 3.1 / 14 ms | 3,768 MiB |
 
 The deep node waited beside the empty one while that was measured. Their highest rates were not compared. The backlog itself only
-fills caches of fixed size, and the dedup window [is capped](../docs/operations/deployment.md#memory).
+fills caches of fixed size, and the dedup window [is capped](../docs/reference/limits.md#by-a-nodes-memory).
 
 On the deepest queue, of 19 million messages, a count took 1.4 ms and the purge 11 ms.
 

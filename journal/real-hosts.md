@@ -31,7 +31,7 @@ The JVM keeps an answer for 30 s and a failure for 10 s. Three nodes on loopback
 The node sets the security properties itself. `-Dsun.net.inetaddr.negative.ttl` in the launcher would lose to the JDK's own `java.security`. The test tells the JVM to cache for ever, so it needs no stopwatch.
 
 For several addresses, the first idea was to take them in turn at each dial. It was dropped on paper for two reasons. A refused dial is how a node learns that a peer has died, so each new link to a healthy peer could start an election.
-And a link needs the dial and the [call back](../docs/operations/alerts.md#new-addresses) to both be right, so two nodes can keep missing in step.
+And a link needs the dial and the [call back](../docs/operations/cluster.md#new-addresses) to both be right, so two nodes can keep missing in step.
 
 So `AddressChoice` keeps the address that answered, and a refusal counts as a death only when no other address is left. A call back dials all addresses at once, and ends as soon as one is the caller. A dial counts as missed until the right node has said hello, since an old address may now be another node's.
 

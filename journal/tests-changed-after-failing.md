@@ -574,5 +574,5 @@ A model that wrote none of them compared old and new in git. It ran nothing, and
 | `LeadShareTest` | It follows a changed rule, a quarter at a time, and each assertion is still an equality. The share may take 13 s to reach zero, where it had 9. |
 | `LingerTest` | **Weaker,** on purpose: calls of 20 ms may now take 32, where they had 22.5. It also demands the long turns that this pays for. |
 
-The limit that came with `QuietGroups` in [the manual](../docs/apps/fair-queues.md#limits) hides no fault: nothing is lost or answered wrongly, and the only cure is a barrier before each receive of a fair queue.
+The limit that came with `QuietGroups` in [the manual](../docs/apps/fair-queues.md) hides no fault: nothing is lost or answered wrongly, and the only cure is a barrier before each receive of a fair queue.
 So it is a choice, and no impossibility. It names only a failover, but holds whenever the serving node's stream is behind.

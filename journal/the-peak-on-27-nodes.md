@@ -92,7 +92,7 @@ The power cut dropped unsynced writes, but not those made with `O_DIRECT`, so it
 | Nodes | Default settings, but for `memoryMb: 10240`. 108 shards. |
 | Load | Unbatched 4 KB JSON bodies over 60,000 Zipf queues of 3,000 tenants, from 23 generators on machines of the same kind. A message is a send, a receive and a delete. |
 | The busiest queue | Its 8.65% of the load is too much for one generator, so two share it. It is [6 wide](../docs/apps/wide-queues.md), and the next two queues 3 and 2, all set beforehand. |
-| Routing | The generators route [as the shipped HAProxy does](../docs/operations/deployment.md#routing). No proxy is in the path. |
+| Routing | The generators route [as the shipped HAProxy does](../docs/operations/deployment.md#load-balancers). No proxy is in the path. |
 | Percentiles | The median generator's, with the worst one's in brackets. |
 
 ### Ceiling
@@ -111,7 +111,7 @@ The generators' machines were nearly as busy. A queue of waiting calls raises th
 
 ### Ten minutes at 111,000 a second
 
-An open loop at 85% of the ceiling, with about 300,000 client connections, of which 100,000 held idle long polls. The [history checker](../docs/guarantees.md#on-your-own-cluster) ran beside it.
+An open loop at 85% of the ceiling, with about 300,000 client connections, of which 100,000 held idle long polls. The [history checker](../docs/guarantees.md#checking-your-own-cluster) ran beside it.
 
 | | p50, ms | p99, ms |
 |---|--:|--:|

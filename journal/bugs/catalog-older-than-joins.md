@@ -21,7 +21,7 @@ In `BrokenRestorationTest` the surveys had come to use up the messages after whi
 Every running node has the same disk and hears the same messages in both, so it must go on in both or in neither. To rule that out, a join would have to wait for every node, and no dead one could be replaced.
 A test demanded that refusal, and so could never pass. `ForgottenNodeTest` replaces it.
 
-**Second fix.** The forgotten node can know, since its own copy lists it and a later catalog does not. It gets no changes from that catalog, and stops. [The manual](../../docs/operations/cluster.md#a-node-that-the-catalog-has-forgotten) has the way back.
+**Second fix.** The forgotten node can know, since its own copy lists it and a later catalog does not. It gets no changes from that catalog, and stops. [The manual](../../docs/operations/recovery.md#a-node-that-the-catalog-has-forgotten) has the way back.
 
 The first idea was only to drop no replica while the node's copy lacks the node. That keeps the replicas, but by then the reload has overwritten the copy, which is the only record of the newer placement, queues and keys.
 So the check comes before the first page. Letting the node in again was not built: its shards have two histories by then, and nothing merges those.

@@ -70,11 +70,9 @@ class ManualTest {
     }
 
     var listed =
-        Files.readAllLines(README).stream()
-            .dropWhile(line -> !line.startsWith("| Issue |"))
-            .skip(2)
-            .takeWhile(line -> line.startsWith("| "))
-            .map(row -> row.substring(2, row.indexOf(" | ")));
+        Files.readAllLines(README.resolveSibling("docs/known-issues.md")).stream()
+            .filter(line -> line.startsWith("### "))
+            .map(heading -> heading.substring("### ".length()));
     assertThat(listed).isNotEmpty().containsExactlyInAnyOrderElementsOf(shown);
   }
 }

@@ -104,7 +104,12 @@ class MetricsTest {
             .collect(Collectors.toSet());
 
     for (String file :
-        List.of("deploy/alerts.yaml", "deploy/dashboard.json", "docs/operations/alerts.md")) {
+        List.of(
+            "deploy/alerts.yaml",
+            "deploy/dashboard.json",
+            "docs/operations/alerts.md",
+            "docs/operations/flow-control.md",
+            "docs/reference/metrics.md")) {
       var named = names(read(file)).filter(name -> !name.endsWith("_")).toList();
       assertThat(named).as(file).isNotEmpty().isSubsetOf(exported);
     }

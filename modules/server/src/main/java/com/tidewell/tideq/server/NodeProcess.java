@@ -22,7 +22,7 @@ public final class NodeProcess {
   private static final String REMOVED =
       "has been removed from the cluster, and serves no more. To use this machine again, make a new node with 'tideq join'.";
   private static final String FORGOTTEN =
-      "is unknown to the catalog, which was restored from a copy older than this node. It may have the only copies of messages, so it stops and keeps its data. See 'A node that the catalog has forgotten' in docs/operations/cluster.md.";
+      "is unknown to the catalog, which was restored from a copy older than this node. It may have the only copies of messages, so it stops and keeps its data. See 'A node that the catalog has forgotten' in docs/operations/recovery.md.";
   private static final int EXIT_FAILED = 70;
 
   private final NodeConfig config;
