@@ -39,6 +39,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/internals/placement.md#deadlines); not traced.
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
 - `QuietGroups` [excuses a leader whose stream is behind for any length of time](tests-changed-after-failing.md#a-second-reading-of-the-checks-of-moves-fairness-and-load), where the manual says "just after a failover".
+- `tideq queue set` cannot remove a policy that denies its owner everything, since it first asks for the queue's URL or attributes. `SetQueueAttributes` from an SDK can.
 
 ## Limits
 

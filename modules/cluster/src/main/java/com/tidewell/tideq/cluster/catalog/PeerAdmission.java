@@ -64,7 +64,7 @@ public final class PeerAdmission implements Greeter {
   public @Nullable String objection(int peer, Bytes greeting) {
     return sharesSite(peer, Greeting.decode(greeting).site)
         ? null
-        : "node %d has a founder at another address than this node has, so one of the two may belong to a copy of the cluster. If nodes have moved, make 'founders' the same in every node.yaml. For a new proxy, see 'New addresses' in docs/operations/alerts.md"
+        : "node %d has a founder at another address than this node has, so one of the two may belong to a copy of the cluster. If nodes have moved, make 'founders' the same in every node.yaml. For a new proxy, see 'New addresses' in docs/operations/cluster.md"
             .formatted(peer);
   }
 

@@ -88,7 +88,7 @@ class StorageMeterTest {
   }
 
   @Test
-  @KnownBug("A tenant that is full on a dead shard can send again after a failover of the catalog")
+  @KnownBug("A tenant that is over its storage quota can send again while its shard is down")
   void aLeaderThatHasStartedSinceKnowsItToo() {
     var tenant = tenant(1);
     fill(queueOn(DOOMED, tenant));

@@ -208,7 +208,7 @@ class FullDisksTest {
   }
 
   @Test
-  @KnownBug("Markers of deleted queues are never removed")
+  @KnownBug("Each deleted queue takes a little disk for ever")
   void queuesThatWereDeletedLongAgoCostTheirTenantNothing() {
     start(1, 3);
     var invoices =

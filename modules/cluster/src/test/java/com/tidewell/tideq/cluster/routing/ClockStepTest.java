@@ -21,7 +21,7 @@ class ClockStepTest {
   }
 
   @Test
-  @KnownBug("After a step of all clocks, one restart fails calls on the other nodes")
+  @KnownBug("After a jump of all clocks, one restart fails calls on the other nodes")
   void restartSoonAfterTheStepFailsNoCallOfAnotherNode() {
     assertThat(restartFailsCalls(20_000)).isFalse();
   }

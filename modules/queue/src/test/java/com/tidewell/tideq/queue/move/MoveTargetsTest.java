@@ -172,7 +172,7 @@ class MoveTargetsTest {
   }
 
   @Test
-  @KnownBug("A source whose shard is down holds up a FIFO queue's move task, and the end of any")
+  @KnownBug("A redrive cannot end while the shard of one of its destinations is down")
   void fifoRedriveGoesOnToOneSourceWhileAnothersShardIsDown() {
     var near = shards.queue(FIFO);
     var dead = deadLettersInTurns(FIFO, shards.queueOn(1, FIFO), near, 1);
@@ -185,7 +185,7 @@ class MoveTargetsTest {
   }
 
   @Test
-  @KnownBug("A source whose shard is down holds up a FIFO queue's move task, and the end of any")
+  @KnownBug("A redrive cannot end while the shard of one of its destinations is down")
   void messagesThatWereInFlightAsATaskWentByMoveWhileAnotherSourcesShardIsDown() {
     var dead = deadLettersInTurns(STANDARD, shards.queueOn(1, STANDARD), source, 2);
     shards.silentShards.add(1);
