@@ -20,10 +20,15 @@ public final class Simulation {
   }
 
   private static final long PATIENCE_MILLIS = 60_000;
+  private static final long SOON_MICROS = 1_000;
 
   private final long seed;
   private final SplittableRandom random;
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+
+  /** Most events are due at once, and in one heap each would climb past thousands of timers. */
+  private final PriorityQueue<Event> soon = new PriorityQueue<>();
+
+  private final PriorityQueue<Event> later = new PriorityQueue<>();
   private final List<Runnable> checks = new ArrayList<>();
   private long nowMicros;
   private long scheduled;
@@ -55,6 +60,7 @@ public final class Simulation {
   }
 
   public void afterMicros(long delayMicros, Runnable task) {
+    var events = delayMicros < SOON_MICROS ? soon : later;
     events.add(new Event(nowMicros + delayMicros, scheduled++, task));
   }
 
@@ -97,6 +103,9 @@ public final class Simulation {
   }
 
   private boolean step(long endMicros) {
+    boolean soonIsNext =
+        later.isEmpty() || (!soon.isEmpty() && soon.element().compareTo(later.element()) < 0);
+    var events = soonIsNext ? soon : later;
     var event = events.peek();
     if (event == null || event.atMicros > endMicros) return false;
     events.remove();

@@ -220,6 +220,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
         reclaimer.damagedSegments());
   }
 
+  /** Far cheaper than all the {@link #stats}. */
+  public long unsyncedBytes() {
+    return buffer.unsyncedBytes();
+  }
+
   /**
    * Runs the task once a checkpoint that begins after this call is durable, and its pages have left
    * the heap.

@@ -23,7 +23,10 @@ final class BackPressure {
   BackPressure(World world) {
     this.world = world;
     world.simulation.checkAlways(() -> {
-      if (watching) world.machines().stream().filter(this::isBackedUp).forEach(this::note);
+      if (!watching) return;
+      for (var machine : world.machines()) {
+        if (isBackedUp(machine)) note(machine);
+      }
     });
   }
 
@@ -44,6 +47,6 @@ final class BackPressure {
   private boolean isBackedUp(Machine machine) {
     var boot = machine.boot();
     return boot.process().isAlive()
-        && boot.storage().stats().unsyncedBytes() > world.shape.storage().logCacheBytes() / 2;
+        && boot.storage().unsyncedBytes() > world.shape.storage().logCacheBytes() / 2;
   }
 }

@@ -85,7 +85,9 @@ final class LeaseHoarder {
 
   /** A replica that catches up follows claims that it had no say in, so there is some slack. */
   private void checkBudgets() {
-    for (var memory : memories()) {
+    for (var machine : world.machines()) {
+      if (!machine.boot().isListening()) continue;
+      var memory = machine.boot().node().queueMemory();
       if (memory.usedBytes() > memory.limitBytes() * 2) {
         throw new AssertionError(
             "hostile growth: %d bytes are taken of %d"

@@ -2,7 +2,6 @@ package com.tidewell.tideq.simulator.world;
 
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
-import java.util.stream.IntStream;
 
 /** The largest message for each port, scaled down with the run's sizes so that one can pass it. */
 final class LinkLimits {
@@ -20,10 +19,10 @@ final class LinkLimits {
   }
 
   private static boolean carriesBodies(Shape shape, int port) {
-    return Ports.isForCalls(port)
-        || port == Ports.RELAY
-        || IntStream.range(0, shape.shards())
-            .map(Groups::stream)
-            .anyMatch(group -> port == Ports.raft(group) || port == Ports.bodies(group));
+    for (int shard = 0; shard < shape.shards(); shard++) {
+      int group = Groups.stream(shard);
+      if (port == Ports.raft(group) || port == Ports.bodies(group)) return true;
+    }
+    return Ports.isForCalls(port) || port == Ports.RELAY;
   }
 }
