@@ -17,10 +17,16 @@ final class QuietGroups {
   private static final int BATCH = 10;
   private static final int RECEIVES = 3;
 
+  /** The bound on the stall of a node that leads the state with its stream behind. */
+  private static final long BEHIND_MILLIS = 600;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final Client client;
   private final Part part;
   private long lastGroup = NOISY;
   private boolean busy;
+  private long excuseEndsMillis = NEVER;
 
   /** It is repeated until its call succeeds. */
   private Runnable step = this::sendQuiet;
@@ -43,6 +49,7 @@ final class QuietGroups {
   }
 
   private void sendQuiet() {
+    excuseEndsMillis = NEVER;
     var send = new Call.Send(List.of(message(++lastGroup)));
     step = () -> call(send, sent -> expectWithin(RECEIVES, sent.sequences().getFirst()));
   }
@@ -59,7 +66,15 @@ final class QuietGroups {
     boolean wasBehind = leaderLacksTheMessage();
     call(
         new Call.Receive(BATCH, 1, 0, client.world().simulation.random().nextLong(), false),
-        _ -> expectWithin(wasBehind || leaderLacksTheMessage() ? left : left - 1, serial));
+        _ -> expectWithin(excuses(wasBehind || leaderLacksTheMessage()) ? left : left - 1, serial));
+  }
+
+  /** A storm may keep the stream from a majority. At other times, no leader stays behind. */
+  private boolean excuses(boolean isBehind) {
+    long now = client.world().simulation.nowMillis();
+    excuseEndsMillis =
+        isBehind && !client.wire().flaky ? Math.min(excuseEndsMillis, now + BEHIND_MILLIS) : NEVER;
+    return isBehind && now < excuseEndsMillis;
   }
 
   /** Receives go on while the leader's stream is behind, and choose among what it has. */
