@@ -62,3 +62,7 @@ Then came 30 faults: kills of one, two and all nodes, pauses, cuts, wipes, stall
 
 All 515 with delays of 901 to 915 s came once, with their IDs. None was early, no purged one came, and 1,258 counts of delayed messages were within their bounds.
 They were 6.4 to 6.6 s late, on a crowded machine. The one outage of all nodes took 8 s from the kill to full health, so this run cannot show the second that is promised otherwise.
+
+## 100 million, on three machines
+
+**The question:** do heap and failover stay flat at 100 million? Three replicas of that many need about 60 GB, which one machine did not have free. Three machines with a disk each, and one that sends, are the least that can answer it.
