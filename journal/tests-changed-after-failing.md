@@ -576,3 +576,9 @@ A model that wrote none of them compared old and new in git. It ran nothing, and
 
 The limit that came with `QuietGroups` in [the manual](../docs/apps/fair-queues.md) hides no fault: nothing is lost or answered wrongly, and the only cure is a barrier before each receive of a fair queue.
 So it is a choice, and no impossibility. It names only a failover, but holds whenever the serving node's stream is behind.
+
+## A delete that was repeated for ten minutes
+
+At each stage `rolling-upgrade` repeats one delete of every earlier stage, and demands that it succeed. The promise is for five minutes, and the resends beside it already stopped at 270 s.
+At full size the scenario took 11 minutes (seed 553940), and a repeat was refused at 486 s. The checker, which holds each delete to the five minutes, found no violation.
+A delete is now repeated for 270 s from its first. Receipts of every stage must still change visibility in all later ones, and delete their messages at the end.

@@ -15,7 +15,9 @@ import com.tidewell.tideq.harness.rig.NodeProcess;
 import com.tidewell.tideq.harness.support.Wait;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A cluster of the last release is upgraded a node at a time under mixed traffic. One node is
@@ -24,8 +26,8 @@ import java.util.List;
 final class RollingUpgrade {
   private static final int LEASE_SECONDS = 3600;
 
-  /** Within the five minutes of a dedup ID, even for a call that is slow. */
-  private static final int RESEND_SECONDS = 270;
+  /** Within the five minutes for which a send or delete can be repeated, even by a slow call. */
+  private static final int REPEAT_SECONDS = 270;
 
   /** What one stage has handed out, for the later ones to honour. */
   private record Keepsake(TestQueue queue, List<Outgoing> sent, List<Held> held, long sentNanos) {}
@@ -35,6 +37,7 @@ final class RollingUpgrade {
   private final Admin admin;
   private final RecordedClient sdk;
   private final List<Keepsake> keepsakes = new ArrayList<>();
+  private final Map<Held, Long> deletedNanos = new HashMap<>();
 
   private RollingUpgrade(Run run) throws IOException {
     this.run = run;
@@ -137,14 +140,16 @@ final class RollingUpgrade {
 
   /** The checker demands the first IDs of the resends, and no second copy. */
   private void honour(Keepsake kept) {
-    if (run.report().secondsSince(kept.sentNanos) < RESEND_SECONDS)
+    if (run.report().secondsSince(kept.sentNanos) < REPEAT_SECONDS)
       sdk.send(kept.queue, recording.anyNode(), kept.sent);
     sdk.changeVisibility(recording.anyNode(), kept.held.getLast(), LEASE_SECONDS);
     delete(kept.held.getFirst());
   }
 
   private void delete(Held message) {
-    sdk.delete(recording.anyNode(), List.of(message));
+    long first = deletedNanos.computeIfAbsent(message, _ -> run.report().nowNanos());
+    if (run.report().secondsSince(first) < REPEAT_SECONDS)
+      sdk.delete(recording.anyNode(), List.of(message));
   }
 
   private void expectRefusal(NodeProcess through, String words) {
