@@ -582,3 +582,11 @@ So it is a choice, and no impossibility. It names only a failover, but holds whe
 At each stage `rolling-upgrade` repeats one delete of every earlier stage, and demands that it succeed. The promise is for five minutes, and the resends beside it already stopped at 270 s.
 At full size the scenario took 11 minutes (seed 553940), and a repeat was refused at 486 s. The checker, which holds each delete to the five minutes, found no violation.
 A delete is now repeated for 270 s from its first. Receipts of every stage must still change visibility in all later ones, and delete their messages at the end.
+
+## A sender that changed its SDK between attempts
+
+`impatient-clients` (seed 953197) found one send stored twice. Its first attempt was given up at 171.918 s, the clients turned patient at 171.93 s, and its retry began at 172.019 s.
+Turning patient also gave every sender the harness's own `User-Agent`, so a call that had begun as C++, with a doubtful ID, went on with a unique one. No SDK does that.
+
+The history does not hold the header, so both cases were tried on one node: a retry, and then its late first attempt as C++. With both as C++ the late one got 503. With the retry as `tideq-client` it was stored again.
+Senders now keep their SDK to the end. The checks are unchanged.

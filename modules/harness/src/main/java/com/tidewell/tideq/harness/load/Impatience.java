@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Clients that give up on attempts which are still on their way. Such an attempt races its retry,
  * or arrives seconds after it. Half of the senders have doubtful invocation IDs.
  */
-final class Impatience implements Exchange.Courier {
+public final class Impatience implements Exchange.Courier {
   private static final int GIVES_UP_ONE_IN = 4;
   private static final int MOST_HELD_MILLIS = 4000;
 
@@ -23,6 +23,7 @@ final class Impatience implements Exchange.Courier {
   private final Wire wire;
   private final Executor network;
   private final Report report;
+  private volatile boolean hasEnded;
 
   Impatience(Wire wire, Executor network, Report report) {
     this.wire = wire;
@@ -30,11 +31,16 @@ final class Impatience implements Exchange.Courier {
     this.report = report;
   }
 
+  /** No further attempt is given up. Senders keep their SDKs, as a retry must to be recognised. */
+  public void end() {
+    hasEnded = true;
+  }
+
   @Override
   public Outcome carry(
       int node, Credentials key, String action, Object request, @Nullable Invocation invocation) {
     Sdk sdk = sdkOf(action, invocation);
-    boolean givesUp = ThreadLocalRandom.current().nextInt(GIVES_UP_ONE_IN) == 0;
+    boolean givesUp = !hasEnded && ThreadLocalRandom.current().nextInt(GIVES_UP_ONE_IN) == 0;
     if (!givesUp && sdk != Sdk.DOUBTFUL_ID) {
       return wire.callSqs(node, key, action, request, invocation);
     }

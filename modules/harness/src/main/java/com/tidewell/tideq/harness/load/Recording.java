@@ -92,12 +92,10 @@ public final class Recording implements Closeable {
   }
 
   /** From now on, recorded calls meet {@link Impatience}. */
-  public void beImpatient() {
-    client.use(new Impatience(wire, traffic, report));
-  }
-
-  public void bePatient() {
-    client.use(wire::callSqs);
+  public Impatience beImpatient() {
+    var impatience = new Impatience(wire, traffic, report);
+    client.use(impatience);
+    return impatience;
   }
 
   public int anyNode() {

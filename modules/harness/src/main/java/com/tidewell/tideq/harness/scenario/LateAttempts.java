@@ -62,7 +62,7 @@ final class LateAttempts {
     List<TestQueue> purged = List.copyOf(queues);
     queues.add(recording.queues().create("plain"));
     queues.add(recording.queues().create("ordered.fifo"));
-    recording.beImpatient();
+    var impatience = recording.beImpatient();
     recording.startUnrulyTraffic(run.size(100, 500), queues);
     recording.traffic().start(2, purged, recording.client()::purge);
     for (int round = 0; round < run.size(1, 10); round++) {
@@ -74,7 +74,7 @@ final class LateAttempts {
         fault.mend();
       }
     }
-    recording.bePatient();
+    impatience.end();
   }
 
   private void play() throws IOException {
