@@ -1,20 +1,17 @@
-# Turns the rows that all.sh gathers into a Markdown table.
+# Turns the runs that all.sh gathers into a Markdown table. A cell has each run's figure, in order.
 
-def shown: if . == null then "-" else tostring end;
-def tenths: . * 10 | round / 10;
-def percentiles: if . == null then "-" else "\(.p50 | tenths) / \(.p99 | tenths)" end;
-def stall: if . == null then null else [.sendMillis.max, .sendToReceiveMillis.max] | max | round end;
-def faults: if . == null then "run failed" else "\(.sent - .received) / \(.duplicates) / \(.changed) / \(.errors)" end;
-def cells: "| \(map(shown) | join(" | ")) |";
+def each(figure): [.[] | figure | values | tostring] | join("; ");
+def stall: values | [.sendMillis.max, .sendToReceiveMillis.max] | max | round;
+def faults: if . == null then "run failed" else "\(.sent - .received)/\(.duplicates)/\(.changed)/\(.errors)" end;
+def cells: "| \(join(" | ")) |";
 
-["system", "messages/s", "server CPU us/message", "RSS MB", "one queue: messages/s", "half load: done / offered",
- "send p50 / p99 ms", "send to receive p50 / p99 ms", "stall after kill ms",
- "undelivered / duplicated / changed / errors, after any kill"] as $heading
+["system", "messages/s", "server CPU us/message", "of which compiling", "server cores", "driver cores",
+ "light load: send p99 ms", "send to receive p99 ms", "stall after kill ms", "undelivered/duplicated/changed/errors"] as $heading
 | ($heading | cells),
   ($heading | map("---") | cells),
-  (.[] | [.name, .saturate.usage.messagesPerSecond, .saturate.usage.serverMicrosPerMessage, .saturate.residentMegabytes,
-          (.oneQueue | if . == {} then "run failed" else .saturate.usage.messagesPerSecond end),
-          (.half | if . then "\(.usage.messagesPerSecond) / \(.offered)" else null end),
-          (.half.sendMillis | percentiles), (.half.sendToReceiveMillis | percentiles), (.kill | stall),
-          (.kill.counts // .["end"] | faults)]
-       | cells)
+  (group_by(.name)[]
+   | [.[0].name, each(.saturate.usage.messagesPerSecond), each(.saturate.usage.serverMicrosPerMessage),
+      each(.saturate.usage.compilerMicrosPerMessage), each(.saturate.usage.serverCores), each(.saturate.usage.driverCores),
+      each(.half.sendMillis.p99 | values | round), each(.half.sendToReceiveMillis.p99 | values | round),
+      each(.kill | stall), each(.["end"] | faults)]
+   | cells)

@@ -40,8 +40,4 @@ for i in 0 1 2; do
     -XX:InitiatingHeapOccupancyPercent=35 -Dorg.slf4j.simpleLogger.defaultLogLevel=warn \
     -cp "$work/lib/kafka/*" kafka.Kafka "$i.conf"
 done
-
-# Kafka keeps every message of a run. At 4 KB in three copies, stop when 80% of the free disk is used.
-free_kb=$(df --output=avail -k "$data" | tail -n 1)
-fitting=$((free_kb * 8 / 10 / 13))
-driver_options=(--max-messages "$((fitting < 20000000 ? fitting : 20000000))")
+driver_options=(--max-messages "$(messages_that_fit)")

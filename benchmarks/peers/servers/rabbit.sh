@@ -18,7 +18,7 @@ cluster_formation.classic_config.nodes.2 = r1@localhost
 cluster_formation.classic_config.nodes.3 = r2@localhost
 cluster_formation.discovery_retry_interval = 200
 cluster_formation.discovery_retry_limit = 100
-vm_memory_high_watermark.absolute = 24GB
+vm_memory_high_watermark.absolute = 6GB
 log.console = true
 log.file = false
 $more_settings

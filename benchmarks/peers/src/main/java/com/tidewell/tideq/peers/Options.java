@@ -12,6 +12,7 @@ final class Options {
     NATS,
     RABBIT,
     KAFKA,
+    PULSAR,
     ELASTICMQ
   }
 
@@ -79,7 +80,9 @@ final class Options {
       description = "NATS: plain streams, with each message's state in a key-value bucket.")
   boolean keyValue;
 
-  @Option(names = "--links", description = "NATS, RabbitMQ: connections to each node, each way.")
+  @Option(
+      names = "--links",
+      description = "NATS, RabbitMQ: connections to each node, each way. Pulsar: both ways.")
   int links = 4;
 
   @Option(names = "--prefetch", description = "RabbitMQ: unacknowledged deliveries a consumer.")
@@ -96,6 +99,8 @@ final class Options {
   @Option(names = "--consumers", description = "Kafka: members of the share group.")
   int consumers = 12;
 
-  @Option(names = "--linger", description = "Kafka: linger.ms.")
+  @Option(
+      names = "--linger",
+      description = "Kafka, Pulsar: milliseconds for which the client gathers a batch.")
   int lingerMillis = 5;
 }

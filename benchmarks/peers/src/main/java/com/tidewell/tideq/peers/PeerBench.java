@@ -78,6 +78,7 @@ public final class PeerBench implements Callable<Integer> {
               new Credentials("any", "any"));
       case NATS -> new NatsPeer(options, messages);
       case RABBIT -> new RabbitPeer(options, messages);
+      case PULSAR -> new PulsarPeer(options, messages);
       case KAFKA -> new KafkaPeer(options, messages);
     };
   }

@@ -29,13 +29,14 @@ import tools.jackson.databind.JsonNode;
  */
 final class SqsPeer implements Peer {
   private static final int RETRY_PAUSE_MILLIS = 25;
+  private static final int MAX_LOOPS = 10;
 
   private final Options options;
   private final Messages messages;
   private final List<URI> endpoints;
   private final Credentials credentials;
   private final Client client =
-      new Client(Math.max(1, Runtime.getRuntime().availableProcessors() / 3));
+      new Client(Math.min(MAX_LOOPS, Runtime.getRuntime().availableProcessors()));
   private final List<String> urls = new ArrayList<>();
   private final List<Senders> senders = new ArrayList<>();
   private int linksMade;
