@@ -11,6 +11,7 @@ import java.util.List;
 
 /** Keeps one node's orders of one kind in the network, until the test lets them arrive. */
 public final class HeldOrders {
+  public static final int ANY_ANSWER = 0;
   public static final int ACCEPT_LOSS = 4;
   public static final int DELETE_LOST = 7;
   public static final int SPARE_BODIES = 13;
@@ -27,6 +28,11 @@ public final class HeldOrders {
 
   public boolean isEmpty() {
     return held.isEmpty();
+  }
+
+  public void drop() {
+    held.clear();
+    release();
   }
 
   public void release() {

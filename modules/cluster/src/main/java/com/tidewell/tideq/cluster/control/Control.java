@@ -406,22 +406,6 @@ public final class Control {
         done);
   }
 
-  /** A crash before the survivor has committed the first entry of its era undoes the acceptance. */
-  private void afterCounting(Orders.AcceptLoss order, Job<Boolean> job, Runnable next) {
-    hosting.withReplica(
-        order.group(),
-        false,
-        (replica, counted) -> counted.accept(replica.lossesAccepted() >= order.losses()),
-        counted -> {
-          if (counted) {
-            job.succeed(true);
-            next.run();
-          } else {
-            home.schedule(1, () -> job.resume(() -> afterCounting(order, job, next)));
-          }
-        });
-  }
-
   /** A shard's survivor must know of every later era before it begins one. */
   private void acceptLoss(int sender, Orders.AcceptLoss order, Consumer<Boolean> done) {
     int group = order.group();
@@ -437,10 +421,7 @@ public final class Control {
                             && (group == Groups.CATALOG
                                 ? catalog.acceptLoss(order.losses())
                                 : replica.acceptLoss(order.losses()))),
-                accepted -> {
-                  if (accepted) afterCounting(order, Job.detached(home), () -> done.accept(true));
-                  else done.accept(false);
-                });
+                done);
     if (group == Groups.CATALOG) {
       afterHearingTheTime(sender, accept);
       return;

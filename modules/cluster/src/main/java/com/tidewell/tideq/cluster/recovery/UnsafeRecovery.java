@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class UnsafeRecovery {
   private static final long ANSWER_MILLIS = 5_000;
   private static final long SYNC_MILLIS = 1_000;
+  private static final long POLL_MILLIS = 20;
 
   private final Catalog catalog;
   private final Control control;
@@ -310,8 +311,11 @@ public final class UnsafeRecovery {
               Orders.ACCEPT_LOSS,
               new Orders.AcceptLoss(
                   group, number, survey.momentOf(node), term, seen.lastTerm(), seen.lastIndex()),
-              ANSWER_MILLIS,
-              answer -> done.accept(answer != null && answer.set() ? node : 0));
+              SYNC_MILLIS,
+              answer -> {
+                if (answer != null && !answer.set()) done.accept(0);
+                else awaitEra(job, group, node, number, seen.lastIndex(), () -> done.accept(node));
+              });
         },
         nodes -> {
           if (nodes.contains(0)) {
@@ -319,6 +323,24 @@ public final class UnsafeRecovery {
           } else {
             job.succeed(nodes.stream().distinct().sorted().toList());
           }
+        });
+  }
+
+  /**
+   * Goes on once the survivor has committed the first entry of its era, since a crash before that
+   * undoes the acceptance. It is asked until then, as it may hang up all its links at that write.
+   */
+  private void awaitEra(Job<?> job, int group, int node, long number, long oldEnd, Runnable next) {
+    Runnable again = () -> awaitEra(job, group, node, number, oldEnd, next);
+    control.survey(
+        job,
+        List.of(node),
+        survey -> {
+          var seen = survey.view(group, node);
+          if (seen != null
+              && Terms.sameEra(seen.status().lastTerm(), Terms.firstOfEra(number, node))
+              && seen.status().appliedIndex() > oldEnd) next.run();
+          else control.home().execute(() -> control.home().schedule(POLL_MILLIS, () -> job.resume(again)));
         });
   }
 }

@@ -64,6 +64,29 @@ class GoneNodesTest {
     assertThat(cluster.drain(2, queue)).containsExactly("before");
   }
 
+  /** A survivor that had been cut off begins a new run at its first write, and so hangs up. */
+  @ParameterizedTest
+  @ValueSource(ints = {Groups.CATALOG_SHARD, SHARD})
+  void anAcceptanceIsAnsweredThoughItsSurvivorsAnswerIsLost(int shard) {
+    var cluster = new TestCluster(1, 5, 2);
+    var lost = shard == SHARD ? List.of(4, 5) : List.of(2, 3);
+    int asked = shard == SHARD ? 2 : 4;
+    cluster.queueOnEachShard(1);
+    lost.forEach(cluster::wipe);
+    lost.forEach(cluster::start);
+    cluster.simulation.runFor(15_000);
+    cluster.orders.hold(asked, HeldOrders.ACCEPT_LOSS);
+    var accepted = cluster.begin(asked, node -> node.admin().acceptLoss(shard, Set.of()));
+    cluster.eventually(1_000, () -> !cluster.orders.isEmpty());
+
+    cluster.orders.release();
+    cluster.orders.hold(1, HeldOrders.ANY_ANSWER);
+    cluster.simulation.runFor(500);
+    cluster.orders.drop();
+
+    assertThat(cluster.finish(accepted)).containsExactly(1);
+  }
+
   /** The first survivor has the higher ID, which must not decide between their eras. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
