@@ -43,7 +43,7 @@ A floor now waits for both stores. After a loss it waits until every shard is le
 
 Sends, receives and deletes of messages that never moved do nothing new. A dead letter's body gains a byte, its record two and a memo three. None of it was timed.
 
-A recovered shard keeps the cluster's gaps in its heap, with no bound but their number. If there are any, it reads the bodies of its live moved messages before it serves, and again under each new leader until the recall ends.
+A recovered shard keeps the cluster's gaps [in its state store](#gaps-out-of-the-heap). If there are any, it reads the bodies of its live moved messages before it serves, and again under each new leader until the recall ends.
 While any replica in the cluster is away, it does not end, and the targets of that shard's moves keep their rows.
 
 A copy that brings the last body across a gap can have another ID than the lost one, since nobody knows whether a skipped move was a redrive.
@@ -56,3 +56,17 @@ Of 200 random chains, 21 failed before and none after. `MoveLedger` no longer ex
 
 Five rules were taken out in turn: the search, the check of arrivals, the floor's wait for the stream, the clients' wait for the lists, and a gap's staying open. A test fails without each.
 The two waits survived at first. The floor's case had left the first queue's stream current, which freed the stale body. In the other's, every gap was known before the last shard asked.
+
+## Gaps out of the heap
+
+At first each recovered shard's leader kept all of the cluster's gaps in a map. There can be one for every lost move, so a large redrive that a survivor had missed could stop the nodes that were to repair it.
+
+| Option | Verdict |
+|---|---|
+| Keep only so many, or search in passes with a part of them each | Arrivals are checked at any time, so a copy whose gap is not in the heap would be doubled. |
+| A filter of fixed size, and a question to the other shards at each hit | A silent shard could then hold up a move, or keep a copy visible that is known to be stale. |
+| Notes in the state store under the whole identity | The store's heap has an entry for each 32,768 keys in use or retired. That is one for each first queue, for good. Not built. |
+| **Notes in a hash table of 16 million keys for each loss** | Chosen. They lie behind the store's cache of pages, and are retired when the recall ends. A message keeps its 15 earliest gaps and its last, so no note outgrows a write. |
+
+One rule had to change. A search was due when the map had grown. But a new leader finds gaps already noted, and must search all the same.
+`ChainsOfMovesTest.nextLeaderSearchesForGapsThatWereOnlyNoted` fails without that. [Real processes](breaking-the-recovery.md#chains-of-moves) have the figures.

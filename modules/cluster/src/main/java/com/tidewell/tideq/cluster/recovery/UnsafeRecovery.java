@@ -340,7 +340,10 @@ public final class UnsafeRecovery {
           if (seen != null
               && Terms.sameEra(seen.status().lastTerm(), Terms.firstOfEra(number, node))
               && seen.status().appliedIndex() > oldEnd) next.run();
-          else control.home().execute(() -> control.home().schedule(POLL_MILLIS, () -> job.resume(again)));
+          else
+            control
+                .home()
+                .execute(() -> control.home().schedule(POLL_MILLIS, () -> job.resume(again)));
         });
   }
 }

@@ -9,6 +9,8 @@ import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.recovery.UndoneMovesTest.Behind;
+import com.tidewell.tideq.queue.store.Spaces;
+import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Inbox;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -190,6 +192,44 @@ class ChainsOfMovesTest extends LostShardScenario {
   }
 
   @Test
+  void messageWithTwentyGapsIsInItsLastQueueAlone() {
+    travelWhile("STATE BOTH BOTH NONE", "0" + "12123".repeat(20));
+
+    loseTheOthers();
+    recover("3210");
+
+    assertAllAreIn(names.getLast());
+  }
+
+  @Test
+  void gapsLieInTheStateStoreUntilAllIsRepaired() {
+    travelWhile("STATE BOTH BOTH NONE", "01212123");
+    loseTheOthers();
+    recover("0123");
+    assertThat(hasGaps(0)).isTrue();
+
+    cluster.simulation.runFor(UNTIL_FORGOTTEN_MILLIS);
+
+    assertThat(IntStream.range(0, names.size())).noneMatch(this::hasGaps);
+    assertAllAreIn(names.getLast());
+  }
+
+  @Test
+  void nextLeaderSearchesForGapsThatWereOnlyNoted() {
+    travelWhile("STATE BOTH BOTH NONE", "01212123");
+    loseTheOthers();
+    recover("123");
+    accept(0);
+    for (int millis = 0; millis < 60_000 && !hasGaps(0); millis++) cluster.simulation.runFor(1);
+
+    cluster.kill(1, 2, 3);
+    cluster.start(1, 2, 3);
+
+    names.forEach(this::awaitRecovery);
+    assertAllAreIn(names.getLast());
+  }
+
+  @Test
   void inboxesForgetOnceAllIsRepaired() {
     travelWhile("NONE BOTH BOTH NONE", "012123");
     loseTheOthers();
@@ -290,6 +330,11 @@ class ChainsOfMovesTest extends LostShardScenario {
 
   private void accept(int shard) {
     cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
+  }
+
+  private boolean hasGaps(int shard) {
+    var state = cluster.node(1).shards().get(shard).state();
+    return state.keyAfter(Spaces.SHARD, Spaces.GAPS) != StateStore.NO_KEY;
   }
 
   private void assertAllAreIn(String last) {

@@ -71,6 +71,8 @@ public final class Recall {
   /** In the state store's time, or 0 until this leader first needs it. */
   private long followedMillis;
 
+  private long searchesBegun;
+
   public Recall(Shard shard) {
     this.shard = shard;
     stores = shard.stores();
@@ -121,8 +123,13 @@ public final class Recall {
         };
   }
 
-  MoveGaps gaps() {
-    return running == null ? MoveGaps.NONE : running.gaps;
+  /** Where a copy that comes by that move must go on to, or null if it is not known as stale. */
+  MoveGaps.@Nullable Gap gapAfter(MoveId move) {
+    return running == null ? null : running.gaps.after(move.message(), move.count());
+  }
+
+  long searchesBegun() {
+    return searchesBegun;
   }
 
   /** Whether every shard passed the last {@link #checkLevel}. */
@@ -162,9 +169,22 @@ public final class Recall {
   public void restart() {
     running = null;
     followedMillis = 0;
-    if (!shard.leads() || shard.views().areSuspended() || hasEnded()) return;
-    running = new Run(!hasReached(ASKED_ALL));
-    stores.loop().execute(running::askOnceLoaded);
+    if (!shard.leads() || shard.views().areSuspended() || losses() == 0) return;
+    if (hasEnded()) {
+      stores.loop().execute(this::forgetGaps);
+    } else {
+      running = new Run(!hasReached(ASKED_ALL));
+      stores.loop().execute(running::askOnceLoaded);
+    }
+  }
+
+  private void forgetGaps() {
+    if (!shard.leads() || shard.views().areSuspended() || !hasEnded()) return;
+    MoveGaps.forgetSome(
+        stores,
+        areGone -> {
+          if (!areGone) stores.loop().schedule(POLL_MILLIS, this::forgetGaps);
+        });
   }
 
   private long losses() {
@@ -189,8 +209,9 @@ public final class Recall {
     private final Set<Integer> lostUnlisted = new TreeSet<>();
     private final Set<Integer> gapsUnlisted = new TreeSet<>();
     private final Set<Integer> owing = new TreeSet<>();
-    private final MoveGaps gaps = new MoveGaps();
-    private int gapsSearched;
+    private final MoveGaps gaps = new MoveGaps(stores, losses());
+    private boolean isSearchDue;
+    private boolean hasSearched;
     private boolean areAllLevel;
     private boolean isListingHeld = true;
     private boolean isListing = true;
@@ -253,15 +274,17 @@ public final class Recall {
     }
 
     private void search(Runnable next) {
-      if (gapsSearched == gaps.size()) {
+      if (!isSearchDue) {
         next.run();
         return;
       }
       Consumer<Boolean> searched =
           isWhole -> {
-            if (isWhole) gapsSearched = gaps.size();
+            hasSearched = true;
+            isSearchDue = !isWhole;
             next.run();
           };
+      searchesBegun++;
       new StaleSearch(shard, gaps, this::isOver, searched).start();
     }
 
@@ -316,7 +339,7 @@ public final class Recall {
             .addKeyValue("awaited", unlisted.isEmpty() ? owing : unlisted)
             .log("Messages that moved to or from those shards may be doubled or missing for now");
       holdsClients = false;
-      boolean isDone = owing.isEmpty() && gapsUnlisted.isEmpty() && gapsSearched == gaps.size();
+      boolean isDone = owing.isEmpty() && gapsUnlisted.isEmpty() && !isSearchDue;
       reach(isDone ? HEARD_ALL : ASKED_ALL);
       stores.loop().schedule(RETRY_MILLIS, isDone && hasHeardAll() ? this::watch : this::ask);
     }
@@ -325,6 +348,7 @@ public final class Recall {
       if (isOver()) return;
       if (hasEnded()) {
         running = null;
+        forgetGaps();
         return;
       }
       askAll(
@@ -390,30 +414,32 @@ public final class Recall {
 
     private void take(int other, Which which, Reply.TakenMoves page, Consumer<Boolean> heard) {
       Consumer<Boolean> heardRest = isWhole -> heard.accept(isWhole && page.isWhole());
-      if (which == Which.GAPS) {
-        for (var gap : page.moves())
-          gaps.add(new Part(other, gap.target()), MoveId.decode(new Decoder(gap.memo())));
-        list(other, pageAfter(page.moves().getLast(), which), heardRest);
-        return;
-      }
-      long lossesSurvived = which == Which.LOST ? 0 : page.losses();
-      Gather.<Reply.TakenMove, Boolean>all(
-          page.moves(),
-          (move, marked) -> markMoved(other, move, lossesSurvived, marked),
-          marked -> {
+      Consumer<Boolean> taken =
+          isSure -> {
             if (isOver()) heard.accept(false);
-            else if (!marked.contains(false))
-              list(other, pageAfter(page.moves().getLast(), which), heardRest);
-            else
-              stores
-                  .loop()
-                  .schedule(
-                      POLL_MILLIS,
-                      () -> {
-                        if (isOver()) heard.accept(false);
-                        else take(other, which, page, heard);
-                      });
-          });
+            else if (isSure) list(other, pageAfter(page.moves().getLast(), which), heardRest);
+            else stores.loop().schedule(POLL_MILLIS, () -> take(other, which, page, heard));
+          };
+      long lossesSurvived = which == Which.LOST ? 0 : page.losses();
+      if (isOver()) heard.accept(false);
+      else if (which == Which.GAPS) noteGaps(other, page.moves(), taken);
+      else
+        Gather.<Reply.TakenMove, Boolean>all(
+            page.moves(),
+            (move, marked) -> markMoved(other, move, lossesSurvived, marked),
+            marked -> taken.accept(!marked.contains(false)));
+    }
+
+    private void noteGaps(int other, List<Reply.TakenMove> listed, Consumer<Boolean> noted) {
+      // An earlier leader may have noted them, and not have searched.
+      isSearchDue |= !hasSearched;
+      var heard = listed.stream().map(each -> gapOf(other, each)).toList();
+      gaps.add(heard, () -> isSearchDue = true, noted);
+    }
+
+    private static MoveGaps.Gap gapOf(int other, Reply.TakenMove listed) {
+      var arrival = MoveId.decode(new Decoder(listed.memo()));
+      return new MoveGaps.Gap(arrival.message(), arrival.count(), new Part(other, listed.target()));
     }
 
     private void markMoved(int other, Reply.TakenMove move, long losses, Consumer<Boolean> marked) {

@@ -70,22 +70,21 @@ public final class StrandedLeases {
    * moves will bring their messages. False means "not known".
    */
   public void expect(long subject, List<Call.Moved> messages, Consumer<Boolean> done) {
-    var gaps = shard.recall().gaps();
-    int known = gaps.size();
+    long searches = shard.recall().searchesBegun();
     Gather.<Call.Moved, Boolean>all(
         serves() && stores.stream().losses() > 0 ? messages : List.of(),
-        (message, told) -> expect(subject, message, gaps, told),
+        (message, told) -> expect(subject, message, told),
         // A search that has begun meanwhile would miss these messages.
-        all -> done.accept(!all.contains(false) && shard.recall().gaps().size() == known));
+        all -> done.accept(!all.contains(false) && shard.recall().searchesBegun() == searches));
   }
 
-  private void expect(long subject, Call.Moved message, MoveGaps gaps, Consumer<Boolean> told) {
+  private void expect(long subject, Call.Moved message, Consumer<Boolean> told) {
     var move = Envelope.open(message.tag(), message.body()).move();
     if (move == null) {
       told.accept(true);
       return;
     }
-    var gap = gaps.after(move.message(), move.count());
+    var gap = shard.recall().gapAfter(move);
     if (gap == null) {
       tell(subject, move, told);
       return;

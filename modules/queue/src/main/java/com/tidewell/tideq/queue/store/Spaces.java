@@ -24,6 +24,12 @@ public final class Spaces {
   /** Beside a profile: the lowest {@link #strandedIndexKey}. */
   public static final long STRANDED_INDEX = 1L << 61;
 
+  /** In {@link #SHARD}: every higher key is a {@link #gapsKey}. */
+  public static final long GAPS = 1L << 62;
+
+  /** The heap has an entry for each 32,768 keys in use, so the keys of one loss lie close. */
+  private static final int GAP_KEYS = 1 << 24;
+
   private Spaces() {}
 
   /** Holds a {@link MessageRecord} under each sequence number that has one. */
@@ -68,6 +74,11 @@ public final class Spaces {
   public static long strandedIndexKey(MoveId move, long losses) {
     return STRANDED_INDEX
         + Math.floorMod(HashCommon.murmurHash3(losses) + move.trail(), STRANDED_INDEX);
+  }
+
+  /** Messages can share it. It includes the losses, since a key can be created only once. */
+  public static long gapsKey(long message, long losses) {
+    return GAPS + losses * GAP_KEYS + Math.floorMod(message, GAP_KEYS);
   }
 
   public static boolean isProfile(long space) {
