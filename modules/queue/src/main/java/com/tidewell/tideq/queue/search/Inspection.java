@@ -194,16 +194,10 @@ public final class Inspection {
       Message.State state,
       MessageRecord record,
       Consumer<List<Message>> done) {
-    readBodies(
+    readEnvelope(
         exchange,
-        List.of(entry),
-        bodies -> {
-          var body = bodies.getFirst();
-          if (body == null) {
-            exchange.retry();
-            return;
-          }
-          var envelope = Envelope.open(entry.tag(), body);
+        entry,
+        envelope -> {
           if (fits(exchange, allowance, Payloads.allowanceFor(envelope.payload())))
             done.accept(List.of(envelope.toMessage(entry.sequence(), state, record)));
         });
@@ -214,6 +208,18 @@ public final class Inspection {
     if (neededBytes <= allowance.bytes()) return true;
     exchange.answer(Reply.Messages.needing(neededBytes));
     return false;
+  }
+
+  /** Has the call tried again if the body is not to be had. */
+  static void readEnvelope(ShardExchange exchange, Stores.Entry entry, Consumer<Envelope> done) {
+    readBodies(
+        exchange,
+        List.of(entry),
+        bodies -> {
+          var body = bodies.getFirst();
+          if (body == null) exchange.retry();
+          else done.accept(Envelope.open(entry.tag(), body));
+        });
   }
 
   /** Ends the call if the shard has no room for them. Gives null for one that is not to be had. */

@@ -15,7 +15,6 @@ import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +60,8 @@ public final class Removal {
     else if (record.revision() != call.revision()) answer(Outcome.CHANGED);
     // A new leader's clock may be behind the one by which the lease was seen to lapse.
     else if (view.isInFlight(sequence)) exchange.retry();
-    else if (envelope == null && Tag.isMoved(entry.tag())) readEnvelope(entry);
+    else if (envelope == null && Tag.isMoved(entry.tag()))
+      Inspection.readEnvelope(exchange, entry, read -> judgeAgain(read.withoutPayload()));
     else
       remove(
           view,
@@ -70,19 +70,8 @@ public final class Removal {
           envelope == null ? Envelope.NO_PAST : envelope);
   }
 
-  private void readEnvelope(Stores.Entry entry) {
-    Inspection.readBodies(
-        exchange,
-        List.of(entry),
-        bodies -> {
-          var body = bodies.getFirst();
-          if (body == null) {
-            exchange.retry();
-            return;
-          }
-          var past = Envelope.open(entry.tag(), body).withoutPayload();
-          exchange.confirmBoth(view -> judge(view, past));
-        });
+  private void judgeAgain(Envelope past) {
+    exchange.confirmBoth(view -> judge(view, past));
   }
 
   private void remove(QueueView view, Stores.Entry entry, MessageRecord record, Envelope past) {

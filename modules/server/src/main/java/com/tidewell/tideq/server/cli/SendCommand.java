@@ -1,15 +1,14 @@
 package com.tidewell.tideq.server.cli;
 
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(name = "send", description = "Send a message, and print its ID.")
-final class SendCommand extends Subcommand implements Callable<Integer> {
+final class SendCommand extends SendingCommand {
   @Parameters(index = "0", paramLabel = "QUEUE")
   private String queue = "";
 
@@ -19,25 +18,11 @@ final class SendCommand extends Subcommand implements Callable<Integer> {
       description = "Hide it for this long first, up to 14 days.")
   private @Nullable Integer delaySeconds;
 
-  @Parameters(
-      index = "1",
-      arity = "0..1",
-      paramLabel = "BODY",
-      description = "Standard input if it is left out.")
-  private @Nullable String body;
-
-  @Mixin private MessageOptions message = new MessageOptions();
-
-  @Mixin private Output output = new Output();
-
   @Override
-  public Integer call() throws IOException {
-    try (var session = new TenantSession(tideq())) {
-      var request = session.on(queue);
-      message.addTo(request, "MessageBody", body, output);
-      request.put("DelaySeconds", delaySeconds);
-      output.print(session.call("SendMessage", request), sent -> sent.path("MessageId").asString());
-    }
-    return 0;
+  JsonNode send(TenantSession session) throws IOException {
+    var request = session.on(queue);
+    addMessage(request, "MessageBody");
+    request.put("DelaySeconds", delaySeconds);
+    return session.call("SendMessage", request);
   }
 }

@@ -8,12 +8,23 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
-/** What {@code send} and {@code publish} are told of a message. */
-final class MessageOptions {
+/** What {@code send} and {@code publish} share: the message, and the printing of its ID. */
+abstract class SendingCommand extends Subcommand implements Callable<Integer> {
   private static final int MAX_BODY_BYTES = 1 << 20;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "BODY",
+      description = "Standard input if it is left out.")
+  private @Nullable String body;
 
   @Option(
       names = "--group",
@@ -30,13 +41,21 @@ final class MessageOptions {
   @Option(names = "--attribute", paramLabel = "NAME=VALUE", description = "A message attribute.")
   private Map<String, String> attributes = new TreeMap<>();
 
-  void addTo(
-      Map<String, @Nullable Object> request,
-      String bodyMember,
-      @Nullable String body,
-      Output output)
+  @Mixin private Output output = new Output();
+
+  abstract JsonNode send(TenantSession session) throws IOException;
+
+  @Override
+  public final Integer call() throws IOException {
+    try (var session = new TenantSession(tideq())) {
+      output.print(send(session), sent -> sent.path("MessageId").asString());
+    }
+    return 0;
+  }
+
+  final void addMessage(Map<String, @Nullable Object> request, String bodyMember)
       throws IOException {
-    String text = body != null ? body : readInput(output);
+    String text = body != null ? body : readInput();
     UserException.require(
         !text.isEmpty(), "the body is empty. Give it after the name, or on standard input.");
     request.put(bodyMember, text);
@@ -48,7 +67,7 @@ final class MessageOptions {
     request.put("MessageAttributes", typed);
   }
 
-  private static String readInput(Output output) throws IOException {
+  private String readInput() throws IOException {
     if (Terminal.isInteractive()) output.note("Type the body, and end it with Ctrl-D.");
     byte[] bytes = System.in.readNBytes(MAX_BODY_BYTES + 1);
     UserException.require(
