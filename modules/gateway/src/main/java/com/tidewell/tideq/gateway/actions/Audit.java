@@ -141,7 +141,7 @@ final class Audit {
   static CompletableFuture<Result> withCount(
       Exchange exchange, Queue queue, Supplier<CompletableFuture<Result>> destroy) {
     var counted = new CompletableFuture<Optional<Reply.Counts>>();
-    WideCalls.count(exchange, queue)
+    WideCalls.count(exchange.shards(), queue)
         .whenComplete((counts, _) -> counted.complete(Optional.ofNullable(counts)));
     exchange
         .context()

@@ -103,7 +103,7 @@ abstract sealed class EntryAction<E extends RequestEntry> extends MessageAction
         failAlone(entry, e);
       }
     }
-    if (part < 0) await(exchange().confirmed(route.queue(), this));
+    if (part < 0) await(exchange().shards().confirmed(route.queue(), this));
     else if (scattered || !needsOneCall(route))
       await(carryAll(route.queue().parts()).thenRun(this::checkCarried));
     else call(part);

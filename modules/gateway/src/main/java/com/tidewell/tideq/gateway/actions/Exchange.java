@@ -1,16 +1,9 @@
 package com.tidewell.tideq.gateway.actions;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import com.tidewell.tideq.api.Admin;
-import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Directory;
-import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
-import com.tidewell.tideq.api.Queues;
-import com.tidewell.tideq.api.Receipt;
-import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.CallLimits;
@@ -21,7 +14,6 @@ import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.gateway.auth.Service;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.AnswerCharge;
-import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.retry.Invocation;
@@ -36,8 +28,6 @@ import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import com.tidewell.tideq.wide.WidePolls;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -48,9 +38,8 @@ import org.jspecify.annotations.Nullable;
  * One authenticated request after another, and its way to the cluster. It is reused with its HTTP
  * slot, and encodes as the body of the successful answer.
  */
-public final class Exchange implements Queues, Encodable, Prefetchable {
+public final class Exchange implements Encodable, Prefetchable {
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
-  private static final String QUEUE_URL = "QueueUrl";
   private static final Set<String> WITHOUT_SHARD =
       Set.of("ListQueues", "ListTopics", "ListSubscriptions", Identity.ACTION);
   private static final int NO_SHARD = -1;
@@ -63,6 +52,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   private final Outcome outcome;
   private final Encodable requestId;
   private final Attempts attempts = new Attempts();
+  private final ShardCalls shards = new ShardCalls(this);
 
   private long request;
   private long account;
@@ -112,7 +102,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     MessageActionType type;
     try {
       parsed = parse();
-      var target = target(parsed);
+      var target = RequestParts.target(http.headers(), protocol, parsed, context.workspace().text);
       type = MessageActionType.named(signature.service(), protocol, target);
       if (type == null) {
         runOnFutures(target.toString())
@@ -175,27 +165,6 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     return action.startsWith("Get") || action.startsWith("List") || action.startsWith("Search");
   }
 
-  /** Whether the call has been held up, and may have arrived when the name had another queue. */
-  boolean mayBeOlderThan(QueueRoute route) {
-    return isHeldUp() && mayBeOlderThan(route.queue());
-  }
-
-  boolean mayBeOlderThan(Queue queue) {
-    var directory = context.backend().directory();
-    return !onlyLooks()
-        && (isHeldUp()
-            ? directory.lastDeletion(queue.account(), queue.name()) != null
-            : directory.wasReplacedAtOnceSince(queue, attempts.sinceRevision()));
-  }
-
-  private boolean isHeldUp() {
-    return context
-        .backend()
-        .loop()
-        .clusterClock()
-        .isOlderThan(arrivedMillis(), CallLimits.PROMPT_MILLIS);
-  }
-
   /**
    * Says where a client or a load balancer would spare a hop by sending its next call on this
    * queue. Behind a public URL the nodes' own addresses are none of their business.
@@ -215,23 +184,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   }
 
   Params parse() {
-    var workspace = context.workspace();
-    var body = workspace.text.set(http.bodyArray(), 0, http.bodyLength());
-    if (protocol == Protocol.JSON) return workspace.parser.readJson(body);
-    var head = http.headers();
-    var query = view(head.queryStart(), head.queryEnd(), workspace.otherText);
-    return protocol == Protocol.QUERY
-        ? workspace.parser.readQuery(query, body)
-        : workspace.parser.readSnsQuery(query, body);
-  }
-
-  /** In JSON the service, a dot and the action; in the Query protocol the action alone. */
-  private Slice target(Params parsed) {
-    var text = context.workspace().text;
-    var head = http.headers();
-    return protocol == Protocol.JSON
-        ? view(head.start(Header.X_AMZ_TARGET), head.end(Header.X_AMZ_TARGET), text)
-        : parsed.text("Action", text);
+    return RequestParts.params(http, protocol, context.workspace());
   }
 
   private CompletableFuture<Result> runOnFutures(String target) {
@@ -298,27 +251,12 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     return context.backend().directory().pinning(pinnedBytes());
   }
 
-  /** The route, if this node's copy gives it at once. */
-  @Nullable Queue knownQueue(QueueName name) {
-    return context.backend().directory().known(name.account(), name.name());
+  Backend backend() {
+    return context.backend();
   }
 
-  /** The same for the queue that the request names, from its URL's bytes. */
-  @Nullable QueueRoute knownRoute(Params parsed) {
-    if (publishes) {
-      var topic = queueName(parsed);
-      var entry = Slice.utf8(topic.name());
-      return context
-          .backend()
-          .directory()
-          .route(topic.account(), entry.array(), entry.start(), entry.end());
-    }
-    var name = context.workspace().otherText;
-    long owner = QueueName.split(queueUrl(parsed), account, name);
-    // A topic has a route too, and no URL may lead to it.
-    return owner < 0 || name.hasAt(0, Topics.MARK)
-        ? null
-        : context.backend().directory().route(owner, name.array(), name.start(), name.end());
+  ShardCalls shards() {
+    return shards;
   }
 
   Admin admin() {
@@ -491,19 +429,12 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
         : QueueName.fromUrl(queueUrl(parsed), account);
   }
 
-  /** A request names its queue by a parameter, or else by its path. */
-  private Slice queueUrl(Params parsed) {
-    var text = context.workspace().text;
-    var head = http.headers();
-    boolean byPath = head.pathEnd() - head.pathStart() > 1 && !parsed.has(QUEUE_URL);
-    if (!byPath) return parsed.text(QUEUE_URL, text);
-    return head.hasNormalPath()
-        ? view(head.pathStart(), head.pathEnd(), text)
-        : Slice.utf8(head.normalPath());
+  Slice queueUrl(Params parsed) {
+    return RequestParts.queueUrl(http.headers(), parsed, context.workspace().text);
   }
 
-  private Slice view(int start, int end, Slice into) {
-    return into.set(http.headers().array(), start, end - start);
+  boolean publishes() {
+    return publishes;
   }
 
   /** For what only an owner may do. To others the queue does not exist. */
@@ -573,66 +504,5 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   void onEndOfWait(Runnable endWait, boolean waits) {
     http.onAbandon(endWait);
     if (waits) permit.onLosingStanding(endWait);
-  }
-
-  @Override
-  @SuppressWarnings("unchecked") // A fetch's reply is its messages.
-  public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
-    return call instanceof Call.Fetch fetch
-        ? (CompletableFuture<R>) Fetching.run(this, queue, part, fetch)
-        : ask(queue, part, call);
-  }
-
-  <R extends Reply> CompletableFuture<R> ask(Queue queue, Part part, Call<R> call) {
-    boolean waits = call instanceof Call.Receive poll && poll.waitMillis() > 0;
-    var refusal = admitCall(queue.account(), call instanceof Call.Send, waits);
-    if (refusal != null) return failedFuture(refusal);
-    noteCall(queue.parts().size(), part.shard());
-    var queues = context.backend().queues().signedBy(caller().keyId(), account);
-    var reply =
-        attempts.watch(queue, call, queues.call(queue, part, call, arrivedMillis(), pinnedBytes()));
-    if (!(call instanceof Call.Receive)) return reply;
-    onEndOfWait(() -> reply.cancel(false), waits);
-    if (!waits) return reply;
-    return withKeysError(reply)
-        .thenApply(answer -> {
-          if (!isInGoodStanding()) refuseClaimed(queue, part, (Reply.Messages) answer);
-          return answer;
-        });
-  }
-
-  /** Hands back messages that were claimed just as their key stopped working, and throws. */
-  void refuseClaimed(Queue queue, Part part, Reply.Messages claimed) {
-    var changes =
-        claimed.messages().stream()
-            .map(message -> new Call.Change(new Receipt(message.sequence(), message.claim()), 0))
-            .toList();
-    if (!changes.isEmpty()) {
-      // Their receive counts have risen, so the answer cannot be a refusal.
-      attempts.markInDoubt();
-      var _ = context.backend().queues().call(queue, part, new Call.ChangeVisibility(changes));
-    }
-    permit.checkStanding();
-  }
-
-  /** Waits for a turn at some part of a wide queue, for no longer than the client does. */
-  CompletableFuture<Optional<WidePolls.Turn>> awaitTurn(Queue queue, int waitMillis) {
-    if (http.isAbandoned()) return failedFuture(new CancellationException());
-    var turn = context.widePolls().await(queue, waitMillis);
-    onEndOfWait(() -> turn.cancel(false), true);
-    return withKeysError(turn);
-  }
-
-  /** Gives an answer that was made from the route alone, once a quorum has confirmed the route. */
-  <T> CompletableFuture<T> confirmed(Queue queue, T answer) {
-    return call(queue, queue.parts().getFirst(), new Call.Check()).thenApply(_ -> answer);
-  }
-
-  /** A wait that was ended because its key has stopped working fails with the key's own error. */
-  private <T> CompletableFuture<T> withKeysError(CompletableFuture<T> wait) {
-    return wait.exceptionallyCompose(failure -> {
-      if (wait.isCancelled()) permit.checkStanding();
-      return failedFuture(failure);
-    });
   }
 }

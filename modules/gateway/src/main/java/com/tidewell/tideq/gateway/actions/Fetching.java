@@ -41,6 +41,7 @@ final class Fetching {
     long waitEndMillis = waitMillis == 0 ? 0 : exchange.elapsedMillis() + waitMillis;
     var promised = new Allowance(exchange.answerCharge().promisedBytes(), false);
     return exchange
+        .shards()
         .ask(queue, part, call.within(promised))
         .thenCompose(reply ->
             reply.neededBytes() == 0
@@ -76,6 +77,7 @@ final class Fetching {
         .reserve(reserved)
         .thenCompose(_ ->
             exchange
+                .shards()
                 // Room is too scarce to wait with.
                 .ask(queue, part, waiting(Math.min(1, waitEndMillis)).within(allowance))
                 .whenComplete((reply, _) ->

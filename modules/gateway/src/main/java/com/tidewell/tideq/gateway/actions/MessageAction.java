@@ -83,7 +83,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     type = requested;
     try {
       Guards.checkRight(request, type.right());
-      var known = request.caller().isActive() ? request.knownRoute(params) : null;
+      var known = request.caller().isActive() ? KnownRoutes.route(request, params) : null;
       var name = known == null ? request.queueName(params) : null;
       read(params);
       if (!readsForEachRoute()) request.dropBody();
@@ -226,7 +226,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   private boolean tryRun(QueueRoute known) {
     route = known;
     var request = exchange();
-    if (!request.isInScope(known) || request.mayBeOlderThan(known)) return false;
+    if (!request.isInScope(known) || KnownRoutes.mayBeOlderThan(request, known)) return false;
     try {
       QueueAccess.check(request, known, type.permission);
       run(known);

@@ -64,8 +64,9 @@ final class MoveTasks {
         "SourceArn",
         queue ->
             exchange
+                .shards()
                 .call(queue, queue.parts().getFirst(), new Call.ListRedrives())
-                .thenCompose(first -> LegacyMoveTasks.list(exchange, queue, first, max))
+                .thenCompose(first -> LegacyMoveTasks.list(exchange.shards(), queue, first, max))
                 .thenApply(all -> {
                   var tasks = all.stream().map(task -> describe(exchange, queue, task)).toList();
                   return out -> out.structures("Results", "ListMessageMoveTasksResultEntry", tasks);
@@ -89,8 +90,9 @@ final class MoveTasks {
         queue -> {
           if (Routes.partOf(queue, subject) == null) throw notFound("TaskHandle");
           return exchange
+              .shards()
               .call(queue, queue.parts().getFirst(), new Call.CancelRedrive(id))
-              .thenCompose(first -> LegacyMoveTasks.cancel(exchange, queue, first, id))
+              .thenCompose(first -> LegacyMoveTasks.cancel(exchange.shards(), queue, first, id))
               .thenApply(task -> cancelled(task.orElseThrow(() -> notFound("TaskHandle"))));
         });
   }
@@ -111,6 +113,7 @@ final class MoveTasks {
         "SourceArn",
         queue ->
             exchange
+                .shards()
                 .confirmed(queue, queue)
                 .thenCompose(_ -> hasSource(exchange, queue))
                 .thenCompose(hasSource -> {
@@ -137,12 +140,13 @@ final class MoveTasks {
         throw SqsError.REJECTED.because(
             "A move task cannot start on a queue that was created again in the last 30 minutes. "
                 + ClusterVersion.REMEDY);
-      return LegacyMoveTasks.start(exchange, queue, call.apply(List.of(), true));
+      return LegacyMoveTasks.start(exchange.shards(), queue, call.apply(List.of(), true));
     }
     return recordUnderName(exchange, queue)
         .thenCompose(isNew ->
-            WideCalls.onEach(exchange, queue, others, new Call.Measure())
-                .thenCompose(extents -> exchange.call(queue, first, call.apply(extents, isNew))));
+            WideCalls.onEach(exchange.shards(), queue, others, new Call.Measure())
+                .thenCompose(
+                    extents -> exchange.shards().call(queue, first, call.apply(extents, isNew))));
   }
 
   /**
@@ -156,8 +160,8 @@ final class MoveTasks {
     return exchange
         .directory()
         .mayHavePurgedFormer(queue.account(), queue.name(), _ -> key, key)
-        .thenCompose(
-            met -> exchange.call(queue, queue.parts().getFirst(), record).thenApply(_ -> !met));
+        .thenCompose(met ->
+            exchange.shards().call(queue, queue.parts().getFirst(), record).thenApply(_ -> !met));
   }
 
   /** Only the catalog can say no. If it is silent, this node's copy can say yes. */

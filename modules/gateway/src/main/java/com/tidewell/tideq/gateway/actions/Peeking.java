@@ -68,6 +68,7 @@ final class Peeking {
           var call =
               new Call.ListMessages(after.sequence(), max, after.metDeadLetters() && !isFirst);
           return exchange
+              .shards()
               .call(queue, part, call)
               .thenApply(page -> describe(exchange, queue, part, after, page));
         });
@@ -80,6 +81,7 @@ final class Peeking {
         exchange,
         (queue, part, after, max) ->
             exchange
+                .shards()
                 .call(queue, part, new Call.Search(after.sequence(), after.newest(), max, criteria))
                 .thenApply(matches ->
                     out -> {
@@ -124,6 +126,7 @@ final class Peeking {
     var part = Routes.partOf(queue, place.subject());
     if (part == null) return completedFuture(List.of());
     return exchange
+        .shards()
         .call(queue, part, new Call.Get(place.serial()))
         .thenApply(reply ->
             reply.messages().stream()
@@ -135,7 +138,7 @@ final class Peeking {
   private static CompletableFuture<List<Result>> deadLetter(
       Exchange exchange, Queue queue, MessageIds.Place place) {
     return WideCalls.onEveryPart(
-            exchange, queue, new Call.FindDeadLetter(place.subject(), place.serial()))
+            exchange.shards(), queue, new Call.FindDeadLetter(place.subject(), place.serial()))
         .thenApply(replies -> {
           var found = new ArrayList<Result>();
           for (int i = 0; i < replies.size(); i++) {

@@ -76,7 +76,7 @@ final class QueueActions {
         exchange,
         name,
         Permission.GET_URL,
-        queue -> exchange.confirmed(queue, urlOf(exchange, name)));
+        queue -> exchange.shards().confirmed(queue, urlOf(exchange, name)));
   }
 
   static OnRoute<Result> purge(Exchange exchange) {
@@ -85,7 +85,7 @@ final class QueueActions {
 
   static CompletableFuture<Result> delete(Exchange exchange) {
     var name = exchange.ownQueueName();
-    var queue = exchange.knownQueue(name);
+    var queue = KnownRoutes.queue(exchange, name);
     if (queue != null) {
       QueueAccess.checkOwner(exchange, queue.settings());
       return Audit.withCount(exchange, queue, () -> delete(exchange, name));
@@ -110,7 +110,8 @@ final class QueueActions {
             ? exchange.context().keys().purgeByName(queue, exchange.invocation())
             : null;
     return mayHaveMetFormerQueue(exchange, queue, key, keyFor, byName)
-        .thenCompose(met -> WideCalls.purge(exchange, queue, new Call.Purge(key, byName, !met)))
+        .thenCompose(
+            met -> WideCalls.purge(exchange.shards(), queue, new Call.Purge(key, byName, !met)))
         .thenApply(_ -> Result.NONE)
         .exceptionallyCompose(failure ->
             Refusals.is(failure, Refusal.MAY_BE_RETRY)
@@ -155,7 +156,7 @@ final class QueueActions {
 
   /** With nothing to purge, it does not matter whether the call is new. */
   private static CompletableFuture<Result> refuseUnlessEmpty(Exchange exchange, Queue queue) {
-    return WideCalls.count(exchange, queue)
+    return WideCalls.count(exchange.shards(), queue)
         .thenApply(counts -> {
           if (counts.visible() + counts.inFlight() + counts.delayed() == 0) return Result.NONE;
           throw SqsError.PURGE_IN_PROGRESS.because(Refusals.MAY_BE_RETRY);

@@ -14,7 +14,7 @@ final class QueueHistory {
     if (!exchange.context().backend().version().isCurrent())
       throw SqsError.REJECTED.because("Queues have no history yet. " + ClusterVersion.REMEDY);
     return queue ->
-        WideCalls.history(exchange, queue)
+        WideCalls.history(exchange.shards(), queue)
             .thenApply(all -> {
               var samples =
                   all.stream()

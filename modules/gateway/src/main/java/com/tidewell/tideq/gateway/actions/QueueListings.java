@@ -47,6 +47,7 @@ final class QueueListings {
     var page = Page.read(exchange, exchange.queueName().account());
     return queue ->
         exchange
+            .shards()
             .confirmed(queue, queue)
             .thenCompose(_ -> sourcesOf(exchange, queue, page.afterName(), page.size() + 1))
             .thenApply(sources -> out -> page.write(out, "queueUrls", sources));

@@ -204,7 +204,7 @@ final class Receive extends MessageAction {
     var route = route();
     if (firstWaitMillis > 0 && !exchange().isInGoodStanding()) {
       var part = route.queue().parts().get(firstPart());
-      exchange().refuseClaimed(route.queue(), part, (Reply.Messages) Reply.decode(reply));
+      exchange().shards().refuseClaimed(route.queue(), part, (Reply.Messages) Reply.decode(reply));
     }
     var found = workspace.messages.open(reply);
     if (found.neededBytes() > 0 || (found.count() == 0 && route.width() > 1)) {

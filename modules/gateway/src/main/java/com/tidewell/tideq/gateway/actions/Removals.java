@@ -83,7 +83,7 @@ final class Removals {
       Exchange exchange, Queue queue, Revision revision, Call.Remove call) {
     var part = Routes.partOf(queue, revision.subject);
     if (part == null) throw invalid();
-    return exchange.call(queue, part, call).thenApply(Removals::answer);
+    return exchange.shards().call(queue, part, call).thenApply(Removals::answer);
   }
 
   private static Result answer(Reply.Removal reply) {

@@ -63,7 +63,7 @@ final class Routes {
   /** The confirmed route to a second queue of the caller's, with its own error if there is none. */
   static CompletableFuture<Queue> other(Exchange exchange, QueueName name, SqsException ifAbsent) {
     return Refusals.replacingNotFound(
-        ofCaller(exchange, name, queue -> exchange.confirmed(queue, queue)), ifAbsent);
+        ofCaller(exchange, name, queue -> exchange.shards().confirmed(queue, queue)), ifAbsent);
   }
 
   /** The queue's part with this subject, if it has one. This is what ties a handle to its queue. */
@@ -85,7 +85,7 @@ final class Routes {
       Exchange exchange, QueueName name, OnRoute<T> step, int tries) {
     exchange.checkPrefix(name);
     exchange.attempts().beganAt(exchange.context().backend().directory().revision());
-    var known = exchange.knownQueue(name);
+    var known = KnownRoutes.queue(exchange, name);
     var outcome =
         known != null
             ? runOnce(exchange, known, step)
@@ -122,12 +122,15 @@ final class Routes {
     // The node may have caught up for this route, and a shard trusts one that is as current as
     // itself.
     exchange.checkStanding();
-    if (exchange.attempts().mayHaveReachedAnother(queue) || exchange.mayBeOlderThan(queue))
-      return failedFuture(Refusals.madeAgain());
+    if (exchange.attempts().mayHaveReachedAnother(queue)
+        || KnownRoutes.mayBeOlderThan(exchange, queue)) return failedFuture(Refusals.madeAgain());
     try {
       return step.run(queue);
     } catch (SqsException refusal) {
-      return exchange.confirmed(queue, refusal).thenCompose(CompletableFuture::failedFuture);
+      return exchange
+          .shards()
+          .confirmed(queue, refusal)
+          .thenCompose(CompletableFuture::failedFuture);
     }
   }
 }

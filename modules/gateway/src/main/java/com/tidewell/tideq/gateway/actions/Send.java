@@ -263,8 +263,8 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
         keys.add(otherKeyGoesFirst() ? start : start + 1, carried.otherKey());
       while (owners.size() < keys.size()) owners.add(entry);
     }
-    return WideCalls.findSends(exchange(), queue, part, keys)
-        .thenCompose(places -> exchange().confirmed(queue, places))
+    return WideCalls.findSends(exchange().shards(), queue, part, keys)
+        .thenCompose(places -> exchange().shards().confirmed(queue, places))
         .thenAccept(places -> {
           var absent = new ArrayList<>(some);
           new TreeMap<>(places)
@@ -287,12 +287,12 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     var sent =
         carried.getFirst().otherKey() != null
             ? WideCalls.sendUnlessFound(
-                exchange(),
+                exchange().shards(),
                 queue,
                 messages,
                 carried.stream().map(each -> Invariant.present(each.otherKey(), "a key")).toList(),
                 otherKeyGoesFirst())
-            : WideCalls.send(exchange(), queue, part, messages);
+            : WideCalls.send(exchange().shards(), queue, part, messages);
     return sent.thenAccept(places -> {
       for (int i = 0; i < some.size(); i++) {
         some.get(i).subject = places.part(i, part).subject();

@@ -31,8 +31,8 @@ final class SettingsActions {
     return queue -> {
       var counts =
           QueueAttributes.needCounts(names)
-              ? WideCalls.count(exchange, queue)
-              : exchange.confirmed(queue, Reply.Counts.NONE);
+              ? WideCalls.count(exchange.shards(), queue)
+              : exchange.shards().confirmed(queue, Reply.Counts.NONE);
       return counts.thenApply(total -> {
         var attributes =
             QueueAttributes.select(
@@ -73,7 +73,9 @@ final class SettingsActions {
         exchange,
         exchange.queueName(),
         queue ->
-            exchange.confirmed(queue, out -> out.textMap(MapShape.TAGS, queue.settings().tags())));
+            exchange
+                .shards()
+                .confirmed(queue, out -> out.textMap(MapShape.TAGS, queue.settings().tags())));
   }
 
   static CompletableFuture<Result> addPermission(Exchange exchange) {

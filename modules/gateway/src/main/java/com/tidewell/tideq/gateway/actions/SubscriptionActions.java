@@ -69,7 +69,9 @@ final class SubscriptionActions {
                 exchange,
                 arn.topic().entry(),
                 route ->
-                    exchange.confirmed(route, find(exchange, arn, route.settings()).isPresent()))
+                    exchange
+                        .shards()
+                        .confirmed(route, find(exchange, arn, route.settings()).isPresent()))
             .thenCompose(exists -> exists ? remove(exchange, arn) : completedFuture(Result.NONE));
     return TopicActions.orElseIfGone(ended, Result.NONE);
   }
@@ -179,7 +181,7 @@ final class SubscriptionActions {
             name,
             queue -> {
               if (!isOwn && !Audience.isAdmitted(topic, queue)) throw refusal;
-              return exchange.confirmed(queue, queue);
+              return exchange.shards().confirmed(queue, queue);
             }),
         refusal);
   }

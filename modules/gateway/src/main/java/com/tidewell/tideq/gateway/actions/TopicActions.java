@@ -72,7 +72,8 @@ final class TopicActions {
   static CompletableFuture<Result> delete(Exchange exchange) {
     var topic = named(exchange, "TopicArn");
     var entry = topic.entry();
-    var allowed = Routes.permitted(exchange, entry, route -> exchange.confirmed(route, true));
+    var allowed =
+        Routes.permitted(exchange, entry, route -> exchange.shards().confirmed(route, true));
     return (topic.account() == exchange.account() ? orElseIfGone(allowed, false) : allowed)
         .thenCompose(_ ->
             orElseIfGone(
@@ -170,7 +171,9 @@ final class TopicActions {
                             out.text("Value", tag.getValue());
                           })
                       .toList();
-              return exchange.confirmed(route, out -> out.structures("Tags", Output.MEMBER, tags));
+              return exchange
+                  .shards()
+                  .confirmed(route, out -> out.structures("Tags", Output.MEMBER, tags));
             }));
   }
 

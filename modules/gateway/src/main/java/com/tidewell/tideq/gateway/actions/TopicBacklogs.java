@@ -23,6 +23,7 @@ record TopicBacklogs(Directory directory, Queue topic, Map<Part, Backlog> byQueu
   /** The shard's answer also confirms the route. */
   static CompletableFuture<TopicBacklogs> of(Exchange exchange, Queue topic) {
     return exchange
+        .shards()
         .call(topic, topic.parts().getFirst(), new Call.ListBacklogs())
         .thenApply(reply ->
             new TopicBacklogs(

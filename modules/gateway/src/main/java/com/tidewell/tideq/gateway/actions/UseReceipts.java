@@ -96,6 +96,7 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
                     .toList(),
                 exchange().invocation().attemptStamp());
     return exchange()
+        .shards()
         .call(route().queue(), part, call)
         .thenAccept(verdicts -> {
           var reply = new Decoder(verdicts.toBytes());

@@ -47,7 +47,7 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
             .boxed()
             .toList();
     var parts = offsets.stream().map(this::partAt).toList();
-    return WideCalls.onEach(exchange, queue, parts, new Call.FindClaim(attempt, stamp))
+    return WideCalls.onEach(exchange.shards(), queue, parts, new Call.FindClaim(attempt, stamp))
         .thenCompose(found -> {
           int first =
               IntStream.range(0, offsets.size())
@@ -93,6 +93,7 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
     if (!reply.messages().isEmpty()) return completedFuture(new Found(asked, reply));
     if (receive.waitLeftMillis() == 0) return askInTurn(0, 0L);
     return exchange
+        .shards()
         .awaitTurn(queue, receive.waitLeftMillis())
         .thenCompose(turn -> turn.isEmpty() ? askInTurn(0, 0L) : take(turn.get()));
   }
@@ -119,7 +120,7 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
   }
 
   private CompletableFuture<Reply.Messages> ask(Part part, int waitMillis) {
-    return exchange.call(queue, part, receive.toRecord(waitMillis));
+    return exchange.shards().call(queue, part, receive.toRecord(waitMillis));
   }
 
   private Part partAt(int offset) {

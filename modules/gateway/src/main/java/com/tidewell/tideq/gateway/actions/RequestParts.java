@@ -1,0 +1,45 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.gateway.http.Header;
+import com.tidewell.tideq.gateway.http.HttpCall;
+import com.tidewell.tideq.gateway.http.RequestHead;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Protocol;
+import com.tidewell.tideq.gateway.wire.Slice;
+
+/** Finds a request's parameters, action and queue in its bytes. Each is a view that is reused. */
+final class RequestParts {
+  private static final String QUEUE_URL = "QueueUrl";
+
+  private RequestParts() {}
+
+  static Params params(HttpCall http, Protocol protocol, Workspace workspace) {
+    var body = workspace.text.set(http.bodyArray(), 0, http.bodyLength());
+    if (protocol == Protocol.JSON) return workspace.parser.readJson(body);
+    var head = http.headers();
+    var query = view(head, head.queryStart(), head.queryEnd(), workspace.otherText);
+    return protocol == Protocol.QUERY
+        ? workspace.parser.readQuery(query, body)
+        : workspace.parser.readSnsQuery(query, body);
+  }
+
+  /** In JSON the service, a dot and the action; in the Query protocol the action alone. */
+  static Slice target(RequestHead head, Protocol protocol, Params parsed, Slice into) {
+    return protocol == Protocol.JSON
+        ? view(head, head.start(Header.X_AMZ_TARGET), head.end(Header.X_AMZ_TARGET), into)
+        : parsed.text("Action", into);
+  }
+
+  /** A request names its queue by a parameter, or else by its path. */
+  static Slice queueUrl(RequestHead head, Params parsed, Slice into) {
+    boolean byPath = head.pathEnd() - head.pathStart() > 1 && !parsed.has(QUEUE_URL);
+    if (!byPath) return parsed.text(QUEUE_URL, into);
+    return head.hasNormalPath()
+        ? view(head, head.pathStart(), head.pathEnd(), into)
+        : Slice.utf8(head.normalPath());
+  }
+
+  private static Slice view(RequestHead head, int start, int end, Slice into) {
+    return into.set(head.array(), start, end - start);
+  }
+}
