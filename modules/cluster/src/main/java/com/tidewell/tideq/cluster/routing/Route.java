@@ -3,7 +3,6 @@ package com.tidewell.tideq.cluster.routing;
 import static com.tidewell.tideq.cluster.routing.LeaderSearch.QUIET_MILLIS;
 import static com.tidewell.tideq.cluster.rpc.Lobby.STALL_MILLIS;
 
-import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.ReplyKind;
@@ -62,16 +61,15 @@ final class Route {
   private final ShardTransport transport;
   private final ClusterClock clock;
   private final LeaderSearch search;
-  private final Budget budget;
   private final FlowControl flow;
-  private final Holdings holdings;
   private final AdmissionQueue<PendingCall> admission;
   private final ArrayDeque<Route> awaitingLinks;
   private final CallIds ids;
   private final Outcomes outcomes;
   private final Ask ask;
   private final int self;
-  private final Pinned pinned;
+  private final Responsiveness responsiveness;
+  private final RouteMemory memory;
   private final LeaderCache lead = new LeaderCache();
   private final CallSlots calls;
   private final Window sends;
@@ -79,23 +77,6 @@ final class Route {
 
   /** Of the calls that it holds. */
   private int size;
-
-  private long bytes;
-
-  /** How many calls should be answered promptly, and since when there have been any. */
-  private int prompt;
-
-  private long promptSinceMillis;
-  private long servedMillis = LeaderCache.NEVER;
-
-  /** When the shard last came back within reach, or ended a silence. */
-  private long resumedMillis = LeaderCache.NEVER;
-
-  private long stalledMillis = LeaderCache.NEVER;
-  private long stallBeganMillis = LeaderCache.NEVER;
-
-  /** That of the last call to a queue that ended during a stall, or 0. */
-  private long stalledSubject;
 
   private boolean awaitsLink;
   private boolean isBackingOff;
@@ -110,9 +91,7 @@ final class Route {
     this.shard = shard;
     transport = shared.transport;
     search = new LeaderSearch(shard, transport, shared.topology, lead);
-    budget = shared.budget;
     flow = transport.flow();
-    holdings = shared.holdings;
     admission = shared.admission;
     awaitingLinks = shared.awaitingLinks;
     ids = shared.ids;
@@ -122,8 +101,13 @@ final class Route {
     ask = shared.ask;
     clock = transport.loop().clusterClock();
     self = transport.peers().self();
-    pinned = new Pinned(budget);
+    responsiveness = new Responsiveness(shard);
+    memory = new RouteMemory(shared.budget, shared.holdings, responsiveness);
     calls = shared.calls;
+  }
+
+  Responsiveness responsiveness() {
+    return responsiveness;
   }
 
   /** 0 while unknown. */
@@ -133,41 +117,14 @@ final class Route {
 
   /** Whether all its calls are long polls, at a leader that it can reach. */
   boolean isParked(long now) {
-    return prompt == 0 && lead.isUsable(now);
-  }
-
-  /** For how long calls that should be answered promptly have had no answer at all. */
-  long unansweredMillis(long now) {
-    return prompt == 0 ? 0 : now - Math.max(servedMillis, promptSinceMillis);
+    return !responsiveness.awaitsAnAnswer() && lead.isUsable(now);
   }
 
   /**
    * Whether no leader is known, or it has stalled and answered nothing since. Idle is not silent.
    */
   boolean isSilent() {
-    return lead.node == 0 || hasStalled();
-  }
-
-  boolean hasStalled() {
-    return stalledMillis > servedMillis;
-  }
-
-  /** One that can be asked whether the stall is over. Null if it is known to be. */
-  @Nullable Part stalledPart() {
-    return hasStalled() && stalledSubject != 0 ? new Part(shard, stalledSubject) : null;
-  }
-
-  /** For how long its latest stall was seen to last. */
-  long stallMillis() {
-    return stalledMillis - stallBeganMillis;
-  }
-
-  boolean awaitsAnAnswer() {
-    return prompt > 0;
-  }
-
-  boolean hasServedSince(long millis) {
-    return servedMillis >= millis;
+    return lead.node == 0 || responsiveness.hasStalled();
   }
 
   /** An empty slot, which must be given to {@link #hold} once it is filled. */
@@ -191,12 +148,13 @@ final class Route {
 
   /** Whether a leader that answers has less credit for this router than it has calls. */
   boolean isShortOfCredit(long now) {
-    return sends.waitingCalls() + others.waitingCalls() > 0 && now - servedMillis < QUIET_MILLIS;
+    return sends.waitingCalls() + others.waitingCalls() > 0
+        && responsiveness.millisSinceServed(now) < QUIET_MILLIS;
   }
 
   /** Returns false if the call is going to be refused. */
   boolean hold(PendingCall call, Encoder keyAndCall, int callAt) {
-    var refusal = reserve(call);
+    var refusal = memory.reserve(call, size == 0);
     if (refusal != null) {
       calls.abandon(call);
       if (refusal == Refusal.OVERLOADED) flow.refused.incrementAndGet();
@@ -284,52 +242,31 @@ final class Route {
       sends.audit(0, 0);
       others.audit(0, 0);
       lead.stopProbing();
-      pinned.setRationed(false);
+      memory.setRationed(false);
       return false;
     }
     watchForStall(now);
-    boolean quiet =
-        prompt > 0 && now - Math.max(lead.heardMillis, promptSinceMillis) > QUIET_MILLIS;
-    search.tick(quiet, size > prompt, now);
+    boolean quiet = responsiveness.waitedMillisSince(lead.heardMillis, now) > QUIET_MILLIS;
+    search.tick(quiet, size > responsiveness.promptCalls(), now);
     return true;
   }
 
   /** When a stall begins, the newest calls make way until the rest fit. */
   private void watchForStall(long now) {
-    boolean unanswered = unansweredMillis(now) > STALL_MILLIS;
-    boolean wasRationed = pinned.isRationed();
-    pinned.setRationed(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
-    if (pinned.isRationed()) {
-      if (!hasStalled()) stallBeganMillis = now;
-      stalledMillis = now;
-    }
-    if (wasRationed || pinned.hasRoomFor(0)) return;
+    boolean unanswered = responsiveness.unansweredMillis(now) > STALL_MILLIS;
+    boolean wasRationed = memory.isRationed();
+    memory.setRationed(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
+    if (memory.isRationed()) responsiveness.stalled(now);
+    if (wasRationed || memory.mayPin(0)) return;
     for (var call : calls.select(shard, _ -> true).reversed()) {
-      if (pinned.hasRoomFor(0) || size <= 1) return;
+      if (memory.mayPin(0) || size <= 1) return;
       if (call.pinnedBytes > 0) giveUp(call, Refusal.NO_ROOM_TO_WAIT);
     }
   }
 
-  /** Charges the call to the budgets, or says why not. */
-  private @Nullable Refusal reserve(PendingCall call) {
-    // One call may always wait, or nothing would show that a stall is over.
-    if (size > 0 && call.pinnedBytes > 0 && !pinned.hasRoomFor(call.pinnedBytes))
-      return Refusal.NO_ROOM_TO_WAIT;
-    if (isOverShare(call) || !budget.take(call.bytes, bytes)) return Refusal.OVERLOADED;
-    bytes += call.bytes;
-    pinned.add(call.pinnedBytes);
-    holdings.add(call);
-    return null;
-  }
-
-  /** Calls that wait out an outage have a budget of their own. */
-  private boolean isOverShare(PendingCall call) {
-    return holdings.isOverShare(call) && hasServedSince(call.startMillis - STALL_MILLIS);
-  }
-
   private void enter(PendingCall call, long now) {
     call.isPrompt = !call.parks();
-    if (call.isPrompt && prompt++ == 0) promptSinceMillis = now;
+    responsiveness.callEntered(call, now);
     sendOrLineUp(call, now);
     if (!lead.isUsable(now)) search.begin(now);
   }
@@ -353,11 +290,10 @@ final class Route {
       if (latest && call.sentTo != 0) handedBack(call, now);
       return;
     }
-    if (now - servedMillis > STALL_MILLIS) resumedMillis = now;
-    servedMillis = now;
+    responsiveness.served(now);
     // The gateway reports its clients' calls, but never sees these.
     if (call.kind.isMove()) transport.loop().answered(now - call.startMillis);
-    pinned.setRationed(false);
+    memory.setRationed(false);
     release(call);
     if (kind == ReplyKind.REFUSED) {
       calls.abandon(call);
@@ -391,8 +327,7 @@ final class Route {
 
   /** Attempts that went to another leader are lost, and their credit with them. */
   private void lineUpAgain(long now) {
-    // A hand-over leaves no backlog.
-    if (now - servedMillis > QUIET_MILLIS) resumedMillis = now;
+    responsiveness.leaderFound(now);
     for (var call : calls.select(shard, held -> !admission.holds(held.place))) {
       if (call.sentTo != 0 && call.epoch == lead.epoch) continue;
       if (call.sentTo != 0) endAttempt(call);
@@ -403,10 +338,9 @@ final class Route {
 
   private void attendToCalls(long now) {
     dueMillis = Long.MAX_VALUE;
-    var tally = new Tally();
-    var due = calls.select(shard, held -> isDue(tally.count(held), now));
-    sends.audit(tally.sendBytes, tally.sendsInLine);
-    others.audit(tally.otherBytes, tally.othersInLine);
+    var audit = new CreditAudit(sends, others);
+    var due = calls.select(shard, held -> isDue(audit.count(held), now));
+    audit.check();
     var late = new ArrayList<PendingCall>();
     for (var call : due) {
       if (now >= call.giveUpMillis) {
@@ -422,7 +356,7 @@ final class Route {
         postpone(call, now);
       }
     }
-    boolean isServing = now - servedMillis < STALL_MILLIS;
+    boolean isServing = responsiveness.millisSinceServed(now) < STALL_MILLIS;
     for (var call : late)
       giveUp(call, isServing && call.attempts == 0 ? Refusal.OVERLOADED : Refusal.UNAVAILABLE);
   }
@@ -450,10 +384,10 @@ final class Route {
   private boolean isOverloaded(PendingCall call, long now) {
     return call.account != 0
         && call.attempts == 0
-        && now - resumedMillis > CATCH_UP_MILLIS
+        && responsiveness.millisSinceResumed(now) > CATCH_UP_MILLIS
         && flow.isCrowded()
         && (admission.holds(call.place)
-            || (lead.isUsable(now) && now - servedMillis < QUIET_MILLIS));
+            || (lead.isUsable(now) && responsiveness.millisSinceServed(now) < QUIET_MILLIS));
   }
 
   private void shed(PendingCall call) {
@@ -499,7 +433,8 @@ final class Route {
     if (call.attempts > 0) return false;
     long leastMillis = (call.giveUpMillis - call.startMillis) / LEAST_LEFT_DIVISOR;
     return call.isAbandoned()
-        || (call.giveUpMillis - now < leastMillis && now - resumedMillis > leastMillis);
+        || (call.giveUpMillis - now < leastMillis
+            && responsiveness.millisSinceResumed(now) > leastMillis);
   }
 
   private boolean mayGo(Window window, PendingCall call, long now) {
@@ -558,33 +493,13 @@ final class Route {
   }
 
   private void release(PendingCall call) {
-    if (hasStalled() && call.subject != 0) stalledSubject = call.subject;
+    responsiveness.callEnded(call);
     call.isHeld = false;
     size--;
     call.dropBytes(transport.arrays());
     if (call.sentTo != 0) endAttempt(call);
     else if (admission.holds(call.place)) admission.leave(call.place);
     else if (call.place.isInLine()) windowOf(call).leave(call);
-    if (call.isPrompt) prompt--;
-    holdings.remove(call);
-    bytes -= call.bytes;
-    pinned.add(-call.pinnedBytes);
-    budget.giveBack(call.bytes);
-  }
-
-  /** What the calls themselves say of the credit that they use. */
-  private final class Tally {
-    long sendBytes;
-    long otherBytes;
-    int sendsInLine;
-    int othersInLine;
-
-    PendingCall count(PendingCall call) {
-      if (call.sentTo != 0 && call.hasPayload()) sendBytes += call.creditBytes;
-      else if (call.sentTo != 0) otherBytes += call.creditBytes;
-      if (sends.holds(call)) sendsInLine++;
-      if (others.holds(call)) othersInLine++;
-      return call;
-    }
+    memory.release(call);
   }
 }

@@ -174,7 +174,7 @@ public final class Router implements Calls {
 
   /** Whether the shard has answered one of this loop's calls within that time. */
   public boolean hasServed(int shard, long withinMillis) {
-    return route(shard).hasServedSince(clock.nowMillis() - withinMillis);
+    return route(shard).responsiveness().hasServedSince(clock.nowMillis() - withinMillis);
   }
 
   /** The caller may now keep away from it, so a call of our own waits there for its return. */
@@ -182,7 +182,7 @@ public final class Router implements Calls {
   public boolean isSilent(Part part) {
     var route = route(part.shard());
     boolean isSilent = route.isSilent();
-    if (isSilent && !route.awaitsAnAnswer()) awaitReturn(part);
+    if (isSilent && !route.responsiveness().awaitsAnAnswer()) awaitReturn(part);
     return isSilent;
   }
 
@@ -192,12 +192,13 @@ public final class Router implements Calls {
 
   @Override
   public boolean isDown(Part part) {
-    return hasStalled(part) && route(part.shard()).stallMillis() >= FAILOVER_MILLIS;
+    return hasStalled(part)
+        && route(part.shard()).responsiveness().stallMillis() >= FAILOVER_MILLIS;
   }
 
   /** As {@link #isSilent}, but not of a shard that has merely never been asked. */
   public boolean hasStalled(Part part) {
-    return isSilent(part) && route(part.shard()).hasStalled();
+    return isSilent(part) && route(part.shard()).responsiveness().hasStalled();
   }
 
   @Override
@@ -309,10 +310,11 @@ public final class Router implements Calls {
       route.ticking = route.tick(now);
       if (route.ticking) ticking.add(route);
       // Only an answer ends a stall, so one is awaited even if no client calls.
-      var stalled = route.awaitsAnAnswer() ? null : route.stalledPart();
+      var stalled =
+          route.responsiveness().awaitsAnAnswer() ? null : route.responsiveness().stalledPart();
       if (stalled != null) awaitReturn(stalled);
       isShort |= route.isShortOfCredit(now);
-      if (route.unansweredMillis(now) > WARN_MILLIS) warn(route, now);
+      if (route.responsiveness().unansweredMillis(now) > WARN_MILLIS) warn(route, now);
     }
     shared.calls().trim();
     shortTicks = isShort ? shortTicks + 1 : 0;
@@ -323,7 +325,7 @@ public final class Router implements Calls {
     if (now - warnedMillis < 10 * WARN_MILLIS) return;
     warnedMillis = now;
     LOG.atWarn()
-        .addKeyValue("millis", route.unansweredMillis(now))
+        .addKeyValue("millis", route.responsiveness().unansweredMillis(now))
         .addKeyValue("calls", route.describe())
         .log("A shard answers none of this loop's calls");
   }
