@@ -1,6 +1,8 @@
 package com.tidewell.tideq.acceptance;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -42,6 +44,18 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching(others)
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway", "cluster"})
+  void packagesDependOneWay(String module) {
+    slices()
+        .matching(TIDEQ + module + ".(*)..")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            resideInAPackage("..cluster.recovery"), resideInAPackage("..cluster.control"))
         .check(CLASSES);
   }
 

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds the node's active version to each greeting.
  *
+ * <pre>
+ * previous ── finalized, or greeted by a current node ──▶ being recorded ── synced ──▶ current
+ * </pre>
+ *
  * <p>Invariant: a message passes only between two nodes that have the same version on disk. A node
  * that is greeted with a later one records it before it goes on, and a node whose version has risen
  * greets all its peers again. So raising one node raises all that can reach it, with no majority of

@@ -22,6 +22,18 @@ import org.jspecify.annotations.Nullable;
  * The messages of one reply, and then that reply. It reserves them, reads their bodies, claims them
  * and answers, in that order, so that no message is hidden whose body could not be had, or for
  * which the caller has no room.
+ *
+ * <pre>
+ * visible ── a claim ──▶ leased ── its receipt deletes it ──▶ finished
+ *    ▲                   │ │  ▲
+ *    └── its time is up ─┘ └──┘ its receipt changes the time
+ * </pre>
+ *
+ * <p>Invariant: <b>a message has at most one valid receipt, and a finished one is never leased
+ * again.</b> A receipt names the revision of its claim, and every step is a swap at the revision
+ * that was read. So of two receives that choose one message only one claims it, and a slow worker's
+ * delete cannot take it from the next. {@link ReceiptUse} judges receipts, and the view asserts
+ * that a finished record stays so.
  */
 public final class Delivery implements Encodable {
   /** No message is added past this size, so a reply stays far below a peer message's limit. */

@@ -1,6 +1,7 @@
 /**
  * Receives, deletes and changes of visibility. {@code Receive} picks messages or waits for them,
- * {@code Delivery} claims them, and {@code Receipts} ends or changes their leases.
+ * {@code Delivery} claims them, and {@code Receipts} ends or changes their leases. {@code Delivery}
+ * has the states and the invariant.
  */
 @NullMarked
 package com.tidewell.tideq.queue.lease;

@@ -16,6 +16,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Campaigning and voting. A campaign starts with a pre-vote, so a replica that cannot win never
  * raises the term, and one that is merely cut off never deposes a working leader.
+ *
+ * <pre>
+ * IDLE ── no live leader ──▶ PRE_VOTE ── won ──▶ VOTE, in a new term ── won ──▶ leading
+ *  │ ▲                          │                 │   ▲
+ *  │ └─ a leader, or a new term ┴─────────────────┘   │
+ *  └────────── the leader asks it to take over ───────┘
+ * </pre>
+ *
+ * <p>Invariant: <b>a term has at most one leader, which holds every committed entry.</b> A replica
+ * votes once in a term, never for a log that is behind its own, and only answers once the vote is
+ * synced. A disk that was rolled back could vote twice, and so a suspect's vote counts only if
+ * every voter has answered. {@code HardStateLog.vote} asserts the single vote, and {@link Core} the
+ * single leader.
  */
 public final class Election {
   private enum Phase {

@@ -40,6 +40,11 @@ public final class HardStateLog {
 
   public void vote(long term, int candidate) {
     Invariant.check(term >= term(), "the term would fall from %d to %d", term(), term);
+    Invariant.check(
+        term > term() || state.vote() == 0 || state.vote() == candidate,
+        "a second vote in term %d, for node %d",
+        term,
+        candidate);
     save(term, candidate, state.cleared());
   }
 

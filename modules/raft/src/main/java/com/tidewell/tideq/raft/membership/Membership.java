@@ -71,6 +71,19 @@ public record Membership(SortedMap<Integer, Seat> seats) implements Encodable {
         .allMatch(voters -> 2 * voters.stream().filter(counts).count() > voters.size());
   }
 
+  /**
+   * True if some electorates of the two differ by one voter at most, so that their majorities meet.
+   */
+  boolean overlaps(Membership other) {
+    for (var ours : electorates()) {
+      for (var theirs : other.electorates()) {
+        long shared = ours.stream().filter(theirs::contains).count();
+        if (ours.size() - shared + theirs.size() - shared <= 1) return true;
+      }
+    }
+    return false;
+  }
+
   private List<Integer> votersWithout(Seat seat) {
     return voters().stream().filter(node -> seats.get(node) != seat).toList();
   }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.raft.membership;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.MembershipGoal;
 import com.tidewell.tideq.raft.log.RaftLog;
 import com.tidewell.tideq.raft.membership.Membership.Seat;
@@ -12,6 +13,17 @@ import java.util.function.Consumer;
 /**
  * Takes a leader through the steps that {@link MembershipReconciler} gives, one at a time, so that
  * old and new majorities always overlap.
+ *
+ * <pre>
+ * settled ── a step is appended ──▶ in force ── it commits ──▶ settled
+ *
+ * a node's seat:  LEARNER ──▶ (INCOMING) ──▶ VOTER ──▶ (OUTGOING) ──▶ none
+ * </pre>
+ *
+ * <p>Invariant: <b>a step begins only once the last has committed, and every majority after it
+ * shares a voter with every majority before.</b> If voters 1, 2, 3 became 1, 2, 4 in one step, then
+ * 1 and 3 could elect one leader while 2 and 4 elected another. So a swap goes through the joint
+ * seats, in brackets above.
  */
 public final class Reconfiguration {
   private final Core<?> core;
@@ -71,6 +83,7 @@ public final class Reconfiguration {
   private boolean step(MembershipGoal goal) {
     var next = toward(goal).next();
     if (next.equals(log.membership())) return false;
+    Invariant.check(next.overlaps(log.membership()), "%s cannot follow %s", next, log.membership());
     // A leader that stays a voter keeps every rule simple, so its successor removes it.
     if (next.isVoter(core.group.self)) leadership.appendMembership(next);
     else leadership.transfer.beginWithBest(0);

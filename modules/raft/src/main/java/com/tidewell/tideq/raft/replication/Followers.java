@@ -154,7 +154,7 @@ public final class Followers {
   }
 
   /** Whether new entries must wait, so that a follower can catch up. */
-  boolean needRightOfWay(long lastIndex) {
+  boolean areThrottling(long lastIndex) {
     for (var follower : all) {
       if (!follower.catchUpThrottle.admitsAfter(lastIndex)) return true;
     }

@@ -101,7 +101,7 @@ public final class Leadership {
   public boolean hasRoomFor(int commandBytes) {
     return log.hasRoom()
         && !(isBulk(commandBytes) && group.storage.isBackedUp())
-        && !followers.needRightOfWay(log.lastIndex());
+        && !followers.areThrottling(log.lastIndex());
   }
 
   /** Only bodies are. A turn's claims and deletes share one command, which may be as large. */

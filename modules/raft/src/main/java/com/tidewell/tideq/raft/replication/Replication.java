@@ -13,6 +13,18 @@ import com.tidewell.tideq.raft.replication.Progress.Mode;
 /**
  * Brings each follower's log up to the leader's, with one append a turn while it keeps up. One that
  * lacks committed entries gets them in the background and at a pace, unless commits wait for it.
+ *
+ * <pre>
+ * STREAMING ── refused, silent or restarted ──▶ PROBING ── the log cannot help ──▶ SNAPSHOT
+ *     ▲                                            │                                  │
+ *     └─────────── the follower agrees ────────────┴──────────────────────────────────┘
+ * </pre>
+ *
+ * <p>Invariant: <b>a follower takes entries only after one that it shares with the leader, and no
+ * applied entry is ever replaced.</b> {@code Following} checks the first for itself, and {@link
+ * RaftLog} asserts the second. {@link Leadership} commits an entry of its own term once a majority
+ * of trusted voters have synced it. Were it to count an unsynced copy, one power cut could elect a
+ * leader that lacks an acknowledged send.
  */
 final class Replication {
   /** Room that another program took may be back by then, and the log is cheaper than a snapshot. */
@@ -127,7 +139,7 @@ final class Replication {
               ? log.appliedIndex() + 1 - follower.nextIndex
               : 0;
       if (backlog <= 0) follower.floor.reset();
-      // Right of way is for an equal. A sick node must not set the pace.
+      // The throttle is for an equal. A sick node must not set the pace.
       boolean sick = backlog > 0 && succession.isFarSlower(follower.node);
       follower.catchUpThrottle.tick(log.lastIndex(), follower.syncedIndex, sick ? 0 : backlog);
     }

@@ -15,6 +15,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Fetches a snapshot into the spare table, at its own pace, and installs it. The cursor is saved
  * with the pages, so a pull goes on where it was after a restart.
+ *
+ * <pre>
+ * IDLE ── an offer ──▶ PULLING ── the last page ──▶ PREPARING ── ready ──▶ INSTALLING
+ *  ▲                      │                             │                      │
+ *  ├─ paused or needless ─┴─────────────────────────────┘                      │
+ *  └─ checkpointed and synced ─────────────────────────────────────────────────┘
+ * </pre>
+ *
+ * <p>Invariant: <b>the live table changes only to a whole snapshot that the log does not reach, and
+ * nothing is built on that until it is durable.</b> Otherwise a replica could acknowledge the
+ * entries after it, lose power, and come back with neither.
  */
 public final class SnapshotPuller {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotPuller.class);

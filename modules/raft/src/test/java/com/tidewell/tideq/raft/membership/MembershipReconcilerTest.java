@@ -69,6 +69,13 @@ class MembershipReconcilerTest {
     assertThat(cases.sum()).isGreaterThan(1_000_000);
   }
 
+  @Test
+  void aSwapOfVotersInOneStepDoesNotOverlap() {
+    var before = Membership.ofVoters(List.of(1, 2, 3));
+
+    assertThat(Membership.ofVoters(List.of(1, 2, 4)).overlaps(before)).isFalse();
+  }
+
   private static void checkRest(Case each) {
     if (!each.hasLiveTargets()) return;
     require(distance(each.present, each.goal) == 0, "some step is enabled", each);
@@ -107,6 +114,7 @@ class MembershipReconcilerTest {
             || Sets.symmetricDifference(before, after).size() == 1,
         "old and new majorities overlap",
         each);
+    require(next.overlaps(present), "the leader's own check agrees", each);
     require(distance(next, each.goal) < distance(present, each.goal), "a step gains", each);
     require(next.hasMajority(each.sound::contains), "a sound majority is left", each);
     require(each.level.containsAll(Sets.difference(after, before)), "new voters are level", each);
