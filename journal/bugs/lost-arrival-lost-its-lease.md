@@ -85,5 +85,5 @@ While the source is down, the worker's receipt gets 503, so it cannot extend its
 
 ## Tests
 
-`UndoneMovesTest` has the lease, the count and the receipt; a second loss; several lost moves in a row; a waiting poll with a leader that dies after the append; and a source that never heard of the arrival.
+`UndoneMoveLeasesTest` has the lease, the count and the receipt; a second loss; several lost moves in a row; a waiting poll with a leader that dies after the append; and a source that never heard of the arrival.
 They replace a test which demanded that the receipt be refused. The simulator's `MoveLedger` now holds leases through a loss.

@@ -31,4 +31,4 @@ Their records had been retired five minutes after the deletes, and the loss note
 Forwarding records already stayed while a source kept asking for them. That rule now covers every record from before the loss in a queue that takes moves, and a shard that has yet to answer counts as asking.
 It keeps at most one record for each message that the queue had by the loss.
 
-**Test.** `UndoneMovesTest.sourceMayStayAwayForLongerThanRecordsAreKept`.
+**Test.** `UndoneOnwardMovesTest.sourceMayStayAwayForLongerThanRecordsAreKept`.

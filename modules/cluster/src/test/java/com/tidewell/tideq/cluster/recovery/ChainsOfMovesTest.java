@@ -8,7 +8,6 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.recovery.UndoneMovesTest.Behind;
 import com.tidewell.tideq.queue.store.Spaces;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Inbox;
