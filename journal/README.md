@@ -177,6 +177,10 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Following the manual](following-the-manual.md)
 - [Saying what is so, on call and in the console](saying-what-is-so.md)
 
+## The code
+
+- [Packages that show the parts](packages.md)
+
 ## Testing
 
 - [Checking histories by bounds, not by search](checking-histories-by-bounds.md)
