@@ -89,3 +89,11 @@ A delete needs a receipt, and no receive can claim a message without its body. S
 
 The state leader walks its own gaps, and only while every other replica has said that it lacks them too. It claims each visible message and then finishes it: views know no step from waiting straight to finished.
 Only story tests cover it, since the simulator never damages every copy.
+
+## Deleting them while the lead moves
+
+`LostBodyTest` failed in one of four full runs: `shard delete-lost` got 503 just after a restart, when leads are handed back. In simulation a hand-over in the first 21 ms gave that refusal eight times of eight.
+The command asked one leader once, and took any interruption for a doubt.
+
+Asking again whatever had happened would be safe, but could print a count that is too low. So a leader now says whether it finished, was interrupted with an exact count, or is in doubt, and only the second is tried again.
+Our first version tried until the command's time was up. An older test then saw the last attempt delete a message after the command had been refused. Attempts now begin only in the first half of that time, and each order lapses with the command.

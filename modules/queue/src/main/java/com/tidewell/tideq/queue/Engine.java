@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallKind;
@@ -137,10 +138,8 @@ public interface Engine {
   /**
    * Deletes those of the messages that are visible, or kept for a move, with no receipt and
    * whatever their order.
-   *
-   * @param done takes how many, or null if that is not known
    */
-  void discard(long subject, List<Long> sequences, Consumer<@Nullable Integer> done);
+  void discard(long subject, List<Long> sequences, Consumer<Discarded> done);
 
   /** Whether this replica has yet to see the end of a recovery. Safe for any thread. */
   boolean isRecovering();

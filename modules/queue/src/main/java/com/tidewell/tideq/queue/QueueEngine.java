@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
@@ -151,7 +152,7 @@ public final class QueueEngine implements Engine {
   }
 
   @Override
-  public void discard(long subject, List<Long> sequences, Consumer<@Nullable Integer> done) {
+  public void discard(long subject, List<Long> sequences, Consumer<Discarded> done) {
     new Discards(shard).discard(subject, sequences, done);
   }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.queue.recovery.Discarded;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
@@ -39,12 +40,12 @@ class FifoQueueTest {
     assertThat(queue.receive(10, 60)).isEmpty();
 
     var leader = shards.local(shards.leader(0), 0);
-    Integer discarded =
+    Discarded discarded =
         shards.simulation.await(done ->
             leader.loop().execute(() -> leader.engine().discard(queue.part.subject(), lost, done)));
     shards.simulation.runFor(1_100);
 
-    assertThat(discarded).isEqualTo(3);
+    assertThat(discarded).isEqualTo(new Discarded(3, Discarded.Ending.FINISHED));
     expected.removeAll(List.of("m0", "m4", "m69"));
     var first = queue.receive(10, 60);
     assertThat(bodies(first)).isEqualTo(expected.subList(0, 10));

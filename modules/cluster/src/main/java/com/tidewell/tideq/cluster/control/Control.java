@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.control;
 
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.Member;
@@ -357,12 +358,12 @@ public final class Control {
         });
   }
 
-  private void deleteLost(Orders.DeleteLost order, Consumer<Orders.Deleted> done) {
+  private void deleteLost(Orders.DeleteLost order, Consumer<Discarded> done) {
     local(order.shard())
         .filter(_ -> isRecent(order.surveyed()))
         .ifPresentOrElse(
             found -> LostMessages.delete(found, count -> home.execute(() -> done.accept(count))),
-            () -> done.accept(Orders.Deleted.IN_DOUBT));
+            () -> done.accept(Discarded.INTERRUPTED));
   }
 
   private Optional<LocalShard> local(int shard) {

@@ -18,6 +18,10 @@ public record Moment(long run, long millis) implements Encodable {
     return run == presentRun && !clock.isOlderThan(millis, Job.PATIENCE_MILLIS);
   }
 
+  Moment minus(long earlierMillis) {
+    return new Moment(run, millis - earlierMillis);
+  }
+
   @Override
   public void encode(Encoder out) {
     out.signed(run).signed(millis);

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.control;
 
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.google.common.collect.ImmutableMap;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -32,8 +33,8 @@ public final class Orders {
       new RpcExchange.Method<>(
           6, in -> new CheckBodies(in.smallNumber(), in.fixed64()), Bodies::decode);
 
-  static final RpcExchange.Method<DeleteLost, Deleted> DELETE_LOST =
-      new RpcExchange.Method<>(7, DeleteLost::decode, in -> new Deleted(in.number(), in.bool()));
+  static final RpcExchange.Method<DeleteLost, Discarded> DELETE_LOST =
+      new RpcExchange.Method<>(7, DeleteLost::decode, Discarded::decode);
 
   static final RpcExchange.Method<ForNode, Relayed> RELAY_REPORT =
       new RpcExchange.Method<>(
@@ -220,15 +221,6 @@ public final class Orders {
 
     static DeleteLost decode(Decoder in) {
       return new DeleteLost(in.smallNumber(), Moment.decode(in));
-    }
-  }
-
-  record Deleted(long messages, boolean isSure) implements Encodable {
-    static final Deleted IN_DOUBT = new Deleted(0, false);
-
-    @Override
-    public void encode(Encoder out) {
-      out.number(messages).bool(isSure);
     }
   }
 

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
+import java.util.Objects;
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Gather;
@@ -131,22 +133,50 @@ final class Repairs {
   }
 
   void deleteLost(Job<Long> job, int shard, Survey survey) {
-    if (shard == Groups.CATALOG_SHARD) {
-      job.reject("The catalog holds no messages.");
-    } else if (!survey.isLed(shard)) {
-      job.refuse(Refusal.UNAVAILABLE);
-    } else {
-      int leader = Invariant.present(survey.leader(Groups.state(shard)), "the leader").node();
-      control.order(
-          job,
-          leader,
-          Orders.DELETE_LOST,
-          new Orders.DeleteLost(shard, survey.momentOf(leader)),
-          Job.PATIENCE_MILLIS,
-          deleted -> {
-            if (deleted != null && deleted.isSure()) job.succeed(deleted.messages());
-            else job.refuse(Refusal.UNAVAILABLE);
-          });
+    if (shard == Groups.CATALOG_SHARD) job.reject("The catalog holds no messages.");
+    else deleteLost(job, shard, survey, 0);
+  }
+
+  /** Follows the lead as it moves. Each order is dated as the job, and so lapses with it. */
+  private void deleteLost(Job<Long> job, int shard, Survey survey, long deletedBefore) {
+    if (!survey.isLed(shard)) {
+      deleteLostLater(job, shard, deletedBefore);
+      return;
     }
+    int leader = Invariant.present(survey.leader(Groups.state(shard)), "the leader").node();
+    control.order(
+        job,
+        leader,
+        Orders.DELETE_LOST,
+        new Orders.DeleteLost(shard, survey.momentOf(leader).minus(ageMillis(job))),
+        Job.PATIENCE_MILLIS,
+        answer -> {
+          var outcome = Objects.requireNonNullElse(answer, Discarded.IN_DOUBT);
+          long deleted = deletedBefore + outcome.messages();
+          switch (outcome.ending()) {
+            case FINISHED -> job.succeed(deleted);
+            case INTERRUPTED -> deleteLostLater(job, shard, deleted);
+            case IN_DOUBT -> job.refuse(Refusal.UNAVAILABLE);
+          }
+        });
+  }
+
+  private void deleteLostLater(Job<Long> job, int shard, long deleted) {
+    // An attempt that is begun now might not end in time, and would leave the operator in doubt.
+    if (ageMillis(job) > job.millisLeft()) {
+      job.refuse(Refusal.UNAVAILABLE);
+      return;
+    }
+    Runnable again =
+        () ->
+            control.surveyAroundCuts(
+                job,
+                catalog.topology().placement(shard).hosts(),
+                survey -> deleteLost(job, shard, survey, deleted));
+    loop.schedule(POLL_MILLIS, () -> job.resume(again));
+  }
+
+  private long ageMillis(Job<?> job) {
+    return loop.clusterClock().nowMillis() - job.startMillis();
   }
 }

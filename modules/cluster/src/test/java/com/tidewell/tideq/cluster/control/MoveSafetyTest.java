@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move must leave a shard no weaker at any moment than it was before. */
 class MoveSafetyTest {
@@ -128,6 +129,23 @@ class MoveSafetyTest {
 
     cluster.setBodyTraffic(silent, SHARD, true);
     assertThat(shard.deleteLost()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 5, 8, 13, 21})
+  void lostMessagesAreDeletedThoughTheLeadIsPassedOnMeanwhile(int afterMillis) {
+    var shard = new Shard();
+    var cluster = shard.cluster;
+    List.of(1, 2, 3).forEach(shard::damage);
+    var _ = shard.verify();
+    cluster.eventually(
+        60_000, () -> shard.replicas().stream().allMatch(each -> each.lostBodies() == 1));
+
+    var deleted = cluster.begin(2, node -> node.admin().deleteLostMessages(SHARD));
+    cluster.simulation.runFor(afterMillis);
+    cluster.passLead(SHARD, cluster.leader(SHARD) % 3 + 1);
+
+    assertThat(cluster.finish(deleted)).isOne();
   }
 
   @Test

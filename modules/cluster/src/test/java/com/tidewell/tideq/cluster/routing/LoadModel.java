@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.google.common.reflect.Reflection;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallHead;
@@ -337,7 +338,7 @@ final class LoadModel {
     }
 
     @Override
-    public void discard(long subject, List<Long> sequences, Consumer<Integer> done) {
+    public void discard(long subject, List<Long> sequences, Consumer<Discarded> done) {
       throw new UnsupportedOperationException();
     }
 

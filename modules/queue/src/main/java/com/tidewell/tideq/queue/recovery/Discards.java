@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.recovery;
 
+import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
@@ -12,7 +13,6 @@ import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes messages that no receive can claim, since their bodies are lost. Each is claimed for no
@@ -28,25 +28,25 @@ public final class Discards {
   }
 
   /** See {@code Engine.discard}. */
-  public void discard(long subject, List<Long> sequences, Consumer<@Nullable Integer> done) {
+  public void discard(long subject, List<Long> sequences, Consumer<Discarded> done) {
     stores.barriers(passed -> {
       var view = passed && shard.leads() ? shard.views().get(subject) : null;
       if (view == null || !stores.areConsistent()) {
-        done.accept(null);
+        done.accept(Discarded.INTERRUPTED);
         return;
       }
       view.catchUpWithTime();
       if (view.isBehindTime()) {
-        done.accept(null);
+        done.accept(Discarded.INTERRUPTED);
         return;
       }
-      Gather.<Long, Boolean>all(
+      Gather.<Long, Discarded>all(
           sequences.stream().filter(each -> isVisible(view, each) || isMoved(view, each)).toList(),
           (sequence, finished) -> {
             if (isVisible(view, sequence)) claim(view, sequence, finished);
             else finishMoved(view, sequence, finished);
           },
-          all -> done.accept(all.contains(false) ? null : all.size()));
+          all -> done.accept(all.stream().reduce(Discarded.NONE, Discarded::plus)));
     });
   }
 
@@ -59,14 +59,14 @@ public final class Discards {
     return outbox != null && outbox.next(sequence) == sequence;
   }
 
-  private void finishMoved(QueueView view, long sequence, Consumer<Boolean> finished) {
+  private void finishMoved(QueueView view, long sequence, Consumer<Discarded> finished) {
     finish(view, sequence, view.context.read(view.subject(), sequence).revision(), finished);
   }
 
-  private void claim(QueueView view, long sequence, Consumer<Boolean> finished) {
+  private void claim(QueueView view, long sequence, Consumer<Discarded> finished) {
     var candidate = Candidate.of(stores, view, sequence);
     if (candidate == null) {
-      finished.accept(false);
+      finished.accept(Discarded.INTERRUPTED);
       return;
     }
     long nowMillis = stores.stateMillis();
@@ -78,21 +78,29 @@ public final class Discards {
         outcome -> {
           if (outcome instanceof WriteOutcome.Written(long revision))
             finish(view, sequence, revision, finished);
-          else finished.accept(false);
+          else finished.accept(Discarded.INTERRUPTED);
         });
   }
 
-  private void finish(QueueView view, long sequence, long claim, Consumer<Boolean> finished) {
+  private void finish(QueueView view, long sequence, long claim, Consumer<Discarded> finished) {
     var record = new MessageRecord();
     if (!stores.read(view.subject(), sequence, record) || record.revision() != claim) {
-      finished.accept(false);
+      finished.accept(Discarded.INTERRUPTED);
       return;
     }
     put(
         view,
         sequence,
         record.finish(stores.stateMillis()),
-        outcome -> finished.accept(outcome instanceof WriteOutcome.Written));
+        outcome -> finished.accept(resultOf(outcome)));
+  }
+
+  private static Discarded resultOf(WriteOutcome finishing) {
+    return switch (finishing) {
+      case WriteOutcome.Written _ -> new Discarded(1, Discarded.Ending.FINISHED);
+      case WriteOutcome.Failed(var failure) when failure == Proposal.Failure.UNKNOWN -> Discarded.IN_DOUBT;
+      default -> Discarded.INTERRUPTED;
+    };
   }
 
   private void put(QueueView view, long sequence, MessageRecord next, Consumer<WriteOutcome> done) {
