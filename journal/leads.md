@@ -36,4 +36,3 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - At a load of 150, three scenarios broke `KEEPS_SERVING`: `random` with seed 1 by those early 503s, and `random` with seed 3 and `cleanup-race` by one call each that "cannot be told from a late attempt". Those two were not traced.
 - HAProxy's health checks share its address with its other dials, so they may starve in a storm of handshakes.
 - A publish batch may exceed the topic's 256 KiB in total. A queue that several subscriptions redrive to gets one copy in all.
-- After a rebuild on 27 machines, a sum of gauges was [91,708 short of 840 million](where-the-other-half-goes.md#the-deep-backlog). Leads were moving, which would explain it. No exact count was made.

@@ -131,3 +131,23 @@ One shard counted twice and a larger one missed would give that, but so would a 
 **The question:** were those 91,708 messages lost? One machine cannot answer it. It has no room for shards of 2 GB on 27 nodes, and its wipe and drain of 6 million was exact.
 So the same run is made again at the same size. Each queue is counted through the API before the machine is destroyed and after the trades that follow its rebuild, the gauges are summed beside that,
 a part of the backlog is drained and checked message by message, and the history checker starts before the fault.
+
+**Nothing is lost by such a rebuild, and the gauges' sum was the wrong instrument.** This run was of `5217e075`.
+
+| Check | Result |
+|---|---|
+| 46,800 queues, each counted through the API before and after | All the same: 839,999,940 |
+| 80 million of them drained, at about 2 million a second | None lost, doubled or changed |
+| `shard verify` of six of the rebuilt node's shards | Equal, with every body read |
+| The 69 million messages of the load | None lost, doubled or changed |
+| The history checker, for ten minutes | No violation |
+| The gauges' sum, taken again and again under load | From 63 million short to 54 million over. Once it was 113,884 short, with 108 gauges of 107 shards: one counted twice and one missed, as we had guessed. With each shard once, it was over by the load's 2,000 or so. |
+
+The first run's own backlog cannot be counted any more.
+
+The rebuild took 260 s, against 330. Send p99 was 133 ms during it and 153 in the 105 s after, as leads moved. **No replica was traded this time,** probably since trades rest for a minute whenever a node backs off.
+So the first run's bad minute did not come again, and this count does not cover a trade of full shards.
+The start of the load was the worst part this time: from nothing to 150,000 in 19 s, it dialled 83,000 connections in 15 s, and the slowest send took 10 s.
+
+The gauges also show something that we had not looked for. In 87 of 120 samples some shard changed leaders within the two seconds that a sample took. Nodes gave up a share of their leads 47 times in seven minutes,
+mostly for round trips of 40 to 100 ms, and mostly took it back within ten seconds. On these machines that is flapping. Whether it costs more than it spares was not measured.
