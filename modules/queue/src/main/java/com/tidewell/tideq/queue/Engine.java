@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.queue.recovery.Discarded;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallKind;
@@ -9,6 +8,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.queue.metrics.Census;
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.queue.recovery.FormerCopy;
 import com.tidewell.tideq.queue.recovery.Reconciler;
 import java.util.List;

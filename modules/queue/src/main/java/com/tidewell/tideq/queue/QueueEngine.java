@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
@@ -17,6 +16,7 @@ import com.tidewell.tideq.queue.metrics.CensusTaker;
 import com.tidewell.tideq.queue.move.Arrivals;
 import com.tidewell.tideq.queue.move.MoveMemory;
 import com.tidewell.tideq.queue.move.Standings;
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.queue.recovery.Discards;
 import com.tidewell.tideq.queue.recovery.FormerCopy;
 import com.tidewell.tideq.queue.recovery.Reconciler;

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.queue.recovery.Discarded;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
@@ -12,6 +11,7 @@ import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.queue.view.GroupOrder;
 import com.tidewell.tideq.simkit.Simulation;
 import java.util.ArrayDeque;

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.control;
 
-import com.tidewell.tideq.queue.recovery.Discarded;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.Member;
@@ -18,6 +17,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.recovery.Donors;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.RpcExchange;
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.Terms;

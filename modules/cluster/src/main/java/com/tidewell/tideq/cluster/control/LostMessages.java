@@ -1,10 +1,10 @@
 package com.tidewell.tideq.cluster.control;
 
-import org.jspecify.annotations.Nullable;
-import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.stream.LocalCopies;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.control;
 
-import com.tidewell.tideq.queue.recovery.Discarded;
 import com.google.common.collect.ImmutableMap;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -8,6 +7,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.rpc.RpcExchange;
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.raft.Verdict;
 import com.tidewell.tideq.stream.BodyHealth;

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster.control;
 
-import java.util.Objects;
-import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Gather;
@@ -10,10 +8,12 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.raft.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.queue.recovery.Discarded;
 import com.google.common.reflect.Reflection;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallHead;
@@ -22,6 +21,7 @@ import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.queue.Responder;
 import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.queue.metrics.Census;
+import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.queue.recovery.FormerCopy;
 import com.tidewell.tideq.queue.recovery.Reconciler;
 import com.tidewell.tideq.raft.Replica;

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.recovery;
 
-import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
@@ -8,6 +7,7 @@ import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.view.Candidate;
 import com.tidewell.tideq.queue.view.QueueView;
+import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
@@ -98,7 +98,8 @@ public final class Discards {
   private static Discarded resultOf(WriteOutcome finishing) {
     return switch (finishing) {
       case WriteOutcome.Written _ -> new Discarded(1, Discarded.Ending.FINISHED);
-      case WriteOutcome.Failed(var failure) when failure == Proposal.Failure.UNKNOWN -> Discarded.IN_DOUBT;
+      case WriteOutcome.Failed(var failure) when failure == Proposal.Failure.UNKNOWN ->
+          Discarded.IN_DOUBT;
       default -> Discarded.INTERRUPTED;
     };
   }
