@@ -63,7 +63,7 @@ final class DelayMeter {
     // One pause is not slowness.
     if (periods > 0) record(Math.min(periods, TICKS / 4));
     busyTicks = loop.load() > BUSY_LOAD ? TICKS : Math.max(0, busyTicks - 1);
-    probeWhileWriting();
+    probeUnlessIdle();
     long loopLowMicros = quartile(loopMicros, 1);
     return new Delays(
         loopLowMicros,
@@ -99,9 +99,9 @@ final class DelayMeter {
     return lastLateMillis;
   }
 
-  /** An idle node is spared the wake-ups. */
-  private void probeWhileWriting() {
-    if (storage.syncedAddress() == syncedAddress) return;
+  /** An idle node is spared the wake-ups. A late one may write nothing because all are overloaded. */
+  private void probeUnlessIdle() {
+    if (storage.syncedAddress() == syncedAddress && quartile(loopMicros, 3) == 0) return;
     syncedAddress = storage.syncedAddress();
     probeUntilMillis = loop.nowMillis() + periodMillis;
     if (!probing) scheduleProbe();
