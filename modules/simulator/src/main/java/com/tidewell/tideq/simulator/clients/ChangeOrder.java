@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.clients;
 
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.CallLimits;
@@ -51,8 +52,15 @@ final class ChangeOrder {
     }
   }
 
-  /** By the message's key, since its record keeps changes from one receive to the next. */
-  private final Map<Long, List<Attempt>> attempts = new HashMap<>();
+  /** A stored message. A publish makes one for each subscriber, all with the same key. */
+  private record Copy(Part part, long sequence) {
+    Copy(Job job) {
+      this(job.queue().part(), job.receipt().sequence());
+    }
+  }
+
+  /** Not by receipt, since a message's record keeps changes from one receive to the next. */
+  private final Map<Copy, List<Attempt>> attempts = new HashMap<>();
 
   private int calls;
 
@@ -63,12 +71,12 @@ final class ChangeOrder {
 
   Attempt begin(Job job, int seconds, long stamp, long nowNanos) {
     var attempt = new Attempt(job, seconds, stamp, nowNanos);
-    attempts.computeIfAbsent(job.key(), _ -> new ArrayList<>()).add(attempt);
+    attempts.computeIfAbsent(new Copy(job), _ -> new ArrayList<>()).add(attempt);
     return attempt;
   }
 
   void end(Attempt attempt, Verdict verdict, long datedNanos, long nowNanos) {
-    var others = new ArrayList<>(attempts.getOrDefault(attempt.job.key(), List.of()));
+    var others = new ArrayList<>(attempts.getOrDefault(new Copy(attempt.job), List.of()));
     others.remove(attempt);
     others.removeIf(other -> other.leftNoMark && !other.isOfOneCallWith(attempt));
     boolean refused = verdict == Verdict.OVERTAKEN || verdict == Verdict.OVERTAKEN_IN_DOUBT;

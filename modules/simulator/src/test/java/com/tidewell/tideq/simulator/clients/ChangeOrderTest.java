@@ -1,0 +1,50 @@
+package com.tidewell.tideq.simulator.clients;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Reply.Verdict;
+import com.tidewell.tideq.api.retry.AttemptStamp;
+import com.tidewell.tideq.harness.history.Event;
+import org.junit.jupiter.api.Test;
+
+class ChangeOrderTest {
+  private final ChangeOrder order = new ChangeOrder();
+  private long nowNanos;
+
+  /** All are deliveries of one publish. */
+  private static Job job(int queue, long claim) {
+    var declared = new Event.Queue(queue, "queue" + queue, false, -1, 0);
+    return new Job(new TestQueue(declared, new Part(0, queue)), 1, new Receipt(1, claim));
+  }
+
+  private void make(Job job, int call) {
+    var attempt = order.begin(job, 1, AttemptStamp.of(call, 1), nowNanos);
+    order.end(attempt, Verdict.OK, nowNanos, nowNanos + 1);
+    nowNanos += 2;
+  }
+
+  private void repeatAfterAChangeOf(Job other) {
+    int call = order.newCall();
+    make(job(1, 1), call);
+    make(other, order.newCall());
+    make(job(1, 1), call);
+  }
+
+  @Test
+  void repeatMustNotUndoALaterChangeOfItsMessage() {
+    assertThatThrownBy(() -> repeatAfterAChangeOf(job(1, 1))).hasMessageContaining("overtaken");
+  }
+
+  @Test
+  void repeatMustNotUndoAChangeOfItsMessagesNextLease() {
+    assertThatThrownBy(() -> repeatAfterAChangeOf(job(1, 2))).hasMessageContaining("overtaken");
+  }
+
+  @Test
+  void changeOfAnotherSubscribersCopyOvertakesNothing() {
+    assertThatCode(() -> repeatAfterAChangeOf(job(2, 2))).doesNotThrowAnyException();
+  }
+}
