@@ -34,11 +34,10 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
 - [With a visibility timeout of 0 and no added key, a payload that was altered on disk can become a dead letter](encryption-at-rest.md#a-receive-that-cannot-decrypt)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
-- When all nodes slow down a quarter of a second apart, the first can pass its leads on for nothing. `SlowNodeTest.overloadOfAllNodesMovesNoLeadAsItBeginsOrEnds` passes with its own seed, and fails with 5 of the first 100. In four of those a throttled peer measured its loops as at most 3 ms late.
 - While 60,000 queues were being set up on 27 nodes, one node stalled, and one call then got an immediate 503 from every node for 55 s. Not traced.
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/internals/placement.md#deadlines); not traced.
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
-- `QuietGroups` [excuses a leader whose stream is behind for any length of time](tests-changed-after-failing.md#a-second-reading-of-the-checks-of-moves-fairness-and-load), where the manual says "just after a failover".
+- When most nodes are near the limit of their links, [leads can keep moving for minutes](toward-100000-seeds.md#shares-that-all-fall). `BalancingTest`'s case of full links fails with one of 8 seeds.
 - `tideq queue set` cannot remove a policy that denies its owner everything, since it first asks for the queue's URL or attributes. `SetQueueAttributes` from an SDK can.
 
 ## Limits

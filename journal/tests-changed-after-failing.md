@@ -590,3 +590,15 @@ Turning patient also gave every sender the harness's own `User-Agent`, so a call
 
 The history does not hold the header, so both cases were tried on one node: a retry, and then its late first attempt as C++. With both as C++ the late one got 503. With the retry as `tideq-client` it was stored again.
 Senders now keep their SDK to the end. The checks are unchanged.
+
+## A change of another subscriber's copy
+
+Seeds 5300162, 5800216 and 5800332 failed `order of changes`. `ChangeOrder` knew a message by its key, which all the copies of a publish share.
+So a change in one queue seemed to overtake a repeat in another. It now goes by part and sequence, as the record does. With that change alone the three pass.
+
+It is stricter too, since another queue's change no longer excuses a refusal. `ChangeOrderTest` shows that it still fires for one message, across its leases.
+
+## A bound on the excuse for a quiet message
+
+Outside a storm, `QuietGroups` now excuses a leader that lacks the message for 600 ms, which is the bound on that stall.
+A storm still has no bound: it can keep the stream from a majority while the state store serves. No planted bug tries the new bound.

@@ -99,7 +99,9 @@ final class DelayMeter {
     return lastLateMillis;
   }
 
-  /** An idle node is spared the wake-ups. A late one may write nothing because all are overloaded. */
+  /**
+   * An idle node is spared the wake-ups. A late one may write nothing because all are overloaded.
+   */
   private void probeUnlessIdle() {
     if (storage.syncedAddress() == syncedAddress && quartile(loopMicros, 3) == 0) return;
     syncedAddress = storage.syncedAddress();
