@@ -66,3 +66,14 @@ They were 6.4 to 6.6 s late, on a crowded machine. The one outage of all nodes t
 ## 100 million, on three machines
 
 **The question:** do heap and failover stay flat at 100 million? Three replicas of that many need about 60 GB, which one machine did not have free. Three machines with a disk each, and one that sends, are the least that can answer it.
+
+They do. These are the steps of `delays.py hold`, run once on `5217e075`: one queue on one shard, one-byte bodies, TLS, and machines of eight cores. Each fill took ten minutes, and every count was exact.
+
+| 100 million | No delay | Delays of 1 to 14 days |
+|---|--:|--:|
+| The leader's live heap | 186 MB | 205 MB |
+| From the leader's death to an exact count | 0.32 s | 0.36 s |
+| From a restart of all nodes to an exact count | 14.3 s | 12.5 s |
+| Disk, on the leader | 17 GB | 18 GB |
+
+The 19 MB would be a fifth of a byte a message. With 20 million the difference was as large the other way, so we take it for noise.
