@@ -76,4 +76,4 @@ They do. These are the steps of `delays.py hold`, run once on `5217e075`: one qu
 | From a restart of all nodes to an exact count | 14.3 s | 12.5 s |
 | Disk, on the leader | 17 GB | 18 GB |
 
-The 19 MB would be a fifth of a byte a message. With 20 million the difference was as large the other way, so we take it for noise.
+The 19 MB would be a fifth of a byte a message. With 20 million on one machine it was 142 MB plain and 124 delayed, and failovers took 0.24 and 0.31 s, so we take it for noise.
