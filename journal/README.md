@@ -190,6 +190,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Why 100,000 clean seeds missed them](why-clean-seeds-missed-them.md)
 - [A check on busy cores](a-check-on-busy-cores.md)
 - [Toward 100,000 seeds](toward-100000-seeds.md)
+- [The fault scenarios at full size](scenarios-at-full-size.md)
 - [A bound on stalls in the simulator](bounding-stalls.md)
 - [Planted bugs](planted-bugs.md)
 - [Tests that were changed after they failed](tests-changed-after-failing.md)

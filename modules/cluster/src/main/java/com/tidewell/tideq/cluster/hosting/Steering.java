@@ -155,10 +155,15 @@ final class Steering {
     return Math.floorMod(now / SLOT_MILLIS - shard, SLOTS) == 0;
   }
 
+  /**
+   * For balance alone, which is worth only a quick election. In a long one the state's lead would
+   * flee the leaderless stream: journal/scenarios-at-full-size.md.
+   */
   private boolean mayPassTo(int node, long now) {
     return shard != Groups.CATALOG_SHARD
         && state.isLeader()
         && fitness(node) == Fitness.FIT
+        && stream.succession().roundTripMillis(node) < LEADERLESS_MILLIS
         && returns.tryNow(now);
   }
 

@@ -133,6 +133,27 @@ class SlowNodeTest {
   }
 
   @Test
+  void leadsDoNotReturnWhileEveryLinkIsTooSlowForAQuickElection() {
+    setDisk(1, 20_000);
+    cluster.eventually(2_000, () -> leadsNothing(1));
+    cluster.node(1).declineLeads(true);
+    for (int millis = 50; millis <= 300; millis += 50) {
+      for (int id = 1; id <= 3; id++) delayLinks(id, millis);
+      cluster.simulation.runFor(2_000);
+    }
+    setDisk(1, 300);
+    cluster.simulation.runFor(5_000);
+    var terms = terms();
+
+    cluster.node(1).declineLeads(false);
+
+    cluster.simulation.runFor(40_000);
+    assertThat(terms()).isEqualTo(terms);
+    cluster.network.heal();
+    cluster.eventually(15_000, () -> shardsLedBy(1) == 2);
+  }
+
+  @Test
   void nodeWithTooLittleOfAProcessorForItsWorkGivesWay() {
     chargeForWork();
     double calmMillis = traffic.p90MillisOver(3_000);

@@ -96,6 +96,11 @@ public final class Succession {
     return delays(node).isFarAbove(ticker.nodeDelays());
   }
 
+  /** How long that node would wait for a vote, or 0 if no probe has told. */
+  public long roundTripMillis(int node) {
+    return delays(node).link().lowMicros() / 1000;
+  }
+
   /** For the log: this node's delays, and those of each member that has reported any. */
   public String describeDelays() {
     var text = new StringBuilder("here ").append(ticker.nodeDelays());
