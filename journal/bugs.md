@@ -55,6 +55,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [After a failover, long delays could end early by its length](long-delays.md#the-clock)
 - [A quiet node took a wide queue's part for down after it was back](bugs/part-stayed-down.md)
 - [A lost move from before the upgrade brought back a recent purge, or gave a FIFO group two workers](bugs/former-moves-were-lost.md#a-recent-purge-returned)
 - [After `accept-loss`, a message that had moved three times was in two queues](chains-of-moves.md)

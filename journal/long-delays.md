@@ -38,6 +38,10 @@ That is a lower bound, so the difference from log time can be added safely. It i
 
 In the first row a restarted node won each election. The likely cause of the third is that a restarted node replayed an older entry, reported its own few seconds first, and so hid the survivor's report. `SleepClockTest` has that case.
 
+**Seed 6801305 woke messages early,** for an outage of 2.1 s was counted twice. The old leader's last entry and the new one's report of the outage had the same log time.
+The old leader then reported its own measurement from that time, which seemed to begin after the outage. A measurement that begins at an outage's last millisecond now overlaps it.
+The price is that an outage just after another may be counted short. Marks by log index would tell the two apart, but change a stored form. The random test had missed it, since no two of its entries shared a time.
+
 When all replicas have been down, only wall clocks know for how long. A clock that is a day ahead after a boot looks the same as an outage of a day, and would run every job early. So that time is not counted.
 
 ## After an accepted loss

@@ -97,9 +97,12 @@ final class SleepClock {
     outages.set(0, new Outage(sinceMillis, second.untilMillis, second.aheadMillis));
   }
 
+  /**
+   * Log time stands still in an outage, so an entry with the time of its end may be from before it.
+   */
   private int countOverBy(long logMillis) {
     int begun = countBefore(logMillis);
-    return begun > 0 && outages.get(begun - 1).untilMillis > logMillis ? begun - 1 : begun;
+    return begun > 0 && outages.get(begun - 1).untilMillis >= logMillis ? begun - 1 : begun;
   }
 
   private int countBefore(long logMillis) {

@@ -20,6 +20,37 @@ class SleepClockTest {
   }
 
   @Test
+  void anOutageBetweenTwoEntriesOfTheSameLogTimeCountsOnce() {
+    // The new leader had not applied the old one's last entry, and goes on from its time.
+    clock.apply(new Command.KeepTime(9_500, 2_500), 10_000);
+    // The old leader had.
+    clock.apply(new Command.KeepTime(10_000, 2_100), 10_100);
+
+    assertThat(clock.at(10_100) - clock.at(9_000)).isEqualTo(3_100);
+  }
+
+  @Test
+  void itNeverRunsFurtherThanRealTimeWhenEntriesShareTheirLogTimes() {
+    var random = new Random(1);
+    var logMillis = new long[20_000];
+    var realMillis = new long[logMillis.length];
+    for (int entry = 1; entry < logMillis.length; entry++) {
+      int stepMillis = random.nextInt(3);
+      logMillis[entry] = logMillis[entry - 1] + stepMillis;
+      realMillis[entry] = realMillis[entry - 1] + stepMillis + (random.nextBoolean() ? 2_000 : 0);
+      int since = Math.max(1, entry - random.nextInt(1, 4));
+      clock.apply(
+          new Command.KeepTime(logMillis[since], realMillis[entry] - realMillis[since]),
+          logMillis[entry]);
+
+      for (int back = 1; back <= entry; back += 1 + back / 4) {
+        assertThat(clock.at(logMillis[entry]) - clock.at(logMillis[entry - back]))
+            .isLessThanOrEqualTo(realMillis[entry] - realMillis[entry - back]);
+      }
+    }
+  }
+
+  @Test
   void itNeverRunsFurtherThanRealTime() {
     var random = new Random(1);
     var realMillis = new long[20_000];
