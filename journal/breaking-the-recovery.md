@@ -73,13 +73,66 @@ A first test of those 8 minutes passed for the wrong reason: its lagging node wa
 Once, a kill straight after `accept-loss` had answered left one of a shard's two groups without a leader: the survivor had not yet synced the first entry of its era.
 It now answers once that entry has committed. `GoneNodesTest.anAcceptanceThatWasAnsweredOutlastsAPowerCut` failed on all five seeds before.
 
+## An answer that its own sync dropped
+
+That wait made a new fault. On `5217e075`, the script for a survivor's tail that took subjects failed in 3 runs of 3, and so did its control. `accept-loss catalog` took effect, answered 503 after 5 s, and was then rejected as needless.
+
+The survivor had been cut off for over 10 s. Such a node begins a new run at its next promise, and hangs up its links with whatever they hold. That promise was the sync for which the answer waited.
+We read this from the code and the logs' times. A simulated cluster with the same cut did not show it.
+
+| Option | Verdict |
+|---|---|
+| Keep a link's batch across a new run | Words of a run that may have forgotten something would go out in the new one's name. Not built. |
+| Send the order again | A second order can act, later than the operator's look. Not built. |
+| **Have the caller look at the survivor until its era's first entry is applied** | Chosen. It only reads, and replaces the wait in the survivor. |
+
+`GoneNodesTest.anAcceptanceIsAnsweredThoughItsSurvivorsAnswerIsLost` failed before. The script then passed in 2 runs of 2, and its control in one.
+
+## Chains of moves
+
+A second tester, who wrote none of [that rule](chains-of-moves.md), tried it on four and five real processes. **No message was lost or doubled, and none returned whose end the survivor's state store had seen.**
+
+Twelve families of five queues, a quarter of them FIFO, passed messages round by dead-lettering, move tasks and redrives by ID. They held and deleted some, and purged and deleted queues.
+Every message was on every replica first. Then a survivor fell behind, and two or three other disks were wiped amid the moves. Each node had a file system of 400 MB in memory, which another program could fill.
+After each episode every message had to be listed once, and at the end be delivered once.
+
+| The survivor | Episodes | The recovery | Episodes |
+|---|--:|---|--:|
+| Was down | 15 | Undisturbed, or shards accepted seconds apart | 11 |
+| Was full, once for 7 minutes | 5 | The survivor killed | 4 |
+| Was full, and then down | 12 | The same disks lost again at once | 5 |
+| | | A node filled or killed between two shards' acceptances, and then a second loss | 12 |
+
+Six runs were of `5217e075`, and six had the fix above and [the gaps out of the heap](chains-of-moves.md#gaps-out-of-the-heap). They had 49 losses, 7,680 messages and at least 113,410 moves, up to 144 of one message.
+Of 2,169 acknowledged ends and 12 unanswered ones, 69 were undone. Each was unanswered, or fell in a time that the survivor's state store had missed.
+A thirteenth run stopped at the script's own mistake: a survivor that is still the only voter has no second loss to accept.
+With the search for stale copies taken out of the product, the first run found seven doubles.
+
+In another case 100,000 messages had one gap each, on nodes of 384 MB. All came out once. There was one run of each build, on twelve cores with a load average over 100, so the times cannot be compared.
+
+| The gaps lay in | The four nodes' live heaps | A queue of stale copies answered after |
+|---|---|---|
+| The heap | 21 to 45 MB | 150 s |
+| The state store | 20 to 28 MB | 92 s |
+
+## The scripts of earlier faults
+
+Ninety-one scripts that once showed a fault were run, 11 of them with their controls, on `5217e075` or with those two changes. The 16 that accept a loss ran again on `f370545b`. Two that measure overload were left out.
+
+| Scripts | Result |
+|--:|---|
+| 84 | Pass unchanged. One needed three tries, as its set-up depends on an election and asks for that. Another needs its replacement for an upgrade from 0.2.0. |
+| 4 | Pass [as replaced](tests-changed-after-failing.md#scripts-that-once-showed-a-fault-on-real-processes), one only after the fix above. |
+| 3 | Fail just the checks of two stated limits: forks or clones under one invocation ID, and gone nodes that return. |
+
 ## Open
 
-- **A full survivor's recovery can log "found no copy" as an error,** as in 12 runs. No message was missing, and `status` was clear by the end. Most likely they are bodies that it had dropped since its leader had released them.
+- **A recovery with 100,000 gaps kept its queues closed for 92 s** on starved cores. The 30 s for which clients wait are checked only between a recall's rounds. It was not timed on quiet cores.
+- **A full survivor's recovery can log "found no copy" as an error,** as in 12 runs, and again with the chains. No message was missing, and `status` was clear by the end. Most likely they are bodies that it had dropped since its leader had released them.
 
 ## Not reached
 
-- A survivor whose state store lags while its stream is current, or one full survivor beside a cut-off one. Only simulated tests starve the state store alone.
+- A survivor whose state store lags while its stream is current. Only simulated tests starve the state store alone.
 - Power cuts, TLS, separate machines, deep backlogs, and a loss amid a replica's move.
 - Wide orphans, forgotten nodes, and backups.
 - From reading: if B is purged or deleted while A waits, the records that prevent a second copy may be retired. The same suspicion for a source that stays down [proved right, and is fixed](bugs/moved-message-came-twice.md#the-first-guess-was-a-bug-too).

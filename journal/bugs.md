@@ -6,6 +6,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 - [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bugs/dead-source-holds-up-a-task.md)
+- [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](breaking-the-recovery.md#open)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [A node that only offered its bodies stayed unready](bugs/drained-node-stayed-unready.md)
 - [The example worker waited on a hung node for longer than its lease](bugs/example-worker-outwaited-lease.md)
@@ -58,6 +59,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [After a failover, long delays could end early by its length](long-delays.md#the-clock)
 - [A quiet node took a wide queue's part for down after it was back](bugs/part-stayed-down.md)
 - [A lost move from before the upgrade brought back a recent purge, or gave a FIFO group two workers](bugs/former-moves-were-lost.md#a-recent-purge-returned)
+- [`accept-loss` took effect and answered 503, if its survivor had been cut off](breaking-the-recovery.md#an-answer-that-its-own-sync-dropped)
 - [After `accept-loss`, a message that had moved three times was in two queues](chains-of-moves.md)
 - [After `accept-loss`, a message that had moved twice was in two queues](bugs/lost-arrival-lost-its-lease.md#a-message-that-had-moved-twice)
 - [Two lost moves through a deleted queue, or a loss on both sides of a move, cost a lease or the message](bugs/lost-arrival-lost-its-lease.md#a-deleted-queue-and-a-loss-on-both-sides)

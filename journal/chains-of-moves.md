@@ -69,4 +69,4 @@ At first each recovered shard's leader kept all of the cluster's gaps in a map. 
 | **Notes in a hash table of 16 million keys for each loss** | Chosen. They lie behind the store's cache of pages, and are retired when the recall ends. A message keeps its 15 earliest gaps and its last, so no note outgrows a write. |
 
 One rule had to change. A search was due when the map had grown. But a new leader finds gaps already noted, and must search all the same.
-`ChainsOfMovesTest.nextLeaderSearchesForGapsThatWereOnlyNoted` fails without that. [Real processes](breaking-the-recovery.md) have the figures.
+`ChainsOfMovesTest.nextLeaderSearchesForGapsThatWereOnlyNoted` fails without that. [Real processes](breaking-the-recovery.md#chains-of-moves) have the figures.

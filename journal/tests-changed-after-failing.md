@@ -441,6 +441,9 @@ A second reader, a model, found it as strict. It has the same four cases, and st
 Three scripts outside the repository find a message's bytes by its text: those for a survivor's tail that took subjects, for one damaged body through drains, and for a lost dead letter.
 With encryption on by default they cannot set themselves up. They pass with `SqsManagedSseEnabled=false` on their queues and no other change, which is what the encryption's author and its tester both proposed.
 
+A later reader ran these three, and the replacements for `status` beside a cut replica and for the upgrade from 0.2.0, beside their originals. Each original fails just where this page says. Each replacement keeps every check and passes.
+The two that flip a bit now say nothing of an encrypted body.
+
 ## A test that demanded a forgotten call
 
 `RetriedChangeTest.anotherAccountsFloodOfChangesPushesOutOnlyItsOwnNotes` ended by demanding that the flood's first call be made again, which was [the bug](bugs/flood-forgot-a-change.md).
