@@ -605,3 +605,9 @@ It is stricter too, since another queue's change no longer excuses a refusal. `C
 
 Outside a storm, `QuietGroups` now excuses a leader that lacks the message for 600 ms, which is the bound on that stall.
 A storm still has no bound: it can keep the stream from a majority while the state store serves. No planted bug tries the new bound.
+
+## A lead that was passing between two healthy nodes
+
+Seed 5801571 failed `stall`: 2 s after node 3 went deaf, no other node led a group. Node 3 had not led it. Node 4 had just handed it to node 1, which was elected 0.8 ms before the check and had yet to commit.
+
+`StallBound` now lets a group have no leader at that instant if others than the victim lead it both 100 ms before and 100 ms after. The victim's leads must be gone as soon as before, and every call has the same bound.

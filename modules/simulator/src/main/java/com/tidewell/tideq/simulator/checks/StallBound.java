@@ -15,6 +15,7 @@ public final class StallBound {
   private static final int CALM_MILLIS = 15_000;
 
   private static final int LEADS_GONE_MILLIS = 2_000;
+  private static final int HANDOVER_MILLIS = 100;
 
   /** The rest of the slack is for a frame's way. */
   private static final long IN_STEP_MILLIS = CallLimits.SLACK_MILLIS * 9 / 10;
@@ -50,9 +51,9 @@ public final class StallBound {
                 ? faults.drainToLaggingNode()
                 : faults.draw();
     strike(fault, victim);
-    world.simulation.runFor(LEADS_GONE_MILLIS);
+    long endMillis = world.simulation.nowMillis() + MinorityFaults.LASTS_MILLIS;
     if (fault.costsLeads()) demandOtherLeaders(fault, victim);
-    world.simulation.runFor(MinorityFaults.LASTS_MILLIS - LEADS_GONE_MILLIS);
+    world.simulation.runFor(endMillis - world.simulation.nowMillis());
     recover.run();
     // Now and then for long enough to see the leads return.
     world.simulation.runFor(dice.anyScale(10_000));
@@ -128,13 +129,27 @@ public final class StallBound {
     fault.strike().run();
   }
 
+  /** A group may then have no leader only between two that are not the victim. */
   private void demandOtherLeaders(Fault fault, Machine victim) {
+    world.simulation.runFor(LEADS_GONE_MILLIS - HANDOVER_MILLIS);
+    var relieved = world.groups().stream().filter(group -> anotherLeads(group, victim)).toList();
+    world.simulation.runFor(HANDOVER_MILLIS);
+    var passing = relieved.stream().filter(group -> world.leader(group).isEmpty()).toList();
     for (int group : world.groups()) {
-      if (world.leader(group).orElse(victim).equals(victim)) {
-        throw new AssertionError(
-            "stall: %d ms after the %s of %s, no other node leads group %d"
-                .formatted(LEADS_GONE_MILLIS, fault.name(), victim, group));
-      }
+      if (!passing.contains(group)) demandAnotherLeader(group, fault, victim);
     }
+    world.simulation.runFor(HANDOVER_MILLIS);
+    passing.forEach(group -> demandAnotherLeader(group, fault, victim));
+  }
+
+  private boolean anotherLeads(int group, Machine victim) {
+    return !world.leader(group).orElse(victim).equals(victim);
+  }
+
+  private void demandAnotherLeader(int group, Fault fault, Machine victim) {
+    if (anotherLeads(group, victim)) return;
+    throw new AssertionError(
+        "stall: %d ms after the %s of %s, no other node leads group %d"
+            .formatted(LEADS_GONE_MILLIS, fault.name(), victim, group));
   }
 }
