@@ -193,6 +193,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [The fault scenarios at full size](scenarios-at-full-size.md)
 - [A bound on stalls in the simulator](bounding-stalls.md)
 - [Planted bugs](planted-bugs.md)
+- [The last independent check](the-last-independent-check.md)
 - [Tests that were changed after they failed](tests-changed-after-failing.md)
 - [Reading the new data path for faults](reading-for-faults.md)
 - [The time of the test suite](the-time-of-the-test-suite.md)
