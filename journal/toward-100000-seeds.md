@@ -3,6 +3,18 @@
 **A record.** The list has 5,000 seeds of each of 20 shapes: from 300,000 and from 800,000 into the million of each of the [ten families](../docs/internals/simulation.md).
 The shapes took turns, ten seeds at a time, and every 25th seed ran twice.
 
+## The first 38,290
+
+| Code | Seeds | Failed | Cause |
+|---|--:|---|---|
+| `5217e075` | 1,960 | | |
+| The same, with a cheaper simulator and a [stricter check of fairness](tests-changed-after-failing.md#a-bound-on-the-excuse-for-a-quiet-message) | 13,860 | 5300162, 5800216, 5800332 | [A check took two subscribers' copies for one message.](tests-changed-after-failing.md#a-change-of-another-subscribers-copy) |
+| `b94cae5f` | 11,940 | 6801305 | **A wrong answer:** [long delays ended early](long-delays.md#the-clock), for an outage was counted twice. |
+| `c08ef552` | 5,510 | 5801571 | [A check fell into a handover.](tests-changed-after-failing.md#a-lead-that-was-passing-between-two-healthy-nodes) |
+| `38da0bbe` | 5,020 | | |
+
+Each of the five passes on the code that it failed on, with its one fix added.
+
 ## What a seed costs
 
 The manual said 0.09 s. Over all shapes it is about 0.5 s, on cores of their own whose caches were shared with a machine at a load of 100.
@@ -16,6 +28,8 @@ Four JVMs ran the same seeds side by side for 240 s, each on one core with the s
 | Compact object headers | 250 |
 | Those, and a young generation of 12 MB, to stay in the cache | 140 |
 | Those headers, full type profiles and no AVX-512 | 170 |
+
+Nor did the Graal compiler: after ten minutes it took 470 ms a seed, and C2 beside it 457.
 
 ## A throttled node that seemed on time
 
