@@ -56,6 +56,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [Metrics counted a long-delayed message twice while it was redriven](the-last-independent-check.md#what-it-found)
 - [After a failover, long delays could end early by its length](long-delays.md#the-clock)
 - [A quiet node took a wide queue's part for down after it was back](bugs/part-stayed-down.md)
 - [A lost move from before the upgrade brought back a recent purge, or gave a FIFO group two workers](bugs/former-moves-were-lost.md#a-recent-purge-returned)

@@ -13,6 +13,9 @@ recorded clients' calls while real nodes failed, and judged that record alone. I
 | Sends that began just after `encryption use` had returned were encrypted under the old key. | Five messages, all through a node whose cut had ended a second before | The call is answered at the catalog's commit, and each node encrypts by its own copy, as with a revocation. |
 | A retried receive with a timeout of 0 does not get its lost attempt's messages, once a master key has been added. | 18 messages. They stayed visible. | Such a receive claims for 5 s, and [releases what it can read](encryption-at-rest.md). A replay leaves out what has changed. |
 
+The first is fixed: a taken sleeper no longer counts as delayed. The second is a limit, since a node that is cut off cannot know of a rotation, and the check now allows it for 2 s.
+The third is open. The manual states both of those, so it promises less there than it did.
+
 It also compared the rewritten manual with that of `5217e075`. None of the 21 named promises was dropped or weakened, and `CHANGES_HOLD` lost an exception whose bug was fixed.
 But shortening had made four limits into promises that the product does not keep, such as that every promise survives the restore of a cold copy, and had dropped three caveats. Those were put right.
 

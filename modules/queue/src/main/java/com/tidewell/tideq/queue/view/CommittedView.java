@@ -196,7 +196,8 @@ abstract class CommittedView extends MessageWindow {
   public long delayedCount() {
     var delayed = delayed();
     var sleepers = sleepers();
-    return (delayed == null ? 0 : delayed.count()) + (sleepers == null ? 0 : sleepers.count());
+    return (delayed == null ? 0 : delayed.count())
+        + (sleepers == null ? 0 : sleepers.countWaiting());
   }
 
   @Nullable Sleepers sleepers() {

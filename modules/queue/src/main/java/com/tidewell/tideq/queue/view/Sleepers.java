@@ -34,6 +34,11 @@ final class Sleepers {
     return sleep.countAsleep(view.subject, view.floor());
   }
 
+  /** One that has been taken counts as its record says. */
+  long countWaiting() {
+    return count() - (taken() == 0 ? 0 : 1);
+  }
+
   long first() {
     return sleep.nextAsleep(view.subject, view.floor());
   }

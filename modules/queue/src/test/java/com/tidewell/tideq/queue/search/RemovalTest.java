@@ -13,6 +13,7 @@ import com.tidewell.tideq.api.Reply.Removal.Outcome;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.queue.store.Spaces;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +130,21 @@ class RemovalTest {
     shards.simulation.runFor(10_000);
     assertThat(queue.tally()).isEqualTo(new Tally(0, 0, 2));
     assertThat(other.drain()).hasSize(redrives ? 1 : 0);
+  }
+
+  @Test
+  void metricsCountASleeperOnceWhileItIsRedriven() {
+    List.of("a", "b", "c").forEach(body -> queue.sendDelayed(body, DAY_SECONDS));
+    var read = read(1);
+    queue.start(Call.Remove.redriving(read, other.part), _ -> {});
+    var leader = shards.local(shards.leader(0), 0);
+    long space = Spaces.messages(queue.part.subject());
+    shards.simulation.runUntil(() -> leader.state().get(space, read.sequence()) != null);
+
+    Census census = shards.simulation.await(leader.engine()::census);
+
+    var figures = census.queues().getFirst();
+    assertThat(List.of(figures.inFlight(), figures.delayed())).containsExactly(1L, 2L);
   }
 
   @Test
