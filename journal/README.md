@@ -207,6 +207,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Where the other half goes, on 27 machines](where-the-other-half-goes.md)
 - [The runs of 0.3.0's features](feature-runs-of-0.3.0.md)
 - [The load generator](load-generator.md)
+- [Tideq 0.3.0 beside other queues](peers-in-0.3.0.md)
 - [Tuning the peers](tuning-the-peers.md)
 - [What bounds the main job](what-bounds-the-main-job.md), overtaken by [Rebuilding the data path](rebuilding-the-data-path.md)
 
