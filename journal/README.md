@@ -2,6 +2,7 @@
 
 Why Tideq is as it is: each entry has a problem, the options with their numbers, and what failed. It opens with today's decision.
 The rest describes the code of its time, so class names and figures may be old. [The manual](../README.md#where-to-go-next) describes today's.
+Where an entry speaks of a reviewer, a reader or a tester, that was a model, and no person.
 
 Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and the seam between them](two-groups-a-shard.md), [One log for all groups, which is also the body store](shared-log-as-body-store.md), [Credit in place of limits and resends](credit.md) and [Rebuilding the data path](rebuilding-the-data-path.md).
 

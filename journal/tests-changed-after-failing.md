@@ -611,3 +611,18 @@ A storm still has no bound: it can keep the stream from a majority while the sta
 Seed 5801571 failed `stall`: 2 s after node 3 went deaf, no other node led a group. Node 3 had not led it. Node 4 had just handed it to node 1, which was elected 0.8 ms before the check and had yet to commit.
 
 `StallBound` now lets a group have no leader at that instant if others than the victim lead it both 100 ms before and 100 ms after. The victim's leads must be gone as soon as before, and every call has the same bound.
+
+## A second reading of the last five
+
+A model that wrote none of them compared old and new in git. It ran nothing, and changed no test. Since `5217e075` no other check in the repository has been eased.
+
+| Change | Verdict |
+|---|---|
+| `rolling-upgrade` | As strict as the promise, but for its last 30 s. The 270 s count from before the first delete, so no first delete is left out, and the checker is unchanged. |
+| `impatient-clients` | As strict, with no check touched. Doubtful senders now stay so to the end, which tries more. The cause was inferred from the times, and shown on one node: the history could not prove it. |
+| `ChangeOrder` | Stricter. A part and a sequence name just the record that keeps the changes. Copies in other queues had both accused and excused. |
+| `QuietGroups` | Stricter than before, and 600 ms is the bound of "state led without its stream". **Still weaker than the original in a storm,** where the excuse has no bound. Outside one, only a receive that finds the leader level restarts the 600 ms. |
+| `StallBound` | As strict for the victim: it may not lead at 2 s, and a group that no other led at 1.9 s has no excuse. A needless election of under 200 ms between healthy nodes now passes this check, but not the bound on calls if it delays them. The fault lasts as long as before. |
+
+It also read the wrapper for [the scripts that look for a body on disk](#scripts-that-look-for-a-body-on-disk). That adds one attribute to each `CreateQueue`, and runs them unchanged.
+It still fails when it should: through it, one of them found the fault that `4a78966f` mends. The independent check's changed rules have [their own reading](the-last-independent-check.md#a-second-reading-of-those-changes).

@@ -1,6 +1,6 @@
 # The last independent check
 
-Tideq's own checker was written beside the product, and may share its blind spots. So a model that had written none of it listed what the brief and the manual promise,
+Tideq's own checker was written beside the product, and may share its blind spots. So a model that had written none of it listed what the requirements and the manual promise,
 recorded clients' calls while real nodes failed, and judged that record alone. Its scripts share only `shim.c` with the harness, and are not in this repository.
 
 **In 1.07 million attempts there was no loss, no duplicate of a send with an ID, no job with two workers, and no return after a delete.** It found three smaller faults.
@@ -39,7 +39,7 @@ The cores were shared and overloaded, and the data lay in memory. So the runs sa
 
 ## The promises
 
-The brief's five are `NOTHING_LOST` with `ONE_ID_PER_SEND`, `ONE_RECEIPT` with `STALE_RECEIPT_REFUSED`, `GONE_STAYS_GONE`, exact counts and listings, and `NO_ANSWER_WITHOUT_MAJORITY` with `KEEPS_SERVING`.
+The five required promises are `NOTHING_LOST` with `ONE_ID_PER_SEND`, `ONE_RECEIPT` with `STALE_RECEIPT_REFUSED`, `GONE_STAYS_GONE`, exact counts and listings, and `NO_ANSWER_WITHOUT_MAJORITY` with `KEEPS_SERVING`.
 A case is one use of one rule, and a message meets several. The numbers are those of run 2.
 
 | Promise | How it was checked | Cases |
@@ -72,7 +72,7 @@ A case is one use of one rule, and a message meets several. The numbers are thos
 Stated limits are counted apart, and only where the record shows their case. The commonest is a send with no ID at all that is stored again by its retry: 647 in all runs.
 
 **Not checked:** power cuts, damaged or full disks, rollbacks, restores, accepted losses, suspended machines, jumps of one clock, TLS, proxies, changes of membership, queues' own key aliases, and most kinds of filter.
-The first would need a real disk, and the others did not fit the time. Nor was the brief's scale: these clients made some 400 calls a second.
+The first would need a real disk, and the others did not fit the time. Nor was the intended scale: these clients made some 400 calls a second.
 
 ## Can the rules fail?
 
@@ -81,7 +81,7 @@ One stayed silent at first, because the doctoring had left the error's text in p
 
 ## Where the check itself was wrong
 
-Each of these first showed as a broken promise. The rule was changed after the record had been read, and nobody else has reviewed that.
+Each of these first showed as a broken promise. The rule was changed after the record had been read.
 
 | Alarm | Why it was false | Change |
 |---|---|---|
@@ -90,3 +90,27 @@ Each of these first showed as a broken promise. The rule was changed after the r
 | Receives failed, or came back empty. | The check had taken a master key away while other loads still ran. | It waits for them, and allows that error while the key is away. |
 | 503s that the manual states | One had new words. The others were calls on a node that had just started or stalled, and two attempts at one receive that crossed. | They are counted as limits. |
 | A wide queue's retried receive got other messages, and a re-creation got its 503 after 12.5 s. | The manual states the first, and the second waits 3 s before its 10. | The same. |
+
+## A second reading of those changes
+
+Another model, which wrote neither Tideq nor the check, read the rules and the lists of violations. It compared the core rules with their earlier form; those for the new features had none to compare. It ran nothing.
+No change excuses a loss, a duplicate or a second worker. Three are wider than their cases needed, and one excuses an open fault.
+
+| Change | Verdict |
+|---|---|
+| A read after a redrive by ID | As strict as the promise. Receives are held to the answer's time, and the copy must still arrive once. |
+| Leases in flight | As strict. Only a change that was answered during the count takes a lease out of its lower bound. |
+| Errors while a key is away | As strict: only an error that names a master key, and only in that window. The rule for empty receives is unchanged. Its six alarms came 1 to 4 s after such an error, and in no later run. |
+| New words for a move task's 503, and receives that crossed | As strict. Each needs an earlier attempt at the same call. |
+| 503s on a node that had just started or stalled | **Wider than needed.** The product's rule is a hold-up of 3 s, and the check takes any call of over 0.5 s for one. The first three full runs excused 36 so. |
+| A wide queue's retried receive | **Wider than needed,** though no wider than the manual. Any other message in the reply excuses it, even one from the same part. Six were excused. |
+| A re-creation's 503 | As strict: 3 s more, for that call alone. |
+| A timeout of 0 | **It excuses an open fault,** and does so from the first rotation on. The fault was missing from the known issues, and is now there. |
+| 2 s after a rotation | **Wider than needed.** The five sends began within 5 ms of the answer, on a node that was catching up. The excuse needs no fault, so a product whose healthy nodes all took a second would pass. Run 4 did not use it. Also, only a node that is cut off makes this a limit: `use` could wait for those that it can reach. |
+
+Two changes were missing from the table above:
+
+- A 503 for a change with no ID is now also excused if it returns to the timeout of the receive itself. That fits [the stated rule](../docs/internals/retries.md#changes-of-visibility).
+- The rule that SIGTERM gives exit status 143 no longer covers an upgrade's stops, which are now of one node at a time. It guards no promise about messages.
+
+So the script's last line, "Every promise held", means: but for the excused cases that it counts beside each promise.

@@ -12,7 +12,7 @@ The measurements stand, as does the finding that most of the cost is the same fo
 
 ## The problem
 The goal is 100,000 unbatched messages a second at 200 µs each, with a send p99 of 20 ms. Ten minutes gave 94,692 at 207 µs, and the p99 held
-only to 50,000. Two rounds of following the profile had gained nothing in the total, so this round first looked for a way to measure 1%.
+only to 50,000. Two rounds of following the profile had gained nothing in the total, so we first looked for a way to measure 1%.
 
 ## Two ways to measure 1% on a noisy host
 The same work costs from 180 to 330 µs here, depending on the neighbours, so runs one after the other say little.
