@@ -57,6 +57,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [`accept-loss` saw no loss in a shard that could elect nobody](toward-100000-seeds.md#a-majority-that-would-not-vote)
 - [Metrics counted a long-delayed message twice while it was redriven](the-last-independent-check.md#what-it-found)
 - [After a failover, long delays could end early by its length](long-delays.md#the-clock)
 - [A quiet node took a wide queue's part for down after it was back](bugs/part-stayed-down.md)

@@ -33,6 +33,11 @@ public final class UnsafeRecovery {
   private static final long SYNC_MILLIS = 1_000;
   private static final long POLL_MILLIS = 20;
 
+  /** As an election judges: nobody votes for a log that is older than its own. */
+  private static final Comparator<Report.Seen> BY_LOG =
+      Comparator.<Report.Seen>comparingLong(seen -> seen.status().lastTerm())
+          .thenComparingLong(seen -> seen.status().lastIndex());
+
   private final Catalog catalog;
   private final Control control;
 
@@ -225,8 +230,7 @@ public final class UnsafeRecovery {
    */
   private static int survivor(Survey survey, int group) {
     var byWorth =
-        Comparator.<Report.Seen>comparingLong(seen -> seen.status().lastTerm())
-            .thenComparingLong(seen -> seen.status().lastIndex())
+        BY_LOG
             .thenComparingLong(seen -> -survey.bodies(group, seen.node()).missing())
             .thenComparing(seen -> !seen.status().suspect())
             .thenComparingInt(Report.Seen::node);
@@ -236,8 +240,16 @@ public final class UnsafeRecovery {
   /** A group that is merely between two leaders must not be made to lose anything. */
   static boolean canElect(Survey survey, int group) {
     var sound = survey.replicas(group).stream().filter(seen -> !seen.status().suspect()).toList();
-    var nodes = sound.stream().map(Report.Seen::node).toList();
-    return sound.stream().anyMatch(seen -> seen.status().hasMajority(nodes::contains));
+    return sound.stream().anyMatch(candidate -> canWin(candidate, sound));
+  }
+
+  private static boolean canWin(Report.Seen candidate, List<Report.Seen> voters) {
+    var votes =
+        voters.stream()
+            .filter(voter -> BY_LOG.compare(voter, candidate) <= 0)
+            .map(Report.Seen::node)
+            .toList();
+    return candidate.status().hasMajority(votes::contains);
   }
 
   /**

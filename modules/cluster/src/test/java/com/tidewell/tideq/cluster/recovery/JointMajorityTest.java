@@ -9,6 +9,7 @@ import com.tidewell.tideq.cluster.control.Survey;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +44,21 @@ class JointMajorityTest {
     assertThat(UnsafeRecovery.canElect(surveyOf(3, 4), GROUP)).isFalse();
   }
 
+  @Test
+  void replicaWithOlderVotersGetsNoVoteFromANewerLog() {
+    var older = new ReplicaStatus(0, 1, 1, 1, 1, 1, false, List.of(), List.of(List.of(1, 2, 3)));
+    var newer = new ReplicaStatus(0, 1, 5, 5, 1, 5, false, List.of(), List.of(List.of(1, 2, 4)));
+    IntFunction<ReplicaStatus> statusOf = node -> node == 1 ? newer : older;
+
+    assertThat(UnsafeRecovery.canElect(surveyOf(statusOf, 1, 3), GROUP)).isFalse();
+    assertThat(UnsafeRecovery.canElect(surveyOf(statusOf, 1, 2), GROUP)).isTrue();
+  }
+
   private static Survey surveyOf(int... nodes) {
+    return surveyOf(_ -> JOINT, nodes);
+  }
+
+  private static Survey surveyOf(IntFunction<ReplicaStatus> statusOf, int... nodes) {
     return new Survey(
         IntStream.of(nodes)
             .mapToObj(node ->
@@ -55,7 +70,7 @@ class JointMajorityTest {
                     false,
                     0,
                     0,
-                    List.of(new Report.Seen(node, GROUP, JOINT)),
+                    List.of(new Report.Seen(node, GROUP, statusOf.apply(node))),
                     List.of(),
                     new TreeMap<>()))
             .map(report -> Report.decode(new Decoder(report.toBytes())))
