@@ -4,6 +4,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [In one seed, a healthy queue answered nothing for a second](the-last-checks-of-0.3.0.md#open-seed-803337)
 - [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bugs/dead-source-holds-up-a-task.md)
 - [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](breaking-the-recovery.md#open)

@@ -40,3 +40,5 @@ In `SlowNodeTest` the return of two shards took 17 terms, where four would do.
 | **No move for balance to a node whose round trip is 200 ms or more** | Chosen. The probes already give that figure, and 200 ms is the bound that the steering already assumes. Leads still leave a slow node for a quick one, and one that stops. |
 
 The last phase then did 20,515 deletes a second, in one run. The cost is that leads stay uneven for as long as all links are that slow.
+
+The [last run](the-last-checks-of-0.3.0.md) came after all of this.

@@ -63,3 +63,5 @@ Either changes a controller that was tuned on real links, and should be measured
 Seed 5300381 wiped nodes 2 and 4 just after a shard's voters had changed from 1, 3, 4 to 2, 3, 4. Node 1 had not heard of that, so by its own list it and node 3 were a majority.
 But node 3 has the newer log, and never votes for it. The shard stayed closed, and `accept-loss` found no loss to accept. Nothing more was lost, but no command led out.
 It now counts only the votes that a candidate's log can win. Where all replicas know the same voters, that changes nothing.
+
+The [last run](the-last-checks-of-0.3.0.md) came after all of this.
