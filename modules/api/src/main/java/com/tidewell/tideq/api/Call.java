@@ -222,7 +222,7 @@ public sealed interface Call<R extends Reply> extends Encodable {
    * has seen a later one, even once the queue is deleted.
    */
   record FindClaim(long attempt, long stamp) implements Call<Reply.Found> {
-    /** It has no order among attempts, so the last release takes it for a plain search. */
+    /** It has no order among attempts, so 0.2.0 takes it for a plain search. */
     private static final long OF_ANY_AGE = AttemptStamp.anonymous(Long.MIN_VALUE);
 
     /** Also finds a claim that is not replayed. If it cannot rule one out, it names a message. */

@@ -41,9 +41,9 @@ public record ClusterStatus(
       return versionIn(BUILD_VERSION);
     }
 
-    /** The last release reports neither. */
+    /** 0.2.0 reports neither. */
     private int versionIn(String vital) {
-      return up ? vitals.getOrDefault(vital, (long) ClusterVersion.PREVIOUS).intValue() : 0;
+      return up ? vitals.getOrDefault(vital, (long) ClusterVersion.V6).intValue() : 0;
     }
   }
 

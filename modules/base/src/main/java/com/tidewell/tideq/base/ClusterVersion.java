@@ -3,23 +3,30 @@ package com.tidewell.tideq.base;
 /**
  * Which forms of entries, pages and frames one node may write. Safe for any thread.
  *
- * <p>A build reads every form up to {@link #CURRENT}, whatever is active. So only writers ask.
- * Applying an entry never does, since the replicas of a group turn current at different moments.
+ * <p>A build reads every form up to {@link #CURRENT}, whatever is active. So only writers ask, each
+ * for the version that brought its form. Applying an entry never does, since the replicas of a
+ * group are raised at different moments.
  */
 public final class ClusterVersion {
-  /** That of the last release, beside which this build can serve. */
-  public static final int PREVIOUS = 6;
+  /** That of 0.2.0, and the oldest that this build writes. */
+  public static final int V6 = 6;
 
-  public static final int CURRENT = 7;
+  /** That of 0.3.0. */
+  public static final int V7 = 7;
 
-  /** Ends the message of whatever is refused for want of the current version. */
+  public static final int V8 = 8;
+
+  /** The newest that this build knows. No form is gated on it, since the next release moves it. */
+  public static final int CURRENT = V8;
+
+  /** Ends the message of whatever is refused for want of a later version. */
   public static final String REMEDY =
       "That needs the upgrade to be finished: upgrade every node, and run 'tideq upgrade finalize'.";
 
   private volatile int active;
 
   public ClusterVersion(int active) {
-    Invariant.check(active >= PREVIOUS && active <= CURRENT, "no version %d", active);
+    Invariant.check(active >= V6 && active <= CURRENT, "no version %d", active);
     this.active = active;
   }
 
@@ -27,13 +34,15 @@ public final class ClusterVersion {
     return active;
   }
 
-  /** Turns true once and for good. From then on no byte of this node reaches an earlier build. */
-  public boolean isCurrent() {
-    return active == CURRENT;
+  /** Turns true for good. From then on no byte of this node reaches a build that lacks it. */
+  public boolean atLeast(int version) {
+    return active >= version;
   }
 
   /** For the node's storage alone, once it has recorded that durably. */
-  public void raise() {
-    active = CURRENT;
+  public void raiseTo(int version) {
+    Invariant.check(
+        version > active && version <= CURRENT, "no way from version %d to %d", active, version);
+    active = version;
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Adds the node's active version to each greeting.
  *
  * <pre>
- * previous ── finalized, or greeted by a current node ──▶ being recorded ── synced ──▶ current
+ * earlier ── finalized, or greeted with a later one ──▶ being recorded ── synced ──▶ later
  * </pre>
  *
  * <p>Invariant: a message passes only between two nodes that have the same version on disk. A node
@@ -22,20 +22,20 @@ import org.jspecify.annotations.Nullable;
  * any group, and a node that has been sent a new form can never start on an earlier build.
  */
 final class VersionGate implements Greeter {
-  /** The last release says no version. Its greetings begin with a byte of 0 or 1. */
+  /** 0.2.0 says no version. Its greetings begin with a byte of 0 or 1. */
   private record Greeting(int version, Bytes inner) implements Encodable {
     @Override
     public void encode(Encoder out) {
-      if (version > ClusterVersion.PREVIOUS) out.number(version);
+      if (version > ClusterVersion.V6) out.number(version);
       out.raw(inner);
     }
 
     static Greeting decode(Bytes bytes) {
       var in = new Decoder(bytes);
       int version = in.smallNumber();
-      return version > ClusterVersion.PREVIOUS
+      return version > ClusterVersion.V6
           ? new Greeting(version, in.rest())
-          : new Greeting(ClusterVersion.PREVIOUS, bytes);
+          : new Greeting(ClusterVersion.V6, bytes);
     }
   }
 
@@ -63,7 +63,7 @@ final class VersionGate implements Greeter {
   public void greeted(int peer, Bytes greeting, Runnable proceed) {
     var heard = Greeting.decode(greeting);
     Runnable next = () -> inner.greeted(peer, heard.inner, proceed);
-    if (heard.version > version.active()) storage.raiseVersion(next);
+    if (heard.version > version.active()) storage.raiseVersion(heard.version, next);
     else next.run();
   }
 

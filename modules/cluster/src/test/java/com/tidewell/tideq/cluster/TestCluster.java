@@ -96,15 +96,19 @@ public final class TestCluster {
     this(seed, shards, cellSize, founders, ClusterVersion.CURRENT);
   }
 
-  /** As if every node had been upgraded from the last release, and none finalized. */
+  /** As if every node had been upgraded from 0.2.0, and none finalized. */
   public static TestCluster unfinalized(long seed, int nodes, int shards) {
+    return onVersion(ClusterVersion.V6, seed, nodes, shards);
+  }
+
+  public static TestCluster onVersion(int version, long seed, int nodes, int shards) {
     var founders = IntStream.rangeClosed(1, nodes).mapToObj(id -> founder(id, "")).toList();
-    return new TestCluster(seed, shards, Cells.UNBOUNDED, founders, ClusterVersion.PREVIOUS);
+    return new TestCluster(seed, shards, Cells.UNBOUNDED, founders, version);
   }
 
   /** Starts on the disks that the founders had at that time of another simulation. */
   public TestCluster(long seed, int shards, long stoppedMillis, List<SimDisk.Image> disks) {
-    foundingVersion = ClusterVersion.PREVIOUS;
+    foundingVersion = ClusterVersion.V6;
     this.shards = shards;
     cellSize = Cells.UNBOUNDED;
     founders = IntStream.rangeClosed(1, disks.size()).mapToObj(id -> founder(id, "")).toList();
@@ -168,7 +172,10 @@ public final class TestCluster {
         Set.copyOf(machines.keySet().stream().filter(id -> !process(id).isRunning()).toList());
     on(running().getFirst(), node -> node.admin().finalizeUpgrade(down));
     eventually(
-        10_000, () -> running().stream().allMatch(id -> node(id).backend(0).version().isCurrent()));
+        10_000,
+        () ->
+            running().stream()
+                .allMatch(id -> node(id).backend(0).version().atLeast(ClusterVersion.CURRENT)));
   }
 
   public void kill(int... ids) {
@@ -220,7 +227,7 @@ public final class TestCluster {
           disk,
           founders.stream().anyMatch(each -> each.id() == id)
               ? foundingVersion
-              : ClusterVersion.PREVIOUS);
+              : ClusterVersion.V6);
     var storage = NodeStorage.open(disk, StorageSettings.tiny());
     var loops =
         List.<Loop>of(

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
+import com.tidewell.tideq.base.ClusterVersion;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node runs this build. The harness's rolling upgrade has the last release beside it. */
 class UpgradeTest {
@@ -20,12 +22,13 @@ class UpgradeTest {
     cluster.join(1, 4, "");
     cluster.awaitReady();
 
-    assertThat(versions(cluster)).containsExactly(7, 7, 7, 7);
+    assertThat(versions(cluster)).containsExactly(8, 8, 8, 8);
   }
 
-  @Test
-  void noRestartJoinOrEmptyDiskFinalizes() {
-    var cluster = TestCluster.unfinalized(1, 3, 2);
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void noRestartJoinOrEmptyDiskFinalizes(int version) {
+    var cluster = TestCluster.onVersion(version, 1, 3, 2);
 
     cluster.join(1, 4, "");
     cluster.wipe(2);
@@ -33,7 +36,7 @@ class UpgradeTest {
     cluster.start(2, 3);
     cluster.awaitReady();
 
-    assertThat(versions(cluster)).containsExactly(6, 6, 6, 6);
+    assertThat(versions(cluster)).containsExactly(version, version, version, version);
   }
 
   @Test
@@ -48,7 +51,7 @@ class UpgradeTest {
 
     cluster.start(3);
     cluster.awaitReady();
-    assertThat(versions(cluster)).containsExactly(7, 7, 7);
+    assertThat(versions(cluster)).containsExactly(8, 8, 8);
   }
 
   @Test
@@ -72,7 +75,7 @@ class UpgradeTest {
 
     assertThat(finalizeUpgrade(cluster, Set.of(3))).containsExactly(3);
 
-    assertThat(versions(cluster)).containsExactly(7, 7, 0);
+    assertThat(versions(cluster)).containsExactly(8, 8, 0);
   }
 
   @Test
@@ -84,7 +87,7 @@ class UpgradeTest {
     cluster.start(1);
     cluster.awaitReady();
 
-    assertThat(versions(cluster)).containsExactly(7, 7, 7);
+    assertThat(versions(cluster)).containsExactly(8, 8, 8);
   }
 
   static IntStream moments() {
@@ -103,7 +106,7 @@ class UpgradeTest {
     cluster.simulation.runUntil(() -> cluster.simulation.nowMicros() >= cutMicros);
     boolean someWereCurrent =
         cluster.running().stream()
-            .anyMatch(id -> cluster.node(id).backend(0).version().isCurrent());
+            .anyMatch(id -> cluster.node(id).backend(0).version().atLeast(ClusterVersion.CURRENT));
     assertThat(someWereCurrent || !answer.isDone()).isTrue();
     List.of(1, 2, 3).forEach(cluster::cutPower);
     cluster.start(1, 2, 3);
@@ -111,7 +114,7 @@ class UpgradeTest {
 
     var versions = Set.copyOf(versions(cluster));
     assertThat(versions).hasSize(1);
-    if (someWereCurrent) assertThat(versions).containsExactly(7);
+    if (someWereCurrent) assertThat(versions).containsExactly(8);
     assertThat(finalizeUpgrade(cluster, Set.of())).isEmpty();
     assertThat(cluster.drain(3, queue)).containsExactly("before");
   }

@@ -74,7 +74,7 @@ public final class NodeProcess {
       requireBlank(nodeDir, disk);
       // A node that joins learns from its first peer whether the cluster is that far.
       boolean founds = config.founding().stream().anyMatch(founder -> founder.id() == config.id());
-      NodeStorage.format(disk, founds ? ClusterVersion.CURRENT : ClusterVersion.PREVIOUS);
+      NodeStorage.format(disk, founds ? ClusterVersion.CURRENT : ClusterVersion.V6);
       new DataOwnership(config, nodeDir, disk).mark();
     }
     HeapCeiling.create(nodeDir);

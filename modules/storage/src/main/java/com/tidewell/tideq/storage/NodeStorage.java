@@ -129,12 +129,12 @@ public final class NodeStorage implements Storage, AutoCloseable {
   }
 
   @Override
-  public void raiseVersion(Runnable done) {
+  public void raiseVersion(int to, Runnable done) {
     Runnable raise =
         () -> {
-          if (version.isCurrent()) return;
-          Identity.save(disk, ClusterVersion.CURRENT, logId, condition);
-          version.raise();
+          if (version.atLeast(to)) return;
+          Identity.save(disk, to, logId, condition);
+          version.raiseTo(to);
         };
     housekeeper.execute(() -> room.insist(housekeeper, raise, done));
   }

@@ -25,7 +25,7 @@ final class Recovery {
   private Recovery(Disk disk, Identity identity) {
     this.disk = disk;
     logId = identity.logId();
-    version = Math.max(identity.version(), ClusterVersion.PREVIOUS);
+    version = Math.max(identity.version(), ClusterVersion.V6);
     condition = identity.currentCondition();
   }
 

@@ -28,10 +28,10 @@ public interface Storage {
   ClusterVersion version();
 
   /**
-   * Makes the version current, durably, so that no earlier build opens this disk again. The task
-   * runs on a disk worker.
+   * Raises the version to at least that one, durably, so that no build that lacks it opens this
+   * disk again. The task runs on a disk worker.
    */
-  void raiseVersion(Runnable done);
+  void raiseVersion(int to, Runnable done);
 
   /** The groups that have data here. That data is kept, whether or not the group is attached. */
   List<Integer> groups();

@@ -213,7 +213,7 @@ class DamageTest {
 
     node.start();
 
-    assertThat(node.storage.version().isCurrent()).isTrue();
+    assertThat(node.storage.version().atLeast(ClusterVersion.CURRENT)).isTrue();
   }
 
   @Test

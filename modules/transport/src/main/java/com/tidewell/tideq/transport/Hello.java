@@ -21,7 +21,7 @@ record Hello(Protocols protocols, int from, int to, int thread, Bytes greeting, 
     /** Cluster version 6 came with protocol 8, and each since has had the next. */
     private static final int ABOVE_VERSION = 2;
 
-    static final Protocols OF_BUILD = from(ClusterVersion.PREVIOUS);
+    static final Protocols OF_BUILD = from(ClusterVersion.V6);
 
     static Protocols from(int activeVersion) {
       return new Protocols(activeVersion + ABOVE_VERSION, ClusterVersion.CURRENT + ABOVE_VERSION);

@@ -277,9 +277,9 @@ class MeshTest {
 
   @Test
   void aNodeOfTheCurrentVersionRefusesTheLastReleaseAndSaysWhich() {
-    var lastRelease = new Hello.Protocols(8, 8);
+    var lastRelease = new Hello.Protocols(9, 9);
 
-    Hello.Protocols.from(ClusterVersion.PREVIOUS).requireOverlap(lastRelease);
+    Hello.Protocols.from(ClusterVersion.V7).requireOverlap(lastRelease);
     assertThatThrownBy(
             () -> Hello.Protocols.from(ClusterVersion.CURRENT).requireOverlap(lastRelease))
         .hasMessageEndingWith("upgrade the peer");

@@ -359,7 +359,7 @@ public final class Catalog {
 
   /** As {@link Replica#acceptLoss}, for this node's replica. Call it on the home loop. */
   public boolean acceptLoss(long losses) {
-    return server != null && version.isCurrent() && server.acceptLoss(losses);
+    return server != null && version.atLeast(ClusterVersion.V7) && server.acceptLoss(losses);
   }
 
   /**
@@ -367,7 +367,7 @@ public final class Catalog {
    * Call it on the home loop.
    */
   public @Nullable Restoration restoration() {
-    return server != null && server.canRestore() && version.isCurrent()
+    return server != null && server.canRestore() && version.atLeast(ClusterVersion.V7)
         ? new Restoration(exchange, server)
         : null;
   }

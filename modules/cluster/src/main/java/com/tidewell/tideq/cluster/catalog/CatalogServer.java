@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.GroupHost;
@@ -202,7 +203,7 @@ final class CatalogServer {
    */
   private Answer.Changes changes(Question.Poll poll) {
     var page = machine.changes(poll, pageBytes);
-    return page.complete() && replica.version().isCurrent()
+    return page.complete() && replica.version().atLeast(ClusterVersion.V7)
         ? page.at(new LogPosition(replica.status().term(), replica.appliedIndex()))
         : page;
   }

@@ -38,7 +38,9 @@ final class Enrolment {
   void ask(int node, Question question, long timeoutMillis, Consumer<@Nullable Answer> done) {
     boolean isForChanges = question instanceof Question.Poll || question instanceof Question.Dump;
     long listedAt =
-        isForChanges && !isFounder && version.isCurrent() ? tables.members.revisionOf(self) : 0;
+        isForChanges && !isFounder && version.atLeast(ClusterVersion.V7)
+            ? tables.members.revisionOf(self)
+            : 0;
     exchange.ask(
         node,
         Contact.METHOD,

@@ -70,7 +70,8 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
 
   /** What carries the change to the queue's shards. */
   public Call<?> order(ClusterVersion version) {
-    var owner = queue.id() != Queue.NO_ID || version.isCurrent() ? queue.owner() : null;
+    var owner =
+        queue.id() != Queue.NO_ID || version.atLeast(ClusterVersion.V7) ? queue.owner() : null;
     return phase == Phase.DELETING
         ? new Call.Drop(owner)
         : new Call.Configure(owner, queue.settings().rules(), phase == Phase.HELD);

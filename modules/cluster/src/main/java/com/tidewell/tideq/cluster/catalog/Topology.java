@@ -118,8 +118,8 @@ public final class Topology implements RpcExchange.AddressBook {
   }
 
   /**
-   * Whether a second node has joined. All shards gain their second replica in one write, but the
-   * last release gave it to a few at a time, in any order.
+   * Whether a second node has joined. All shards gain their second replica in one write, but 0.2.0
+   * gave it to a few at a time, in any order.
    */
   public boolean needsTwoDisks(int shard) {
     return placement(shard).replicas().size() > 1

@@ -194,7 +194,7 @@ public final class Control {
   }
 
   void raiseVersion(Runnable done) {
-    storage.raiseVersion(done);
+    storage.raiseVersion(ClusterVersion.CURRENT, done);
   }
 
   long cpuMillis() {

@@ -26,7 +26,7 @@ final class Finalizer {
 
   /** The job's result is the members that have yet to hear of it. */
   void run(Job<List<Integer>> job, Set<Integer> gone) {
-    if (catalog.version().isCurrent()) {
+    if (catalog.version().atLeast(ClusterVersion.CURRENT)) {
       spread(job);
       return;
     }

@@ -5,6 +5,7 @@ import static com.tidewell.tideq.stream.Stream.DEDUP_WINDOW_MILLIS;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.PeriodicTask;
@@ -94,7 +95,7 @@ final class Housekeeping {
 
   /** After an upgrade that is every queue, so a round lists only the next few. */
   private Stream<PeriodicTask.Task<Queue>> queuesWithoutIds() {
-    if (!catalog.version().isCurrent()) return Stream.empty();
+    if (!catalog.version().atLeast(ClusterVersion.V7)) return Stream.empty();
     var next =
         queues.unidentified().tailMap(identifiedThrough, false).values().stream()
             .limit(PeriodicTask.MOST_PER_ROUND)

@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -135,7 +136,7 @@ final class QueueChanges {
   private Queue newQueue(QueueName name, List<Part> parts, QueueSettings settings) {
     long now = loop.wallMillis() / 1000;
     return new Queue(
-        catalog.version().isCurrent() ? Queue.newId(loop.random()) : Queue.NO_ID,
+        catalog.version().atLeast(ClusterVersion.V7) ? Queue.newId(loop.random()) : Queue.NO_ID,
         name.account(),
         name.name(),
         QueueEntry.THIS_REVISION,

@@ -125,7 +125,7 @@ public final class Historian {
   private void copy(LocalShard local) {
     var others =
         topology.placement(local.shard()).replicas().stream().filter(node -> node != self).toList();
-    adopt(local, List.of(), version.isCurrent() ? others : List.of());
+    adopt(local, List.of(), version.atLeast(ClusterVersion.V7) ? others : List.of());
   }
 
   /** Takes the frames, makes room, and then asks the first of the donors for more. */

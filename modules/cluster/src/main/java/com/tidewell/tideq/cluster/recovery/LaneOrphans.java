@@ -256,7 +256,7 @@ public final class LaneOrphans implements Orphans {
   }
 
   private void search(Job<?> job, ObjLongConsumer<OrphanSearch.Findings> next) {
-    if (!catalog.version().isCurrent()) {
+    if (!catalog.version().atLeast(ClusterVersion.V7)) {
       job.reject("Orphans cannot be looked for yet. %s", ClusterVersion.REMEDY);
       return;
     }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.recovery;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -40,7 +41,9 @@ public final class OrphanWatch {
   }
 
   private void round() {
-    if (!catalog.isLeader() || !catalog.topology().hasGaps() || !catalog.version().isCurrent()) {
+    if (!catalog.isLeader()
+        || !catalog.topology().hasGaps()
+        || !catalog.version().atLeast(ClusterVersion.V7)) {
       dueMillis = Long.MIN_VALUE;
       counted.accept(0);
       nextRound();

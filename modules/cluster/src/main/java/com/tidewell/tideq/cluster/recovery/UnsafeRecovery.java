@@ -120,7 +120,7 @@ public final class UnsafeRecovery {
           }
           long taken = Objects.requireNonNullElse(catalog.tables().lossNumbers.get(shard), 0L);
           long number = Math.max(Terms.FIRST_LOSS_IN_PLACE, nextLossNumber(shard, taken, survey));
-          if (!catalog.version().isCurrent()) {
+          if (!catalog.version().atLeast(ClusterVersion.V7)) {
             job.reject("The loss of a shard cannot be accepted yet. %s", ClusterVersion.REMEDY);
             return;
           }
@@ -168,7 +168,7 @@ public final class UnsafeRecovery {
                 "This node's copy of the catalog is out of date: %s is on nodes %s. Ask one of them.",
                 Groups.describe(shard), hosts);
         };
-    if (shard == Groups.CATALOG_SHARD && !catalog.version().isCurrent()) {
+    if (shard == Groups.CATALOG_SHARD && !catalog.version().atLeast(ClusterVersion.V7)) {
       job.reject("The loss of the catalog cannot be accepted yet. %s", ClusterVersion.REMEDY);
     } else if (!catalog.hasCopy()) {
       job.reject(

@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
@@ -177,7 +178,7 @@ public final class RecentCalls {
    * told by its age. A lone node cannot have slept through the deletion, and needs no such wait.
    */
   public boolean keepsNamesFree() {
-    return !catalog.version().isCurrent()
+    return !catalog.version().atLeast(ClusterVersion.V7)
         || catalog.topology().members().stream()
                 .filter(node -> node.role() != Member.Role.REMOVED)
                 .count()
@@ -226,7 +227,7 @@ public final class RecentCalls {
 
   /** Whether that account's call may leave a note. */
   boolean hasRoomFor(long account, CallStamp call) {
-    return !catalog.version().isCurrent()
+    return !catalog.version().atLeast(ClusterVersion.V7)
         || (catalog.notes().admits(account) && withHash(call.hash()).count() < MOST_OF_A_HASH);
   }
 
@@ -242,7 +243,7 @@ public final class RecentCalls {
       long signedSeconds = call == null ? nowSeconds : call.signedSeconds();
       var byName = new CallStamp(hashOf(QueueName.of(deleted)), AttemptTag.ANY, signedSeconds);
       var whole = FormerQueue.of(deleted);
-      var former = catalog.version().isCurrent() ? whole : whole.withFirstPartOnly();
+      var former = catalog.version().atLeast(ClusterVersion.V7) ? whole : whole.withFirstPartOnly();
       notes.add(
           new Note(deleted.account(), byName, true, nowSeconds, former, NoteRow.THIS_REVISION));
     }
@@ -250,8 +251,8 @@ public final class RecentCalls {
   }
 
   private List<Edit> add(List<Note> notes) {
-    boolean isCurrent = catalog.version().isCurrent();
-    if (isCurrent) currentSince = Math.min(currentSince, catalog.revision());
+    boolean turnsPages = catalog.version().atLeast(ClusterVersion.V7);
+    if (turnsPages) currentSince = Math.min(currentSince, catalog.revision());
     long oldestSeconds = loop.wallMillis() / 1000 - KEPT_SECONDS;
     var changed = new TreeMap<Integer, NoteRow>();
     var edits = new ArrayList<Edit>();
@@ -260,8 +261,8 @@ public final class RecentCalls {
       var row = changed.computeIfAbsent(number, this::read);
       row.expire(oldestSeconds, inReach());
       if (note.deleted() != null) row.merge(note.call().hash(), this::isRecordedByName);
-      else if (isCurrent && row.calls().size() >= NotePage.NOTES) edits.add(turnPage(number, row));
-      row.add(note, isCurrent ? NotePage.NOTES : shelf.notesPerOldRow, inReach());
+      else if (turnsPages && row.calls().size() >= NotePage.NOTES) edits.add(turnPage(number, row));
+      row.add(note, turnsPages ? NotePage.NOTES : shelf.notesPerOldRow, inReach());
     }
     edits.addAll(rows.putAll(Maps.transformValues(changed, NoteRow::encode)));
     return edits;

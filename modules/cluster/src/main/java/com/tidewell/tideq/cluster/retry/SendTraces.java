@@ -68,7 +68,8 @@ public final class SendTraces {
             || loop.wallMillis() / 1000 - present.modifiedSeconds() <= AttemptTag.LOCK_OUT_SECONDS))
       isTraceable &= place(FormerQueue.of(present), present.version(), keysFor, keys);
     // Before version 7 no note of a wide queue has all its parts, and no send would be refused.
-    if (!isTraceable && version.isCurrent()) return CompletableFuture.completedFuture(true);
+    if (!isTraceable && version.atLeast(ClusterVersion.V7))
+      return CompletableFuture.completedFuture(true);
     return enqueue(
         Maps.toMap(keys.keySet(), place -> new Call.FindSends(List.copyOf(keys.get(place)))));
   }

@@ -32,7 +32,7 @@ class MovesAcrossAnUpgradeTest {
             new Call.StartRedrive(1, target.parts().getFirst(), 100, 0, Redrive.Start.UNKNOWN)));
     cluster.simulation.runFor(2_000);
     assertThat(visible(target)).isPositive();
-    assertThat(inboxRows()).as("the last release has no inbox").isEmpty();
+    assertThat(inboxRows()).as("0.2.0 has no inbox").isEmpty();
 
     // The target takes a batch of which its source hears nothing.
     long before = visible(target);

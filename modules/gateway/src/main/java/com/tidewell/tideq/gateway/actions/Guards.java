@@ -131,9 +131,9 @@ final class Guards {
     };
   }
 
-  /** For an action whose calls the last release cannot read. */
+  /** For an action whose calls 0.2.0 cannot read. */
   static void checkVersion(Exchange exchange) {
-    if (exchange.context().backend().version().isCurrent()) return;
+    if (exchange.context().backend().version().atLeast(ClusterVersion.V7)) return;
     throw SqsError.INVALID_ACTION.because(
         exchange.action() + " is not available yet. " + ClusterVersion.REMEDY);
   }

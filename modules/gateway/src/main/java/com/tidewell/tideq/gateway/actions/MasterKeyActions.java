@@ -48,7 +48,7 @@ final class MasterKeyActions {
                       })
                   .toList();
           return out -> {
-            out.bool("encrypts", exchange.context().backend().version().isCurrent());
+            out.bool("encrypts", exchange.context().backend().version().atLeast(ClusterVersion.V7));
             out.structures("keys", "key", keys);
             out.numbers("silentNodes", "node", nodesThat(status, node -> !node.up()));
           };
@@ -60,7 +60,7 @@ final class MasterKeyActions {
     var backend = exchange.context().backend();
     String id = exchange.params().text("keyId");
     var gone = NodeActions.goneNodes(exchange);
-    if (!backend.version().isCurrent())
+    if (!backend.version().atLeast(ClusterVersion.V7))
       throw SqsError.REJECTED.because("Nothing is encrypted yet. " + ClusterVersion.REMEDY);
     var key =
         exchange.context().keyring().keys().stream()
@@ -90,8 +90,9 @@ final class MasterKeyActions {
     var tenants = backend.tenants();
     String alias = QueueEncryption.operatorsAliasIn(attributes);
     // Before the upgrade is finalized, the attribute is refused whatever it names.
-    if (alias == null || !backend.version().isCurrent() || tenants.masterKeyInUse(alias) != null)
-      return CompletableFuture.completedFuture(true);
+    if (alias == null
+        || !backend.version().atLeast(ClusterVersion.V7)
+        || tenants.masterKeyInUse(alias) != null) return CompletableFuture.completedFuture(true);
     return tenants
         .awaitCurrent(exchange.pinnedBytes())
         .thenRun(() -> {
@@ -109,7 +110,7 @@ final class MasterKeyActions {
   }
 
   static boolean lacks(NodeStatus node, String vital) {
-    return node.buildVersion() == ClusterVersion.CURRENT && !node.vitals().containsKey(vital);
+    return node.buildVersion() >= ClusterVersion.V7 && !node.vitals().containsKey(vital);
   }
 
   private static void checkHeld(ClusterStatus status, MasterKey key, Set<Integer> gone) {

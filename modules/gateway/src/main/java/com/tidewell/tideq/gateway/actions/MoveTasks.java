@@ -135,7 +135,7 @@ final class MoveTasks {
     BiFunction<List<Reply.Extent>, Boolean, Call.StartTask> call =
         (extents, mayBegin) ->
             new Call.StartTask(request, part, name, perSecond, extents, mayBegin);
-    if (!exchange.context().backend().version().isCurrent()) {
+    if (!exchange.context().backend().version().atLeast(ClusterVersion.V7)) {
       if (exchange.directory().lastDeletion(queue.account(), queue.name()) != null)
         throw SqsError.REJECTED.because(
             "A move task cannot start on a queue that was created again in the last 30 minutes. "

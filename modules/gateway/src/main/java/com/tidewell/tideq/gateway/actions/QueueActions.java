@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
@@ -106,7 +107,8 @@ final class QueueActions {
         subject -> exchange.context().keys().purge(subject, exchange.invocation());
     var key = keyFor.apply(queue.parts().getFirst().subject());
     var byName =
-        exchange.invocation().hasId() && exchange.context().backend().version().isCurrent()
+        exchange.invocation().hasId()
+                && exchange.context().backend().version().atLeast(ClusterVersion.V7)
             ? exchange.context().keys().purgeByName(queue, exchange.invocation())
             : null;
     return mayHaveMetFormerQueue(exchange, queue, key, keyFor, byName)

@@ -11,7 +11,7 @@ final class QueueHistory {
   private QueueHistory() {}
 
   static OnRoute<Result> get(Exchange exchange) {
-    if (!exchange.context().backend().version().isCurrent())
+    if (!exchange.context().backend().version().atLeast(ClusterVersion.V7))
       throw SqsError.REJECTED.because("Queues have no history yet. " + ClusterVersion.REMEDY);
     return queue ->
         WideCalls.history(exchange.shards(), queue)

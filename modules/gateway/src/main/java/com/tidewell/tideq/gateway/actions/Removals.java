@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.message.Handles;
@@ -43,7 +44,7 @@ final class Removals {
   /** A message in flight has none, so nothing can be taken from under a worker. */
   static @Nullable String revision(Exchange exchange, Part part, Message read) {
     if (read.state() == Message.State.IN_FLIGHT
-        || !exchange.context().backend().version().isCurrent()) return null;
+        || !exchange.context().backend().version().atLeast(ClusterVersion.V7)) return null;
     var origin = read.origin();
     var id =
         origin == null

@@ -86,7 +86,8 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
         && (!entry.mayBeResent || entry.sizeBytes > Limits.MAX_MESSAGE_BYTES)) throw entry.obstacle;
     boolean isGrouped =
         route.isFifo()
-            || (!payload.groupId.isEmpty() && exchange.context().backend().version().isCurrent());
+            || (!payload.groupId.isEmpty()
+                && exchange.context().backend().version().atLeast(ClusterVersion.V7));
     long group = isGrouped ? keys.group(payload.groupId) : 0;
     draft.tag = SentTag.of(group, delaySeconds(draft, route));
     payload.sentWallMillis = exchange.wallMillis();
@@ -362,7 +363,7 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     if (route.isFifo() && draft.delaySeconds > 0)
       throw Params.invalid("DelaySeconds", "In a FIFO queue only the queue can have a delay.");
     if (draft.delaySeconds > Limits.MAX_DELAY_SECONDS
-        && !exchange().context().backend().version().isCurrent())
+        && !exchange().context().backend().version().atLeast(ClusterVersion.V7))
       throw Params.invalid("DelaySeconds", "It is over 900. " + ClusterVersion.REMEDY);
     boolean queuesOwn = route.isFifo() || draft.delaySeconds == Draft.QUEUES_DELAY;
     return queuesOwn ? route.delaySeconds() : draft.delaySeconds;

@@ -139,8 +139,8 @@ public final class Policy {
     var resource = new Resource(queue.arn(""), "sqs", ACTIONS, SHAREABLE);
     check(text, resource);
     var statements = statements(Documents.parse(ATTRIBUTE, text));
-    // The last release would pass over a denial for the owner, and fail every partner's call.
-    if (!version.isCurrent()
+    // 0.2.0 would pass over a denial for the owner, and fail every partner's call.
+    if (!version.atLeast(ClusterVersion.V7)
         && !(AccessPolicy.of(text).hasOnlyPlainGrants(resource) && namesOnly(statements, queue)))
       throw invalid(
           "It has a denial, a condition, a service or a wildcard in a name. "

@@ -20,7 +20,7 @@ public final class QueueEncryption {
 
   /** The alias of the key for its new messages, or null if they stay plain. */
   public static @Nullable String aliasOf(QueueRoute route, ClusterVersion version) {
-    if (!version.isCurrent()) return null;
+    if (!version.atLeast(ClusterVersion.V7)) return null;
     if (!route.hasDocuments()) return MasterKey.DEFAULT_ALIAS;
     var documents = route.queue().settings().documents();
     String named = documents.get(KEY);
@@ -49,6 +49,6 @@ public final class QueueEncryption {
   static void report(Map<String, String> documents, ClusterVersion version) {
     boolean named = documents.containsKey(KEY);
     if (named) documents.putIfAbsent(REUSE_PERIOD, DEFAULT_REUSE_PERIOD);
-    documents.putIfAbsent(MANAGED, Boolean.toString(version.isCurrent() && !named));
+    documents.putIfAbsent(MANAGED, Boolean.toString(version.atLeast(ClusterVersion.V7) && !named));
   }
 }

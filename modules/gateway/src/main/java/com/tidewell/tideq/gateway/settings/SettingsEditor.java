@@ -220,7 +220,7 @@ public final class SettingsEditor {
   }
 
   private void checkEncrypts(String name) {
-    if (!version.isCurrent())
+    if (!version.atLeast(ClusterVersion.V7))
       throw Documents.invalid(name, "Nothing is encrypted yet. " + ClusterVersion.REMEDY);
   }
 

@@ -18,7 +18,7 @@ public final class SnsErrors {
   }
 
   public static void checkVersion(ClusterVersion version) {
-    if (!version.isCurrent())
+    if (!version.atLeast(ClusterVersion.V7))
       throw SqsError.INVALID_ACTION.because("There are no topics yet. " + ClusterVersion.REMEDY);
   }
 

@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.queue.Engine;
@@ -473,7 +474,7 @@ public final class Mover {
   private void pauseIfSilent(int shard) {
     // A leader of version 6 would send in spite of a pause.
     if (!stores.isLeader()
-        || !stores.version().isCurrent()
+        || !stores.version().atLeast(ClusterVersion.V7)
         || inheritedTerm != term()
         || !views.areAllLoaded()
         || !memory.isSilent(shard)

@@ -104,7 +104,7 @@ public record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps
       WriteListener listener) {
     boolean pinned = next.isPinned();
     if (pinned && next.number() == 0) next.numbered(stream.serial(subject, sequence));
-    if (pinned && !version().isCurrent()) next.useFormerKind();
+    if (pinned && !version().atLeast(ClusterVersion.V7)) next.useFormerKind();
     state.put(
         Spaces.messages(subject),
         sequence,
@@ -210,7 +210,7 @@ public record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps
   public void purgeThrough(long subject, long sequence, Consumer<Boolean> done) {
     var both = new Gather<Boolean>(2, sure -> done.accept(!sure.contains(false)));
     var closed = both.slot(0);
-    if (version().isCurrent() && sequence > stream.releasedThrough(subject))
+    if (version().atLeast(ClusterVersion.V7) && sequence > stream.releasedThrough(subject))
       stream.close(
           subject, sequence, outcome -> closed.accept(outcome instanceof StreamOutcome.Done));
     else closed.accept(true);

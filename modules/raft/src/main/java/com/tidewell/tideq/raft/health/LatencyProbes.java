@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft.health;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
@@ -130,7 +131,8 @@ public final class LatencyProbes {
     // Overload can stop all writes, and a late node must not go by echoes from before it began.
     boolean needsNews = !heard.isEmpty() && ticker.nodeDelays().loopHighMicros() > 0;
     boolean probes =
-        (storage.syncedAddress() != syncedAddress || needsNews) && storage.version().isCurrent();
+        (storage.syncedAddress() != syncedAddress || needsNews)
+            && storage.version().atLeast(ClusterVersion.V7);
     syncedAddress = storage.syncedAddress();
     if (!probes && heard.isEmpty() && !isShort()) return;
     heard.values().removeIf(peer -> loop.nowMillis() - peer.heardMillis > SILENT_MILLIS);

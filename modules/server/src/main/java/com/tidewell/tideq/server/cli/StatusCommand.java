@@ -72,7 +72,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     return table;
   }
 
-  /** A node of the last release gives no versions, not even those of the others. */
+  /** A node of 0.2.0 gives no versions, not even those of the others. */
   private static String version(JsonNode node) {
     int version = node.path("version").asInt(0);
     int build = node.path("buildVersion").asInt(0);

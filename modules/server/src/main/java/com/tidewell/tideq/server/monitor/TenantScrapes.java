@@ -168,7 +168,7 @@ public final class TenantScrapes {
     }
 
     private CompletableFuture<Bytes> page(Viewer viewer) {
-      if (!backend.version().isCurrent())
+      if (!backend.version().atLeast(ClusterVersion.V7))
         throw new ScrapeException(503, "Tenants have no metrics yet. " + ClusterVersion.REMEDY);
       long account = viewer.tenant().account();
       call.markSigned(account);

@@ -78,7 +78,7 @@ public final class Workload {
   }
 
   static boolean hasLongDelays(World world) {
-    return hasGroups(world) && world.isFinalized();
+    return hasGroups(world) && world.hasVersion7();
   }
 
   public static boolean hasRemovals(World world) {
@@ -111,7 +111,7 @@ public final class Workload {
       catalogFiller.begin();
       weigh(20, catalogFiller::act);
     }
-    if (hasGroups(world) && world.isFinalized() && dice.oneIn(3)) {
+    if (hasGroups(world) && world.hasVersion7() && dice.oneIn(3)) {
       quietGroups = new QuietGroups(client, tenant);
       weigh(30, quietGroups::act);
     }
