@@ -20,7 +20,9 @@ public final class BlockingClient implements AutoCloseable {
   private static final String OF_UNKNOWN_AGE = "The call may have waited too long in this node.";
   private static final Duration REPEAT_PAUSE = Duration.ofMillis(500);
   private static final int MAX_REPEATS = 8;
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /** How long {@link #insist} goes on, unless it is told. */
+  public static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final Client client;
   private final List<Connection> connections;
@@ -60,12 +62,15 @@ public final class BlockingClient implements AutoCloseable {
       chosen = choose(credentials);
       outcome = chosen.call(call).join();
     }
+    boolean wasInDoubt = false;
     for (int repeats = 0; repeats < MAX_REPEATS && isOfUnknownAge(outcome); repeats++) {
+      wasInDoubt = true;
       LockSupport.parkNanos(REPEAT_PAUSE.toNanos());
       call = call.nextAttempt();
       outcome = Objects.requireNonNull(chosen).call(call).join();
     }
-    return resultOf(target, outcome);
+    if (outcome.isRetryable()) chosen = null;
+    return resultOf(target, outcome, wasInDoubt);
   }
 
   /**
@@ -73,13 +78,22 @@ public final class BlockingClient implements AutoCloseable {
    * for calls that are safe to repeat.
    */
   public JsonNode insist(Credentials credentials, String target, Object request) {
-    long endNanos = System.nanoTime() + PATIENCE.toNanos();
+    return insist(credentials, target, request, PATIENCE);
+  }
+
+  /** The same, but it makes no retry later than {@code patience} after its start. */
+  public JsonNode insist(
+      Credentials credentials, String target, Object request, Duration patience) {
+    long endNanos = System.nanoTime() + patience.toNanos();
+    boolean wasInDoubt = false;
+    if (chosen == null) chosen = choose(credentials);
     for (var call = firstAttempt(credentials, target, request); ; call = call.nextAttempt()) {
-      if (chosen == null) chosen = choose(credentials);
       var outcome = chosen.call(call).join();
-      if (!outcome.isRetryable() || System.nanoTime() > endNanos) return resultOf(target, outcome);
-      chosen = null;
+      if (!outcome.isRetryable()) return resultOf(target, outcome, wasInDoubt);
       LockSupport.parkNanos(REPEAT_PAUSE.toNanos());
+      chosen = choose(credentials);
+      if (System.nanoTime() > endNanos) return resultOf(target, outcome, wasInDoubt);
+      wasInDoubt |= outcome.mayHaveTakenEffect();
     }
   }
 
@@ -88,11 +102,11 @@ public final class BlockingClient implements AutoCloseable {
     return new Call(credentials, target, json, timeout, Invocation.first());
   }
 
-  private static JsonNode resultOf(String target, Outcome outcome) {
+  private static JsonNode resultOf(String target, Outcome outcome, boolean wasInDoubt) {
     if (outcome instanceof Outcome.Answered answer && answer.isSuccess()) {
       return answer.json();
     }
-    throw new CallFailedException(target, outcome);
+    throw new CallFailedException(target, outcome, wasInDoubt);
   }
 
   @Override

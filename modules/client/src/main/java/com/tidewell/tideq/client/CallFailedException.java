@@ -4,17 +4,30 @@ package com.tidewell.tideq.client;
 public final class CallFailedException extends RuntimeException {
   private final String target;
   private final Outcome outcome;
+  private final boolean wasInDoubt;
 
   public CallFailedException(String target, Outcome outcome) {
-    super(target.substring(target.indexOf('.') + 1) + " " + describe(outcome));
+    this(target, outcome, false);
+  }
+
+  /** {@code wasInDoubt} says that an attempt before the last may have taken effect. */
+  CallFailedException(String target, Outcome outcome, boolean wasInDoubt) {
+    super(target.substring(target.indexOf('.') + 1) + " " + describe(outcome, wasInDoubt));
     this.target = target;
     this.outcome = outcome;
+    this.wasInDoubt = wasInDoubt;
+  }
+
+  /** Whether any of its attempts may have. */
+  public boolean mayHaveTakenEffect() {
+    return wasInDoubt || outcome.mayHaveTakenEffect();
   }
 
   public boolean isAdminCall() {
     return target.startsWith(Actions.admin(""));
   }
 
+  /** That of the last attempt. */
   public Outcome outcome() {
     return outcome;
   }
@@ -24,9 +37,11 @@ public final class CallFailedException extends RuntimeException {
     return outcome instanceof Outcome.Answered answer ? answer.errorCode() : "";
   }
 
-  private static String describe(Outcome outcome) {
+  private static String describe(Outcome outcome, boolean wasInDoubt) {
     return switch (outcome) {
       case Outcome.Answered answer -> "failed with " + answer;
+      case Outcome.NeverSent(String reason) when wasInDoubt ->
+          "may have taken effect: it was sent, and then no node could be asked (" + reason + ")";
       case Outcome.NeverSent(String reason) ->
           "reached no node (" + reason + "). Is the cluster running?";
       case Outcome.Unknown(String reason) ->

@@ -13,6 +13,15 @@ public sealed interface Outcome {
     return true;
   }
 
+  /** False only if the attempt certainly did nothing. */
+  default boolean mayHaveTakenEffect() {
+    return switch (this) {
+      case Answered answer -> answer.status() < 300 || answer.status() >= 500;
+      case NeverSent _ -> false;
+      case Unknown _ -> true;
+    };
+  }
+
   /** A short name to count outcomes by, such as {@code 400 QueueDoesNotExist}. */
   String label();
 
