@@ -2,6 +2,8 @@
 
 **Decision.** They are clients, with no part in the nodes. A message is stored, and only then deleted at its source. Its dedup ID is a hash of its ID there and its body.
 
+What a transfer remembers has changed since: see [notes before sends](notes-before-sends.md).
+
 ## The problem
 A shop that moved to Tideq had to write its own script for the old queue's backlog. One such script moved 2,000 messages and skipped one batch's delete. With the source's IDs as dedup IDs 2,000 arrived, and without them 2,010.
 

@@ -9,11 +9,15 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One queue of another SQS service, on loopback. It takes dedup IDs only as SQS does. */
+/**
+ * One queue of another SQS service, on loopback. It takes dedup IDs only where SQS does, and
+ * forgets them at once.
+ */
 final class OtherService implements AutoCloseable {
   private static final JsonMapper JSON = JsonMapper.shared();
 
@@ -24,6 +28,14 @@ final class OtherService implements AutoCloseable {
 
   /** The bodies whose next send fails, by the service's fault. */
   final Set<String> failsOnce = ConcurrentHashMap.newKeySet();
+
+  /** A batch that has this body gets 503, and is not stored. */
+  volatile String stallsAt = "";
+
+  final AtomicInteger stalls = new AtomicInteger();
+
+  /** The bodies whose next batch is stored, and not answered. */
+  final Set<String> losesAnswerOnce = ConcurrentHashMap.newKeySet();
 
   volatile boolean takesDeletes = true;
   volatile String lastSignature = "";
@@ -52,7 +64,16 @@ final class OtherService implements AutoCloseable {
     int status = 200;
     switch (headers.getFirst("X-Amz-Target")) {
       case "AmazonSQS.ReceiveMessage" -> receive(answer);
-      case "AmazonSQS.SendMessageBatch" -> send(request, answer);
+      case "AmazonSQS.SendMessageBatch" -> {
+        var bodies = request.findValuesAsString("MessageBody");
+        if (bodies.contains(stallsAt)) {
+          stalls.incrementAndGet();
+          status = 503;
+        } else {
+          send(request, answer);
+        }
+        if (losesAnswerOnce.removeAll(bodies)) throw new IOException("hangs up");
+      }
       case "AmazonSQS.DeleteMessageBatch" -> {
         if (takesDeletes) delete(request, answer);
         else status = 503;

@@ -109,7 +109,6 @@ class TransferTest {
       assertThat(export.succeeds()).contains("Moved 45 messages.");
       assertThat(other.visible).containsExactlyInAnyOrderElementsOf(BODIES);
       if (name.endsWith(".fifo")) assertThat(other.visible).containsExactlyElementsOf(BODIES);
-      else assertThat(export.errors()).contains("can double messages");
     }
   }
 
@@ -156,14 +155,15 @@ class TransferTest {
     return all;
   }
 
-  private static Map<String, String> environment(Tenant tenant) {
+  private Map<String, String> environment(Tenant tenant) {
     var environment = new HashMap<>(tenant.awsEnvironment());
     environment.putAll(tenant.commandEnvironment());
+    environment.put("XDG_STATE_HOME", dir.toString());
     environment.put("AWS_REGION", "eu-west-2");
     return environment;
   }
 
-  private static Program tideq(Tenant tenant, Object... arguments) throws Exception {
+  private Program tideq(Tenant tenant, Object... arguments) throws Exception {
     var command = new ArrayList<>(Lists.asList(DevCluster.LAUNCHER, arguments));
     command.add("--yes");
     return Program.run(environment(tenant), "", command);

@@ -2,6 +2,7 @@ package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.server.transfer.Crew;
 import com.tidewell.tideq.server.transfer.Drain;
+import com.tidewell.tideq.server.transfer.Progress;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,13 +27,22 @@ final class ExportCommand extends TransferCommand {
   }
 
   @Override
-  RemoteQueue.Counts transfer(RemoteQueue own, Crew crew) throws IOException {
+  Progress openProgress(RemoteQueue own) throws IOException {
+    if (!OtherEndpoint.isUrl(destination))
+      return progressOfDrain(own, Path.of(destination).toAbsolutePath().normalize().toString());
+    try (var other = OtherEndpoint.queueAt(destination)) {
+      return progressOfDrain(own, other.identity());
+    }
+  }
+
+  @Override
+  RemoteQueue.Counts transfer(RemoteQueue own, Progress progress, Crew crew) throws IOException {
     if (OtherEndpoint.isUrl(destination)) {
       try (var other = OtherEndpoint.queueAt(destination)) {
-        Drain.toQueue(own, other, crew, output::note);
+        Drain.toQueue(own, other, progress, crew);
       }
     } else {
-      Drain.toFile(own, Path.of(destination), crew);
+      Drain.toFile(own, Path.of(destination), progress, crew);
     }
     return own.counts();
   }

@@ -1,12 +1,14 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.transfer.Crew;
 import com.tidewell.tideq.server.transfer.Drain;
 import com.tidewell.tideq.server.transfer.FileImport;
+import com.tidewell.tideq.server.transfer.Progress;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -21,35 +23,47 @@ final class ImportCommand extends TransferCommand {
       description = "A queue to empty, under AWS_ACCESS_KEY_ID, or a file that export wrote.")
   private String source = "";
 
-  @Option(
-      names = "--progress-file",
-      paramLabel = "FILE",
-      description = "Where the import of a file notes how far it has come (FILE.QUEUE.progress).")
-  private @Nullable Path progressFile;
-
   @Override
   void prepare(RemoteQueue own) throws IOException {
-    if (!OtherEndpoint.isUrl(source)) return;
+    if (!OtherEndpoint.isUrl(source)) {
+      UserException.require(
+          Files.isRegularFile(Path.of(source)), source + " is neither a URL nor a plain file.");
+      return;
+    }
     try (var other = OtherEndpoint.queueAt(source)) {
       confirmEmptying(other, queue);
     }
   }
 
   @Override
-  RemoteQueue.Counts transfer(RemoteQueue own, Crew crew) throws IOException {
+  Progress openProgress(RemoteQueue own) throws IOException {
     if (OtherEndpoint.isUrl(source)) {
       try (var other = OtherEndpoint.queueAt(source)) {
-        Drain.toQueue(other, own, crew, output::note);
-        return other.counts();
+        return progressOfDrain(other, own.identity());
       }
     }
     String name = queue.substring(queue.lastIndexOf('/') + 1);
-    var noted = progressFile != null ? progressFile : Path.of(source + "." + name + ".progress");
-    long skipped = FileImport.run(Path.of(source), noted, own, crew);
+    return Progress.open(Path.of(source + "." + name + ".progress"));
+  }
+
+  @Override
+  String noun() {
+    return OtherEndpoint.isUrl(source) ? super.noun() : "line";
+  }
+
+  @Override
+  RemoteQueue.Counts transfer(RemoteQueue own, Progress progress, Crew crew) throws IOException {
+    if (OtherEndpoint.isUrl(source)) {
+      try (var other = OtherEndpoint.queueAt(source)) {
+        Drain.toQueue(other, own, progress, crew);
+        return other.counts();
+      }
+    }
+    long skipped = FileImport.run(Path.of(source), progress, own, crew);
     if (skipped > 0)
       output.note(
           "Left out %s that %s shows as imported."
-              .formatted(Terminal.counted(skipped, "line"), noted));
+              .formatted(Terminal.counted(skipped, "line"), progress));
     return new RemoteQueue.Counts(0, 0, 0);
   }
 }

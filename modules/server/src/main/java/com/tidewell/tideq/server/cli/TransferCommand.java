@@ -1,15 +1,29 @@
 package com.tidewell.tideq.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.transfer.Crew;
+import com.tidewell.tideq.server.transfer.Doubts;
+import com.tidewell.tideq.server.transfer.Progress;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
 
 /** What {@code import} and {@code export} share: the crew, progress, Ctrl-C and the last word. */
@@ -28,14 +42,40 @@ abstract class TransferCommand extends Subcommand implements Callable<Integer> {
       description = "How many batches are under way at once (${DEFAULT-VALUE}).")
   private int workers = 32;
 
+  @Option(
+      names = "--progress-file",
+      paramLabel = "FILE",
+      description =
+          "Where it notes how far it has come (FILE.QUEUE.progress for a file's import, else in ~/.local/state/tideq).")
+  private @Nullable Path progressFile;
+
+  @Option(
+      names = "--arrived",
+      paramLabel = "ID|LINE|none",
+      split = "\\s*[,\\s]\\s*",
+      splitSynopsisLabel = ",",
+      description =
+          "Of the messages that the last run left in doubt, those that reached the target. The rest are sent again.")
+  private @Nullable Set<String> arrived;
+
+  @Spec private @Nullable CommandSpec spec;
   @Mixin Confirmation confirmation = new Confirmation();
   @Mixin Output output = new Output();
 
   /** Returns what it has left in a source that is a queue. */
-  abstract RemoteQueue.Counts transfer(RemoteQueue own, Crew crew) throws IOException;
+  abstract RemoteQueue.Counts transfer(RemoteQueue own, Progress progress, Crew crew)
+      throws IOException;
+
+  /** Opens it at its usual place. */
+  abstract Progress openProgress(RemoteQueue own) throws IOException;
+
+  /** What the user calls one message of the source. */
+  String noun() {
+    return "message";
+  }
 
   @Override
-  public final Integer call() throws IOException {
+  public final Integer call() throws Exception {
     UserException.require(
         workers >= 1 && workers <= MOST_WORKERS, "--workers must be from 1 to " + MOST_WORKERS);
     var crew = new Crew(workers, output::progress);
@@ -49,11 +89,46 @@ abstract class TransferCommand extends Subcommand implements Callable<Integer> {
         var own = session.remote(queue, CALL_TIMEOUT)) {
       prepare(own);
       Runtime.getRuntime().addShutdownHook(new Thread(finishBatches));
-      int status = report(transfer(own, crew), crew.moved());
-      if (crew.isStopping()) output.note("Interrupted. The same command goes on from here.");
-      return crew.isStopping() ? 1 : status;
+      try (var progress = progressFile != null ? Progress.open(progressFile) : openProgress(own)) {
+        int status = run(own, progress, crew);
+        var doubts = Doubts.describe(progress, noun());
+        doubts.forEach(output::note);
+        return doubts.isEmpty() ? status : 1;
+      }
     } finally {
       ended.complete(null);
+    }
+  }
+
+  private int run(RemoteQueue own, Progress progress, Crew crew) throws Exception {
+    try {
+      if (arrived != null) Doubts.settle(progress, Sets.difference(arrived, Set.of("none")));
+      int status = report(transfer(own, progress, crew), crew.moved());
+      if (crew.isStopping()) output.note("Interrupted. The same command goes on from here.");
+      return crew.isStopping() ? 1 : status;
+    } catch (UserException | IOException e) {
+      // Reported here, since after Ctrl-C the process ends as soon as the command has.
+      var line = Objects.requireNonNull(spec).commandLine();
+      return line.getExecutionExceptionHandler()
+          .handleExecutionException(e, line, line.getParseResult());
+    }
+  }
+
+  /** In the user's folder for state, so that the same command finds it from any directory. */
+  final Progress progressOfDrain(RemoteQueue source, String target) throws IOException {
+    String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+    String state = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+    var folder = state.isEmpty() ? Path.of(home, ".local/state/tideq") : Path.of(state, "tideq");
+    var name = Hashing.sha256().hashString(source.identity() + "\n" + target, UTF_8);
+    var file = folder.resolve(name.toString().substring(0, 32) + ".progress");
+    try {
+      return Progress.open(file);
+    } catch (FileSystemException e) {
+      if (Files.exists(file)) throw e;
+      output.note(
+          "%s cannot be written, so a run after a crash may double messages. --progress-file names another place."
+              .formatted(folder));
+      return Progress.unsaved();
     }
   }
 

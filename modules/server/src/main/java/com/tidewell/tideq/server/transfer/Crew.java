@@ -27,7 +27,7 @@ public final class Crew {
     this.onProgress = onProgress;
   }
 
-  /** Has it begin nothing new. What is under way is finished, so that nothing comes twice. */
+  /** Has it begin nothing new. What is under way is finished, so that nothing is left in doubt. */
   public void stop() {
     isStopping = true;
   }

@@ -1,110 +1,235 @@
 package com.tidewell.tideq.server.transfer;
 
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Empties a queue: each worker receives, stores and then deletes. A FIFO source gives a group to
- * one worker at a time, which keeps its order. It keeps no state, since the source is what remains.
+ * Empties a queue: each worker receives, stores and then deletes. A message is noted from its
+ * receive to its delete, so a note that is left at the end is of one that went another way.
  */
 public final class Drain {
-  /**
-   * Far inside a dedup window, so that what a killed run had stored is known when it comes again.
-   */
-  private static final Duration HIDDEN = Duration.ofSeconds(30);
-
   /** Messages that stay in flight for longer are not a killed run's. */
-  private static final Duration PATIENCE = HIDDEN.plusSeconds(5);
+  static final Duration PATIENCE = Source.HIDDEN.plusSeconds(5);
 
-  private static final Map<String, Object> RECEIVE =
-      Map.of(
-          "MaxNumberOfMessages", 10,
-          "VisibilityTimeout", HIDDEN.toSeconds(),
-          "WaitTimeSeconds", 1,
-          "AttributeNames", List.of("All"),
-          "MessageAttributeNames", List.of("All"));
+  /** A receive that is made or retried later than this after another may find its leases lapsed. */
+  private static final Duration OVERDUE = Source.HIDDEN.dividedBy(2);
 
-  private static final int MOST_FAILED_DELETES = 3;
+  private static final int MOST_IDLE_ROUNDS = 4;
 
-  private final RemoteQueue source;
+  /**
+   * The header of the progress.
+   *
+   * @param deadLetters how many the source's dead-letter queue held at the start
+   */
+  private record Header(String source, String target, long deadLetters) {}
+
+  private final RemoteQueue from;
+  private final Source source;
   private final Target target;
+  private final Progress progress;
   private final Crew crew;
-  private final Multiset<String> undeleted = ConcurrentHashMultiset.create();
-  private volatile long lastMovedNanos = System.nanoTime();
+  private final @Nullable DeadLetters deadLetters;
+  private final Turns turns = new Turns();
+  private final long startMillis = System.currentTimeMillis();
 
-  private Drain(RemoteQueue source, Target target, Crew crew) {
-    this.source = source;
+  /** By worker, when it began a receive that has had no answer. */
+  private final Map<Integer, Long> unansweredNanos = new ConcurrentHashMap<>();
+
+  /**
+   * Whether a receive, of this run or an earlier one, may have taken messages that have no note.
+   */
+  private volatile boolean mayHaveLostReceive;
+
+  private volatile boolean needsRescue;
+  private volatile boolean hasFailed;
+  private volatile long lastMovedNanos;
+
+  private Drain(RemoteQueue from, Target target, Progress progress, Crew crew) {
+    this.from = from;
     this.target = target;
+    this.progress = progress;
     this.crew = crew;
-    crew.expect(source.counts().total());
+    source = new Source(from, progress, crew);
+    deadLetters = DeadLetters.of(from, target, progress, crew);
   }
 
-  public static void toQueue(RemoteQueue from, RemoteQueue to, Crew crew, Consumer<String> warn)
+  public static void toQueue(RemoteQueue from, RemoteQueue to, Progress progress, Crew crew)
       throws IOException {
-    UserException.require(!from.url().equals(to.url()), "those are one and the same queue.");
-    var target = new QueueTarget(to);
-    if (!target.deduplicates())
-      warn.accept("A standard queue there takes no dedup IDs, so a failure can double messages.");
-    crew.run(new Drain(from, target, crew)::work);
+    var sameness = Sameness.of(from, to);
+    UserException.require(sameness != Sameness.ONE, "those are one and the same queue.");
+    if (sameness == Sameness.BOTH_EMPTY) return;
+    new Drain(from, new QueueTarget(to, progress, crew), progress, crew).run(to.identity());
   }
 
-  public static void toFile(RemoteQueue from, Path file, Crew crew) throws IOException {
-    try (var target = new FileTarget(file)) {
-      crew.run(new Drain(from, target, crew)::work);
+  public static void toFile(RemoteQueue from, Path file, Progress progress, Crew crew)
+      throws IOException {
+    try (var target = new FileTarget(file, progress)) {
+      new Drain(from, target, progress, crew).run(file.toAbsolutePath().normalize().toString());
     }
   }
 
-  private void work(int unusedWorker) throws IOException {
-    while (!crew.isStopping()) {
-      var parcels = new ArrayList<Parcel>();
-      for (var message : source.call("ReceiveMessage", RECEIVE).path("Messages")) {
-        String id = message.required("MessageId").asString();
-        parcels.add(Parcel.of("the message " + id, id, message.asObject()));
+  private void run(String targetIdentity) throws IOException {
+    try (deadLetters) {
+      var header = begin(targetIdentity);
+      try {
+        source.deleteLeftovers();
+        if (!from.isTideq())
+          giveUp(
+              progress.notes(note -> note.isLastReceive() && !note.isInDoubt()),
+              "have had their last receive, and go to its dead-letter queue");
+        moveAll();
+        if (!crew.isStopping()) account(header);
+      } finally {
+        if (progress.notes(_ -> true).isEmpty() && (deadLetters == null || !mayHaveLostReceive))
+          progress.discard();
       }
+    }
+  }
+
+  private Header begin(String targetIdentity) throws IOException {
+    var header = progress.header(Header.class, "source", "target", "deadLetters");
+    if (header == null) {
+      long dead = deadLetters == null ? DeadLetters.UNKNOWN : deadLetters.count();
+      header = new Header(from.identity(), targetIdentity, dead);
+    } else {
+      UserException.require(
+          header.source.equals(from.identity()) && header.target.equals(targetIdentity),
+          progress + " is of a transfer with another source or target.");
+      mayHaveLostReceive = true;
+      needsRescue = canRescue();
+    }
+    progress.save(header, progress.notes(_ -> true));
+    return header;
+  }
+
+  private boolean canRescue() {
+    return deadLetters != null && from.isTideq();
+  }
+
+  private void moveAll() throws IOException {
+    int idleRounds = 0;
+    do {
+      long movedBefore = crew.moved();
+      if (needsRescue && deadLetters != null) deadLetters.rescue();
+      needsRescue = false;
+      lastMovedNanos = System.nanoTime();
+      crew.run(this::work);
+      idleRounds = needsRescue && crew.moved() == movedBefore ? idleRounds + 1 : 0;
+      UserException.require(idleRounds < MOST_IDLE_ROUNDS, from.url() + " answers no receive.");
+    } while (needsRescue && !crew.isStopping());
+    if (deadLetters != null && canRescue()) deadLetters.fetchBack();
+  }
+
+  private void work(int worker) throws IOException {
+    while (!crew.isStopping() && mayReceive()) {
+      var parcels = receive(worker);
       if (!parcels.isEmpty()) move(parcels);
-      else if (isOver()) return;
+      else if (needsRescue || isOver()) return;
+    }
+  }
+
+  private boolean mayReceive() {
+    long overdueNanos = System.nanoTime() - OVERDUE.toNanos();
+    if (canRescue() && unansweredNanos.values().stream().anyMatch(nanos -> nanos < overdueNanos))
+      needsRescue = true;
+    return !needsRescue;
+  }
+
+  private List<Parcel> receive(int worker) throws IOException {
+    long startNanos = System.nanoTime();
+    unansweredNanos.put(worker, startNanos);
+    try {
+      return source.receive(canRescue() ? OVERDUE : BlockingClient.PATIENCE);
+    } catch (CallFailedException e) {
+      if (e.mayHaveTakenEffect()) mayHaveLostReceive = true;
+      if (!canRescue() || !e.outcome().isRetryable()) throw from.explained(e);
+      return List.of();
+    } finally {
+      if (System.nanoTime() - startNanos > OVERDUE.toNanos()) {
+        mayHaveLostReceive = true;
+        if (canRescue()) needsRescue = true;
+      }
+      unansweredNanos.remove(worker);
     }
   }
 
   private boolean isOver() {
-    var left = source.counts();
-    return left.visible() + left.inFlight() == 0
-        || System.nanoTime() - lastMovedNanos > PATIENCE.toNanos();
+    return isEmpty() || System.nanoTime() - lastMovedNanos > PATIENCE.toNanos();
+  }
+
+  private boolean isEmpty() {
+    var left = from.counts();
+    return left.visible() + left.inFlight() == 0;
   }
 
   private void move(List<Parcel> parcels) throws IOException {
-    var stored = new ArrayList<Parcel>();
-    try {
-      target.store(parcels, stored::add);
-    } finally {
-      if (!stored.isEmpty()) delete(stored);
+    var keys = parcels.stream().map(from.isFifo() ? Parcel::group : Parcel::dedupId);
+    try (var _ = source.keepHidden(parcels);
+        var _ = turns.await(keys.collect(toSet()))) {
+      try {
+        // The batch that failed may have been of the same group.
+        if (!hasFailed) target.store(parcels);
+      } catch (IOException | RuntimeException e) {
+        hasFailed = true;
+        throw e;
+      } finally {
+        source.deleteStored(parcels);
+      }
     }
     lastMovedNanos = System.nanoTime();
   }
 
-  /** One that is not deleted comes again. That must not go on until its target has forgotten it. */
-  private void delete(List<Parcel> parcels) {
-    var entries = new ArrayList<Map<String, Object>>();
-    for (var parcel : parcels) {
-      var receipt = parcel.message().path("ReceiptHandle");
-      entries.add(Map.of("Id", Integer.toString(entries.size()), "ReceiptHandle", receipt));
-    }
-    var answer = source.call("DeleteMessageBatch", Map.of("Entries", entries));
-    crew.count(answer.path("Successful").size());
-    for (var failure : answer.path("Failed")) {
-      var parcel = parcels.get(failure.path("Id").asInt());
-      UserException.require(
-          undeleted.add(parcel.dedupId(), 1) + 1 < MOST_FAILED_DELETES,
-          "%s has been copied, but %s does not delete it: %s"
-              .formatted(parcel.label(), source.url(), failure.path("Message").asString("")));
-    }
+  /** Fails if a message has left the source by any way but this transfer's delete. */
+  private void account(Header header) throws IOException {
+    if (!isEmpty()) return;
+    var gone = progress.notes(note -> !note.isInDoubt());
+    var strays = gone.stream().filter(this::isStray).toList();
+    progress.drop(gone);
+    giveUp(strays, "were taken from it by a worker, a purge or its dead-letter queue");
+    if (deadLetters == null || !mayHaveLostReceive) return;
+    mayHaveLostReceive = false;
+    long gained =
+        header.deadLetters == DeadLetters.UNKNOWN ? 0 : deadLetters.count() - header.deadLetters;
+    UserException.require(
+        gained <= 0,
+        "the source is empty, but the newest %d in %s came there during this transfer, and were not copied. A receive whose answer was lost may have been their last. Redrive them, and run this again."
+            .formatted(gained, deadLetters.url()));
+  }
+
+  /**
+   * An unsent message that a worker took was handled once. An earlier run may have deleted a stored
+   * one, unless the source has just refused to repeat that delete though it would remember it.
+   */
+  private boolean isStray(Note note) {
+    if (!note.isStored()) return note.isLastReceive();
+    return !note.receipt().isEmpty()
+        && (note.sinceMillis() >= startMillis
+            || (from.isTideq() && note.isRememberedAt(startMillis)));
+  }
+
+  /** Names them once. The next run goes on without them. */
+  private void giveUp(List<Note> notes, String fate) throws IOException {
+    if (notes.isEmpty()) return;
+    progress.drop(notes);
+    throw new UserException(
+        "these messages of %s %s. The same command goes on without them.\n"
+                .formatted(from.url(), fate)
+            + notes.stream()
+                .map(note ->
+                    "  message %s (%s)"
+                        .formatted(
+                            note.name(), note.isStored() ? "also in the target" : "not copied"))
+                .collect(joining("\n")));
   }
 }

@@ -1,143 +1,152 @@
 package com.tidewell.tideq.server.transfer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.common.collect.Multimaps;
-import com.tidewell.tideq.client.Folders;
-import com.tidewell.tideq.server.PrivateFiles;
 import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.server.transfer.Note.Stage;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Sends a file's messages to a queue, a chunk at a time, and saves how far it has come after each.
- * The messages of one group go to one worker, in order.
+ * Sends a file's messages to a queue, a chunk at a time. The messages of one group go to one
+ * worker, in order. The progress has a checksum of the finished chunks, and notes of the present
+ * one.
  */
 public final class FileImport {
   private static final int CHUNK_MESSAGES = 2_000;
   private static final int CHUNK_BYTES = 16 << 20;
+  private static final String OTHER_LINES = "is of a file that began with other lines";
 
   /**
-   * What is saved.
+   * The header of the progress.
    *
    * @param checksum of the first {@code lines}, which are all in the queue
-   * @param later the dedup IDs of those further lines that are too
+   * @param later the dedup IDs of further lines that are too, as 0.3.0 saved them in place of notes
+   * @param namesByContent false if 0.3.0 began the import: see {@link MessageLines}
    */
-  private record Progress(String queue, String run, long lines, long checksum, Set<String> later) {}
+  private record Header(
+      String queue,
+      String run,
+      long lines,
+      long checksum,
+      Set<String> later,
+      boolean namesByContent) {
+    Header after(long newLines, long newChecksum) {
+      return new Header(queue, run, newLines, newChecksum, Set.of(), namesByContent);
+    }
+  }
 
-  private final Path progressFile;
-  private final QueueTarget target;
+  private final Progress progress;
+  private final RemoteQueue queue;
   private final Crew crew;
-  private final Set<String> later = ConcurrentHashMap.newKeySet();
-  private Progress progress;
+  private final Header start;
 
-  private FileImport(Path progressFile, RemoteQueue queue, Crew crew) throws IOException {
-    this.progressFile = progressFile;
+  private FileImport(Progress progress, RemoteQueue queue, Crew crew) {
+    this.progress = progress;
+    this.queue = queue;
     this.crew = crew;
-    target = new QueueTarget(queue);
-    String identity = queue.identity();
-    progress =
-        Files.exists(progressFile)
-            ? load()
-            : new Progress(identity, UUID.randomUUID().toString(), 0, 0, Set.of());
-    require(progress.queue.equals(identity), "is of another queue");
-    later.addAll(progress.later);
+    start =
+        Objects.requireNonNullElse(
+            progress.header(Header.class, "queue", "run", "lines", "checksum", "later"),
+            new Header(queue.identity(), UUID.randomUUID().toString(), 0, 0, Set.of(), true));
+    require(start.queue.equals(queue.identity()), "is of another queue");
   }
 
   /** Returns how many lines earlier runs had sent. */
-  public static long run(Path file, Path progressFile, RemoteQueue queue, Crew crew)
+  public static long run(Path file, Progress progress, RemoteQueue queue, Crew crew)
       throws IOException {
-    return new FileImport(progressFile, queue, crew).send(file);
+    return new FileImport(progress, queue, crew).send(file);
   }
 
   private long send(Path file) throws IOException {
-    long skipped = progress.lines;
-    UserException.require(Files.isRegularFile(file), file + " is neither a URL nor a plain file.");
-    try (var all = Files.lines(file, ISO_8859_1)) {
+    try (var lines = new MessageLines(file, start.run, start.namesByContent);
+        var all = Files.lines(file, StandardCharsets.ISO_8859_1)) {
+      lines.skipTo(start.lines);
+      require(lines.count() == start.lines && lines.checksum() == start.checksum, OTHER_LINES);
+      var chunk = resume(lines);
+      var target = new QueueTarget(queue, progress, crew);
+      long skipped = start.lines + progress.notes(Note::isStored).size();
       crew.expect(all.count() - skipped);
-    }
-    try (var lines = new MessageLines(file, progress.run)) {
-      lines.skipTo(skipped);
-      require(
-          lines.count() == skipped && lines.checksum() == progress.checksum,
-          "is of a file that began with other lines");
-      save(skipped, progress.checksum);
-      for (var chunk = read(lines); !chunk.isEmpty() && !crew.isStopping(); chunk = read(lines)) {
-        send(chunk);
-        later.clear();
-        save(lines.count(), lines.checksum());
+      while (!chunk.isEmpty()) {
+        send(chunk, target);
+        if (crew.isStopping()) break;
+        progress.save(start.after(lines.count(), lines.checksum()), List.of());
+        chunk = read(lines, Set.of());
       }
+      return skipped;
     }
-    return skipped;
   }
 
-  private List<Parcel> read(MessageLines lines) throws IOException {
-    lines.beginChunk();
-    var chunk = new ArrayList<Parcel>();
-    for (long bytes = 0; chunk.size() < CHUNK_MESSAGES && bytes < CHUNK_BYTES; ) {
-      var parcel = lines.next();
-      if (parcel == null) break;
-      if (later.contains(parcel.dedupId())) continue;
-      chunk.add(parcel);
-      bytes += parcel.bytes();
+  /**
+   * Reads the chunk that was under way. The lines that it had not sent may have been mended or
+   * taken out. If any other is missing, or has moved in a way which that does not explain, this is
+   * another file, whose equal lines are other messages.
+   */
+  private List<Parcel> resume(MessageLines lines) throws IOException {
+    var sent = new HashSet<>(start.later);
+    progress.notes(note -> note.stage() != Stage.UNSENT).forEach(note -> sent.add(note.dedupId()));
+    var chunk = read(lines, sent);
+    var found = new ArrayList<Note>();
+    long takenOut = 0;
+    for (var parcel : chunk) {
+      var note = progress.noteOf(parcel);
+      if (start.later.contains(parcel.dedupId())) {
+        found.add(note.at(Stage.STORED, 0));
+      } else if (sent.contains(parcel.dedupId())) {
+        long movedUp = Long.parseLong(note.name()) - Long.parseLong(parcel.name());
+        require(movedUp >= takenOut, OTHER_LINES);
+        takenOut = movedUp;
+        found.add(note.named(parcel.name()));
+      }
     }
+    require(found.size() == sent.size(), OTHER_LINES);
+    progress.save(start.after(start.lines, start.checksum), found);
     return chunk;
   }
 
-  private void send(List<Parcel> chunk) throws IOException {
+  /** A chunk may grow while it lacks some of those sent, since a mended line can be longer. */
+  private static List<Parcel> read(MessageLines lines, Set<String> sent) throws IOException {
+    lines.beginChunk();
+    var chunk = new LinkedHashMap<String, Parcel>();
+    var missing = new HashSet<>(sent);
+    long unsentBytes = 0;
+    while (chunk.size() < CHUNK_MESSAGES + sent.size()
+        && unsentBytes < (missing.isEmpty() ? CHUNK_BYTES : 2 * CHUNK_BYTES)) {
+      var parcel = lines.next();
+      if (parcel == null) break;
+      chunk.putIfAbsent(parcel.dedupId(), parcel);
+      if (!missing.remove(parcel.dedupId())) unsentBytes += parcel.bytes();
+    }
+    return List.copyOf(chunk.values());
+  }
+
+  private void send(List<Parcel> chunk, QueueTarget target) throws IOException {
     var byWorker =
         Multimaps.index(
-            chunk,
+            chunk.stream().filter(parcel -> !progress.noteOf(parcel).isStored()).toList(),
             parcel -> {
-              String lane = target.isFifo() ? parcel.group() : parcel.dedupId();
+              String lane = queue.isFifo() ? parcel.group() : parcel.dedupId();
               return Math.floorMod(lane.hashCode(), crew.size());
             });
-    try {
-      crew.run(worker -> target.store(byWorker.get(worker), this::stored));
-    } catch (RuntimeException e) {
-      // To mend what was refused may take longer than a dedup window.
-      save(progress.lines, progress.checksum);
-      throw e;
-    }
-  }
-
-  private void stored(Parcel parcel) {
-    later.add(parcel.dedupId());
-    crew.count(1);
-  }
-
-  private Progress load() throws IOException {
-    try {
-      return JsonMapper.shared()
-          .readerFor(Progress.class)
-          .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-          .readValue(Files.readAllBytes(progressFile));
-    } catch (JacksonException e) {
-      throw new UserException(progressFile + " is not the progress of an import.", e);
-    }
-  }
-
-  private void save(long lines, long checksum) throws IOException {
-    progress = new Progress(progress.queue, progress.run, lines, checksum, Set.copyOf(later));
-    var draft = Path.of(progressFile + ".new");
-    Files.deleteIfExists(draft);
-    PrivateFiles.create(draft, JsonMapper.shared().writeValueAsString(progress));
-    Files.move(draft, progressFile, StandardCopyOption.ATOMIC_MOVE);
-    Folders.syncNameOf(progressFile);
+    crew.run(worker -> {
+      for (List<Parcel> left = byWorker.get(worker); !left.isEmpty() && !crew.isStopping(); ) {
+        int stored = target.storeBatch(left);
+        crew.count(stored);
+        left = left.subList(stored, left.size());
+      }
+    });
   }
 
   private void require(boolean holds, String problem) {
     UserException.require(
-        holds, progressFile + " " + problem + ". Delete it to import every line anew.");
+        holds, progress + " " + problem + ". Delete it to import every line anew.");
   }
 }

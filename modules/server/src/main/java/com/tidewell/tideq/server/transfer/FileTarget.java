@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.UUID;
-import java.util.function.Consumer;
 
 /** Appends messages to a file of {@link MessageLines}, unless they are among its last million. */
 final class FileTarget implements Target, Closeable {
@@ -30,56 +29,34 @@ final class FileTarget implements Target, Closeable {
   private final FileChannel channel;
   private final MessageLines lines;
   private final SequencedSet<UUID> recent = new LinkedHashSet<>();
-  private final Object syncing = new Object();
-  private long syncedBytes;
+  private final AppendedFile appended;
+  private final Progress progress;
 
-  /** After a failed write or sync, no later success would prove anything. */
-  private volatile boolean isBroken;
-
-  FileTarget(Path file) throws IOException {
+  FileTarget(Path file, Progress progress) throws IOException {
+    this.progress = progress;
     if (!Files.exists(file)) PrivateFiles.create(file, "");
     UserException.require(Files.isRegularFile(file), file + " is not a plain file.");
     channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
     // To close it would end the lock too.
-    lines = new MessageLines(file, "");
+    lines = new MessageLines(file, "", /* namesByContent= */ false);
     UserException.require(channel.tryLock() != null, "another export is writing to " + file);
     endLastLine();
     for (var parcel = lines.next(); parcel != null; parcel = lines.next()) remember(parcel);
+    appended = new AppendedFile(channel);
   }
 
   @Override
-  public void store(List<Parcel> parcels, Consumer<Parcel> stored) throws IOException {
-    var texts = parcels.stream().map(FileTarget::lineOf).toList();
-    syncThrough(append(parcels, texts));
-    parcels.forEach(stored);
+  public void store(List<Parcel> parcels) throws IOException {
+    var left = parcels.stream().filter(parcel -> !progress.noteOf(parcel).isStored()).toList();
+    append(left, left.stream().map(FileTarget::lineOf).toList());
+    appended.sync();
+    long millis = System.currentTimeMillis();
+    progress.note(left, parcel -> progress.noteOf(parcel).at(Note.Stage.STORED, millis));
   }
 
-  /** Returns the file's new size. */
-  private synchronized long append(List<Parcel> parcels, List<byte[]> texts) throws IOException {
-    try {
-      for (int i = 0; i < parcels.size() && !isBroken; i++) {
-        if (remember(parcels.get(i))) Channels.newOutputStream(channel).write(texts.get(i));
-      }
-      return channel.position();
-    } catch (IOException e) {
-      isBroken = true;
-      throw e;
-    }
-  }
-
-  /** One sync serves all the threads that have waited for the last. */
-  private void syncThrough(long bytes) throws IOException {
-    synchronized (syncing) {
-      if (isBroken) throw new IOException("the file could not be written");
-      if (syncedBytes >= bytes) return;
-      try {
-        long written = channel.position();
-        channel.force(true);
-        syncedBytes = written;
-      } catch (IOException e) {
-        isBroken = true;
-        throw e;
-      }
+  private synchronized void append(List<Parcel> parcels, List<byte[]> texts) throws IOException {
+    for (int i = 0; i < parcels.size(); i++) {
+      if (remember(parcels.get(i))) appended.append(texts.get(i));
     }
   }
 

@@ -23,6 +23,7 @@ final class MessageLines implements Closeable {
   private final Path file;
   private final BufferedReader reader;
   private final String run;
+  private final boolean namesByContent;
   private final CRC32C checksum = new CRC32C();
   private long count;
 
@@ -31,7 +32,11 @@ final class MessageLines implements Closeable {
 
   private long chunkStart;
 
-  MessageLines(Path file, String run) throws IOException {
+  /**
+   * With {@code namesByContent}, lines of one MessageId and body differ by group and attributes.
+   */
+  MessageLines(Path file, String run, boolean namesByContent) throws IOException {
+    this.namesByContent = namesByContent;
     this.file = file;
     this.run = run;
     // A character a byte, so that bad UTF-8 is the fault of its own line.
@@ -60,13 +65,16 @@ final class MessageLines implements Closeable {
   /** Null at the end. */
   @Nullable Parcel next() throws IOException {
     byte[] line = nextLine();
-    while (line != null && line.length == 0) line = nextLine();
+    while (line != null && new String(line, ISO_8859_1).isBlank()) line = nextLine();
     if (line == null) return null;
     String label = "line " + count + " of " + file;
     var message = parse(line);
     if (message == null) throw new UserException(label + " is not a JSON object with a Body.");
     String id = message.path("MessageId").asString("");
-    return Parcel.of(label, id.isEmpty() ? nameOf(line) : id, message);
+    if (id.isEmpty()) id = nameOf(line);
+    else if (namesByContent)
+      id += "\n" + message.at("/Attributes/MessageGroupId") + message.path("MessageAttributes");
+    return Parcel.of(Long.toString(count), label, id, message);
   }
 
   /** Not by its number, or to take a refused line out would rename those behind it. */

@@ -1,56 +1,77 @@
 package com.tidewell.tideq.server.transfer;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.server.transfer.Note.Stage;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Sends messages to a queue, with dedup IDs if it takes them. */
+/**
+ * Sends messages to a queue. Invariant: a message is durably noted as in doubt before it is sent,
+ * and one in doubt is sent again only while the queue would know its dedup ID.
+ */
 final class QueueTarget implements Target {
   private static final int MOST_ENTRIES = 10;
 
   /** What every SQS service takes in one batch. A larger message goes alone. */
   private static final int BATCH_BYTES = 256 << 10;
 
-  private static final int TRIES_PER_ENTRY = 60;
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration PAUSE = Duration.ofMillis(500);
 
   private final RemoteQueue queue;
-  private final boolean isFifo;
-  private final boolean isTideq;
+  private final Progress progress;
 
-  QueueTarget(RemoteQueue queue) {
+  QueueTarget(RemoteQueue queue, Progress progress, Crew crew) throws IOException {
     this.queue = queue;
-    var attributes = queue.attributes();
-    isFifo = attributes.path("FifoQueue").asString("").equals("true");
-    isTideq = attributes.has("Width");
-  }
-
-  boolean isFifo() {
-    return isFifo;
+    this.progress = progress;
+    if (queue.isTideq()) Doubts.lookFor(queue, progress, crew);
+    progress.notes(Note::isInDoubt).forEach(this::requireSafeToSend);
   }
 
   /** SQS refuses a dedup ID on a standard queue. */
-  boolean deduplicates() {
-    return isFifo || isTideq;
+  private boolean deduplicates() {
+    return queue.isFifo() || queue.isTideq();
+  }
+
+  private void requireSafeToSend(Note note) {
+    if (!note.isInDoubt()) return;
+    UserException.require(
+        deduplicates(), queue.url() + " has not confirmed a send, and takes no dedup IDs.");
+    UserException.require(
+        note.isRememberedAt(System.currentTimeMillis()),
+        queue.url() + " has not confirmed a send, and may have forgotten its dedup IDs by now.");
   }
 
   @Override
-  public void store(List<Parcel> parcels, Consumer<Parcel> stored) {
-    for (var left = parcels; !left.isEmpty(); ) {
-      var batch = left.subList(0, batchSize(left));
-      left = left.subList(batch.size(), left.size());
-      for (int tries = 1; !batch.isEmpty(); tries++) {
-        if (tries > 1) Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
-        batch = send(batch, stored, tries == TRIES_PER_ENTRY);
-      }
+  public void store(List<Parcel> parcels) throws IOException {
+    for (var left = unstored(parcels); !left.isEmpty(); )
+      left = left.subList(storeBatch(left), left.size());
+  }
+
+  /** Stores the first few, and returns how many. */
+  int storeBatch(List<Parcel> parcels) throws IOException {
+    int size = batchSize(parcels);
+    var trying = Stopwatch.createStarted();
+    for (var batch = parcels.subList(0, size); ; Uninterruptibles.sleepUninterruptibly(PAUSE)) {
+      String obstacle = attempt(batch);
+      batch = unstored(batch);
+      if (batch.isEmpty()) return size;
+      UserException.require(trying.elapsed().compareTo(PATIENCE) < 0, obstacle);
     }
+  }
+
+  private List<Parcel> unstored(List<Parcel> parcels) {
+    return parcels.stream().filter(parcel -> !progress.noteOf(parcel).isStored()).toList();
   }
 
   /**
@@ -62,37 +83,70 @@ final class QueueTarget implements Target {
     for (long bytes = 0; count < Math.min(MOST_ENTRIES, parcels.size()); count++) {
       var next = parcels.get(count);
       bytes += next.bytes();
-      if ((isFifo && !groups.add(next.group())) || (count > 0 && bytes > BATCH_BYTES)) break;
+      if ((queue.isFifo() && !groups.add(next.group())) || (count > 0 && bytes > BATCH_BYTES))
+        break;
     }
     return count;
   }
 
-  /** Returns those that are worth another try. */
-  private List<Parcel> send(List<Parcel> batch, Consumer<Parcel> stored, boolean isLastTry) {
-    var open = new LinkedHashMap<String, Parcel>();
-    batch.forEach(parcel -> open.put(Integer.toString(open.size()), parcel));
+  /** Returns what stood in the way of any that it did not store, or throws if that will last. */
+  private String attempt(List<Parcel> batch) throws IOException {
+    var before = batch.stream().map(progress::noteOf).toList();
+    progress.note(before, note -> note.at(Stage.IN_DOUBT, System.currentTimeMillis()));
+    progress.sync();
     var entries = new ArrayList<JsonNode>();
-    open.forEach((id, parcel) -> entries.add(entryOf(parcel).put("Id", id)));
-    var answer = queue.call("SendMessageBatch", Map.of("Entries", entries));
+    batch.forEach(parcel -> entries.add(entryOf(parcel).put("Id", "" + entries.size())));
+    JsonNode answer;
+    try {
+      before.forEach(this::requireSafeToSend);
+      answer = queue.attempt("SendMessageBatch", Map.of("Entries", entries));
+    } catch (UserException e) {
+      progress.note(before, note -> note);
+      throw e;
+    } catch (CallFailedException e) {
+      if (!e.mayHaveTakenEffect()) progress.note(before, note -> note);
+      String obstacle =
+          "%s, for the batch that begins with %s: %s"
+              .formatted(queue.url(), batch.getFirst().label(), e.getMessage());
+      if (!e.outcome().isRetryable()) throw new UserException(obstacle, e);
+      return obstacle;
+    }
+    return noteAnswer(batch, before, answer);
+  }
+
+  private String noteAnswer(List<Parcel> batch, List<Note> before, JsonNode answer)
+      throws IOException {
+    var after = new LinkedHashMap<Integer, Note>();
     for (var success : answer.path("Successful")) {
-      var parcel = open.remove(success.path("Id").asString(""));
-      if (parcel != null) stored.accept(parcel);
+      int entry = success.path("Id").asInt();
+      after.put(entry, before.get(entry).at(Stage.STORED, System.currentTimeMillis()));
     }
+    String obstacle = queue.url() + " does not confirm messages";
+    boolean isRefused = false;
     for (var failure : answer.path("Failed")) {
-      var parcel = open.get(failure.path("Id").asString(""));
-      if (parcel != null && (isLastTry || failure.path("SenderFault").asBoolean(false)))
-        throw new UserException(
+      int entry = failure.path("Id").asInt();
+      boolean isSendersFault = failure.path("SenderFault").asBoolean(false);
+      // Tideq also lists an entry as failed if its outcome is unknown.
+      if (isSendersFault || !queue.isTideq()) after.put(entry, before.get(entry));
+      // What is invalid now was so for any earlier attempt.
+      if (failure.path("Code").asString("").startsWith("Invalid"))
+        after.put(entry, before.get(entry).at(Stage.UNSENT, 0));
+      if (!isRefused)
+        obstacle =
             "%s did not take %s: %s"
-                .formatted(queue.url(), parcel.label(), failure.path("Message").asString("")));
+                .formatted(
+                    queue.url(), batch.get(entry).label(), failure.path("Message").asString(""));
+      isRefused |= isSendersFault;
     }
-    UserException.require(open.isEmpty() || !isLastTry, queue.url() + " does not confirm messages");
-    return List.copyOf(open.values());
+    progress.note(after.values(), note -> note);
+    UserException.require(!isRefused, obstacle);
+    return obstacle;
   }
 
   private ObjectNode entryOf(Parcel parcel) {
     var entry = parcel.toEntry();
     if (deduplicates()) entry.put("MessageDeduplicationId", parcel.dedupId());
     // It has waited already.
-    return isFifo ? entry : entry.put("DelaySeconds", 0);
+    return queue.isFifo() ? entry : entry.put("DelaySeconds", 0);
   }
 }

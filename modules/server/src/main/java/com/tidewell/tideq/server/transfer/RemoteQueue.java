@@ -1,17 +1,21 @@
 package com.tidewell.tideq.server.transfer;
 
+import com.google.common.base.Suppliers;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.server.UserException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A queue at any SQS endpoint. Each call under way has a client of its own. */
@@ -31,11 +35,17 @@ public final class RemoteQueue implements AutoCloseable {
     }
   }
 
+  static final int PAGE_SIZE = 1_000;
+
+  private static final Map<String, ?> ALL = Map.of("AttributeNames", List.of("All"));
+
   private final String url;
   private final Credentials key;
   private final Supplier<BlockingClient> dial;
   private final Queue<BlockingClient> idle = new ConcurrentLinkedQueue<>();
-  private volatile boolean hasAnswered;
+
+  /** Asked for once, so that a mistyped endpoint does not take a minute to fail. */
+  private final Supplier<JsonNode> settings = Suppliers.memoize(this::readSettings);
 
   public RemoteQueue(String url, Credentials key, Supplier<BlockingClient> dial) {
     this.url = url;
@@ -48,34 +58,106 @@ public final class RemoteQueue implements AutoCloseable {
   }
 
   public Counts counts() {
-    return Counts.of(attributes());
+    var _ = settings.get();
+    return Counts.of(call("GetQueueAttributes", ALL).path("Attributes"));
   }
 
-  /** Tells it from a queue that had its name before. */
-  String identity() {
-    var all = attributes();
-    return all.path("QueueArn").asString(url) + " " + all.path("CreatedTimestamp").asString("");
+  /** Tells it from a queue that had its name before, through whichever node or region. */
+  public String identity() {
+    return withoutRegion(setting("QueueArn", url)) + " " + setting("CreatedTimestamp", "");
   }
 
-  JsonNode attributes() {
-    return call("GetQueueAttributes", Map.of("AttributeNames", List.of("All"))).path("Attributes");
+  /** Tideq puts the caller's partition and region in an ARN. */
+  private String withoutRegion(String arn) {
+    return isTideq() ? arn.replaceFirst("^arn:[^:]*:sqs:[^:]*", "arn:aws:sqs:us-east-1") : arn;
   }
 
+  boolean isFifo() {
+    return setting("FifoQueue", "").equals("true");
+  }
+
+  boolean isTideq() {
+    return settings.get().has("Width");
+  }
+
+  /** As it was when first asked for. */
+  String setting(String name, String otherwise) {
+    return settings.get().path(name).asString(otherwise);
+  }
+
+  /** Another queue of the same account and endpoint. */
+  RemoteQueue sibling(String name) {
+    return new RemoteQueue(url.replaceFirst("[^/]+/?$", "") + name, key, dial);
+  }
+
+  private JsonNode readSettings() {
+    try {
+      return attempt("GetQueueAttributes", ALL).path("Attributes");
+    } catch (CallFailedException e) {
+      throw explained(e);
+    }
+  }
+
+  /** For a call that is safe to repeat. */
   JsonNode call(String action, Map<String, ?> members) {
+    try {
+      return insist(action, members, BlockingClient.PATIENCE);
+    } catch (CallFailedException e) {
+      throw explained(e);
+    }
+  }
+
+  /** See {@link BlockingClient#insist}. */
+  JsonNode insist(String action, Map<String, ?> members, Duration patience) {
+    return withClient(client -> client.insist(key, Actions.sqs(action), on(members), patience));
+  }
+
+  /** See {@link BlockingClient#call}. */
+  JsonNode attempt(String action, Map<String, ?> members) {
+    return withClient(client -> client.call(key, Actions.sqs(action), on(members)));
+  }
+
+  UserException explained(CallFailedException failure) {
+    return new UserException(url + ": " + failure.getMessage(), failure);
+  }
+
+  private Map<String, Object> on(Map<String, ?> members) {
     var request = new HashMap<String, Object>(members);
     request.put("QueueUrl", url);
+    return request;
+  }
+
+  private JsonNode withClient(Function<BlockingClient, JsonNode> use) {
     var client = Objects.requireNonNullElseGet(idle.poll(), dial);
     try {
-      // A mistyped endpoint should not take a minute to fail.
-      if (hasAnswered) return client.insist(key, Actions.sqs(action), request);
-      var answer = client.call(key, Actions.sqs(action), request);
-      hasAnswered = true;
-      return answer;
-    } catch (CallFailedException e) {
-      throw new UserException(url + ": " + e.getMessage(), e);
+      return use.apply(client);
     } finally {
       idle.add(client);
     }
+  }
+
+  /** Tideq's ListMessages, for as far as the stream is read. */
+  Stream<JsonNode> list() {
+    return pages().flatMap(JsonNode::valueStream);
+  }
+
+  /** The same, as arrays of up to {@link #PAGE_SIZE}. Each is of one part of the queue. */
+  Stream<JsonNode> pages() {
+    return Stream.iterate(
+            call("ListMessages", Map.of("MaxResults", PAGE_SIZE)),
+            page -> !page.isMissingNode(),
+            page ->
+                page.has("NextToken")
+                    ? call(
+                        "ListMessages",
+                        Map.of("MaxResults", PAGE_SIZE, "NextToken", page.path("NextToken")))
+                    : page.path("NextToken"))
+        .map(page -> page.path("Messages"));
+  }
+
+  /** Tideq's GetMessage. A missing node if the message is gone. */
+  JsonNode peek(String messageId) {
+    return call("GetMessage", Map.of("MessageId", messageId)).path("Message");
   }
 
   @Override

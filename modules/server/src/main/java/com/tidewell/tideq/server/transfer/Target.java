@@ -2,13 +2,12 @@ package com.tidewell.tideq.server.transfer;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Where messages go. Any number of threads may use it. */
 interface Target {
   /**
-   * Stores them in order, and reports each once it is durable. It throws if it has not reported
-   * all.
+   * Stores, in order, those that the {@link Progress} does not show as stored, and notes each there
+   * once it is durable. It throws if it has not stored all.
    */
-  void store(List<Parcel> parcels, Consumer<Parcel> stored) throws IOException;
+  void store(List<Parcel> parcels) throws IOException;
 }

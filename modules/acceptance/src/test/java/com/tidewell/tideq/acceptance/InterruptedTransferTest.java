@@ -1,0 +1,291 @@
+package com.tidewell.tideq.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Import and export through kills, stalls, lost answers and mistakes. */
+@ExtendWith(SharedCluster.class)
+@Execution(ExecutionMode.CONCURRENT)
+class InterruptedTransferTest {
+  private static final List<String> BODIES =
+      IntStream.range(10, 40).mapToObj(i -> "job " + i).toList();
+  private static final String REFUSED = "bad \\u0000";
+
+  private final Tenant tenant;
+  private final Path dir;
+  private final Path file;
+  private final Map<String, String> environment = new HashMap<>();
+  private final List<Process> started = new ArrayList<>();
+
+  InterruptedTransferTest(Tenant tenant, @TempDir Path dir) {
+    this.tenant = tenant;
+    this.dir = dir;
+    file = dir.resolve("backlog");
+    environment.putAll(tenant.awsEnvironment());
+    environment.putAll(tenant.commandEnvironment());
+    environment.put("XDG_STATE_HOME", dir.toString());
+  }
+
+  @AfterEach
+  void endProcesses() {
+    started.forEach(Process::destroyForcibly);
+  }
+
+  @Test
+  void theNextFileOfANameIsNotTakenForOneThatHadARefusedLine() throws Exception {
+    String url = tenant.createQueue("jobs.fifo");
+    Object[] words = {"import", "jobs.fifo", "--from", file};
+    var tuesday = Iterables.concat(List.of("new order"), BODIES);
+    write(Iterables.concat(BODIES, List.of(REFUSED)));
+    assertThat(tideq(words).fails()).contains("line 31").doesNotContain("in doubt");
+
+    write(tuesday);
+    assertThat(tideq(words).fails()).contains("other lines");
+    write(BODIES);
+    tideq(words).succeeds();
+    write(tuesday);
+    assertThat(tideq(words).fails()).contains("other lines");
+
+    assertThat(drain(url)).isEqualTo(BODIES);
+  }
+
+  @Test
+  void theProgressThatTheLastReleaseSavedAtARefusedLineIsTakenUp() throws Exception {
+    String url = tenant.createQueue("jobs.fifo");
+    String queue = tenant.arn("jobs.fifo") + " " + tenant.attributes(url).get("CreatedTimestamp");
+    String sent = sha256("r 0 " + sha256(lineOf("job 10")) + " 0\njob 10");
+    Files.writeString(
+        dir.resolve("backlog.jobs.fifo.progress"),
+        "{\"queue\":\"%s\",\"run\":\"r\",\"lines\":0,\"checksum\":0,\"later\":[\"%s\"]}"
+            .formatted(queue, sent));
+    write(BODIES);
+
+    tideq("import", "jobs.fifo", "--from", file).succeeds();
+
+    assertThat(drain(url)).isEqualTo(BODIES.subList(1, BODIES.size()));
+  }
+
+  @Test
+  void aKilledImportRepeatsNoConfirmedLineThoughTheQueueHasForgottenIt() throws Exception {
+    write(BODIES);
+    try (var other = new OtherService()) {
+      String url = other.url("jobs.fifo");
+      environment.put("TIDEQ_ENDPOINT", url.substring(0, url.indexOf("/1234")));
+      other.stallsAt = "job 25";
+      var killed = start("import", url, "--from", file);
+      DevCluster.await("it stalls", () -> other.stalls.get() > 0);
+      killed.destroyForcibly().waitFor();
+
+      other.stallsAt = "";
+      tideq("import", url, "--from", file).succeeds();
+
+      assertThat(other.visible).containsExactlyElementsOf(BODIES);
+    }
+  }
+
+  @Test
+  void aLateRunFindsAnUnconfirmedLineInTheQueue() throws Exception {
+    String url = killImportLongAgoAt("job 25");
+
+    var resumed = tideq("import", "jobs.fifo", "--from", file);
+
+    assertThat(resumed.succeeds()).isEqualTo("Moved 14 messages.");
+    assertThat(drain(url)).isEqualTo(BODIES);
+  }
+
+  @Test
+  void aLateRunNamesAnUnconfirmedLineThatAWorkerMayHaveHad() throws Exception {
+    String url = killImportLongAgoAt("job 25");
+    var done = drain(url);
+
+    assertThat(named(tideq("import", "jobs.fifo", "--from", file))).containsExactly("line 16");
+    tideq("import", "jobs.fifo", "--from", file, "--arrived", "16").succeeds();
+
+    assertThat(Iterables.concat(done, drain(url))).containsExactlyElementsOf(BODIES);
+  }
+
+  @Test
+  void anExportKeepsItsLeasesThroughAStallAndCtrlC() throws Exception {
+    String url = queueWithOneReceive();
+    try (var other = new OtherService()) {
+      Object[] words = {"export", "jobs.fifo", "--to", other.url("jobs.fifo")};
+      other.stallsAt = "job 25";
+      var interrupted = start(words);
+      DevCluster.await("it stalls", () -> other.stalls.get() > 0);
+      interrupted.toHandle().destroy();
+      Thread.sleep(Duration.ofSeconds(32));
+      other.stallsAt = "";
+      interrupted.waitFor();
+
+      assertThat(tenant.counts(url)).containsExactly(BODIES.size() - other.visible.size(), 0, 0);
+      tideq(words).succeeds();
+      assertThat(other.visible).containsExactlyElementsOf(BODIES);
+    }
+    assertThat(dir.resolve("tideq")).isEmptyDirectory();
+  }
+
+  @Test
+  void whatAKilledExportLeftToTheDeadLetterQueueIsMovedOnceAndInOrder() throws Exception {
+    String url = queueWithOneReceive();
+    try (var other = new OtherService()) {
+      Object[] words = {"export", "jobs.fifo", "--to", other.url("jobs.fifo")};
+      other.stallsAt = "job 35";
+      var killed = start(words);
+      DevCluster.await("it stalls", () -> other.stalls.get() > 0);
+      killed.destroyForcibly().waitFor();
+      Thread.sleep(Duration.ofSeconds(30));
+      DevCluster.await(
+          "they are dead letters",
+          () -> tenant.receive(url).isEmpty() && tenant.counts("dead.fifo").getFirst() == 10);
+
+      other.stallsAt = "";
+      tideq(words).succeeds();
+
+      assertThat(other.visible).containsExactlyElementsOf(BODIES);
+    }
+    assertThat(tenant.counts(url)).isEqualTo(tenant.counts("dead.fifo")).containsOnly(0);
+  }
+
+  @Test
+  void aLastReceiveWhoseAnswerAKilledExportNeverGotCostsNoMessage() throws Exception {
+    String url = queueWithOneReceive();
+    String target = tenant.createQueue("target.fifo");
+    try (var link = new LossyLink(tenant.endpoints().getFirst())) {
+      environment.put("TIDEQ_ENDPOINT", link.endpoint());
+      link.losesAnswerAt = "job 25";
+      var killed = start("export", "jobs.fifo", "--to", target);
+      DevCluster.await("an answer is lost", () -> link.lost.get() > 0);
+      killed.destroyForcibly().waitFor();
+
+      link.losesAnswerAt = "";
+      tideq("export", "jobs.fifo", "--to", target).succeeds();
+    }
+    assertThat(drain(target)).isEqualTo(BODIES);
+    assertThat(tenant.counts(url)).isEqualTo(tenant.counts("dead.fifo")).containsOnly(0);
+  }
+
+  @Test
+  void aSendThatAQueueWithNoDedupIdsDidNotConfirmIsNamedAndNotRepeated() throws Exception {
+    String url = tenant.createQueue("jobs");
+    String id = tenant.send(url, "job");
+    try (var other = new OtherService()) {
+      other.losesAnswerOnce.add("job");
+
+      for (int run = 0; run < 2; run++)
+        assertThat(named(tideq("export", "jobs", "--to", other.url("jobs"))))
+            .containsExactly("message " + id);
+      tideq("export", "jobs", "--to", other.url("jobs"), "--arrived", id).succeeds();
+
+      assertThat(other.visible).containsExactly("job");
+    }
+    assertThat(tenant.counts(url)).containsOnly(0);
+  }
+
+  @Test
+  void aQueueIsNotExportedToItselfThroughAnotherNodeAndRegion() throws Exception {
+    String url = queueWithOneReceive();
+    environment.put("AWS_REGION", "eu-west-2");
+    String alias = tenant.endpoints().getLast() + "/" + tenant.accountId() + "/jobs.fifo";
+
+    var export = start("export", "jobs.fifo", "--to", alias);
+
+    assertThat(export.waitFor(Duration.ofMinutes(1))).as("it ends").isTrue();
+    assertThat(dir.resolve("output")).content().contains("one and the same queue");
+    assertThat(drain(url)).isEqualTo(BODIES);
+  }
+
+  private String killImportLongAgoAt(String body) throws Exception {
+    String url = tenant.createQueue("jobs.fifo");
+    write(BODIES);
+    try (var link = new LossyLink(tenant.endpoints().getFirst())) {
+      environment.put("TIDEQ_ENDPOINT", link.endpoint());
+      link.losesAnswerAt = body;
+      var killed = start("import", "jobs.fifo", "--from", file);
+      DevCluster.await("an answer is lost", () -> link.lost.get() > 0);
+      killed.destroyForcibly().waitFor();
+    }
+    environment.putAll(tenant.commandEnvironment());
+    var progress = dir.resolve("backlog.jobs.fifo.progress");
+    Files.writeString(progress, Files.readString(progress).replaceAll("(Millis\":)\\d+", "$11"));
+    return url;
+  }
+
+  private String queueWithOneReceive() {
+    tenant.createQueue("dead.fifo");
+    String url =
+        tenant.createQueue(
+            "jobs.fifo",
+            "ContentBasedDeduplication",
+            "true",
+            "RedrivePolicy",
+            tenant.redrivePolicy("dead.fifo", 1));
+    for (String body : BODIES)
+      tenant.sqs().sendMessage(r -> r.queueUrl(url).messageBody(body).messageGroupId("g"));
+    return url;
+  }
+
+  private void write(Iterable<String> bodies) throws IOException {
+    Files.write(file, Iterables.transform(bodies, InterruptedTransferTest::lineOf));
+  }
+
+  private static String lineOf(String body) {
+    return "{\"Body\":\"" + body + "\",\"Attributes\":{\"MessageGroupId\":\"g\"}}";
+  }
+
+  private static String sha256(String text) {
+    return Hashing.sha256().hashString(text, UTF_8).toString();
+  }
+
+  /** The messages that a failed command lists. */
+  private static List<String> named(Program failed) {
+    return failed.fails().lines().filter(line -> line.startsWith("  ")).map(String::strip).toList();
+  }
+
+  private List<String> drain(String url) {
+    var bodies = new ArrayList<String>();
+    for (var batch = tenant.receive(url); !batch.isEmpty(); batch = tenant.receive(url)) {
+      for (var message : batch) {
+        bodies.add(message.body());
+        tenant.delete(url, message);
+      }
+    }
+    return bodies;
+  }
+
+  private Process start(Object... arguments) throws IOException {
+    var builder = new ProcessBuilder(Lists.transform(commandOf(arguments), Object::toString));
+    builder.environment().putAll(environment);
+    started.add(
+        builder.redirectErrorStream(true).redirectOutput(dir.resolve("output").toFile()).start());
+    return started.getLast();
+  }
+
+  private Program tideq(Object... arguments) throws Exception {
+    return Program.run(environment, "", commandOf(arguments));
+  }
+
+  private static List<Object> commandOf(Object... arguments) {
+    var command = new ArrayList<>(Lists.asList(DevCluster.LAUNCHER, arguments));
+    command.add("--yes");
+    return command;
+  }
+}
