@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import java.util.stream.IntStream;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
@@ -195,6 +196,37 @@ class FifoQueueTest {
 
     assertThat(bodies(queue.call(queue.receiveCall(10, 30, 20_000)).messages()))
         .containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void aDelayHoldsUpItsOwnGroupAlone(int delayedGroups) {
+    queue.sendAll(
+        IntStream.rangeClosed(1, delayedGroups).mapToObj(i -> queue.outgoing("late", 900, i)).toList());
+    queue.sendToGroup(1, List.of("behind"));
+    queue.sendAll(List.of(queue.outgoing("soon", 20, 30_000), queue.outgoing("next", 0, 30_000)));
+    queue.sendToGroup(30_001, numbered("free", 50));
+
+    assertThat(queue.drain()).isEqualTo(numbered("free", 50));
+    assertThat(shards.chargedBytes()).isLessThan(1_000L * GroupOrder.GROUP_BYTES);
+    simulation.runFor(21_000);
+    assertThat(queue.drain()).containsExactly("soon", "next");
+    simulation.runFor(900_000);
+    assertThat(bodies(queue.receive(2, 30))).containsExactly("late", "behind");
+  }
+
+  @Test
+  void aGroupIsDeliveredAfterItsRedriveFailedAndTheNodesRestarted() {
+    var gone = shards.queueOn(1, FIFO);
+    gone.call(new Call.Drop());
+    queue.sendToGroup(1, numbered("m", 100));
+    queue.call(new Call.StartTask(7, gone.part, 0));
+    simulation.runFor(5_000);
+    assertThat(queue.recordKeys()).hasSizeGreaterThanOrEqualTo(32);
+
+    shards.restartAll();
+
+    assertThat(queue.drain()).isEqualTo(numbered("m", 100));
   }
 
   @Test

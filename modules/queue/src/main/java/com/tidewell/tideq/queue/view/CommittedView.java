@@ -302,7 +302,7 @@ abstract class CommittedView extends MessageWindow {
     if (overflow == null || overflow.delayed == null) return;
     long streamMillis =
         stores.isLeader() ? stores.streamMillis() : stores.stream().replica().appliedTimeMillis();
-    behindTime |= !overflow.delayed.removeDue(streamMillis, context.dueBlocks::tryTake, this::show);
+    behindTime |= !overflow.delayed.removeDue(streamMillis, context.dueBlocks::tryTake, this::ripened);
     if (overflow.delayed.count() == 0) overflow.delayed = null;
   }
 
@@ -491,6 +491,12 @@ abstract class CommittedView extends MessageWindow {
     var groups = groups();
     if (groups != null) groups.changed(sequence, context.read(subject, sequence).tag());
     if (context.stores.isLeader()) context.stores.mishaps().lapsedLeases.count(subject);
+  }
+
+  private void ripened(long sequence) {
+    show(sequence);
+    var groups = groups();
+    if (groups != null) groups.ripened(sequence);
   }
 
   private void show(long sequence) {

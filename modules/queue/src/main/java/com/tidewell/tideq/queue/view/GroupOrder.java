@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue.view;
 
+import java.util.function.LongPredicate;
+import java.util.ArrayList;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.queue.support.SequenceSet;
@@ -22,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The stream's tags are searched only as far as receives have needed, so a group is known here
  * only while it has a record or the search has passed one of its messages. A group remembers a few
  * of those. Past them it remembers only where to search again, so a deep backlog costs no memory.
+ * Nor do delayed messages: the search stops at the first, and only visible ones behind it are met.
  */
 public final class GroupOrder {
-  private static final int REMEMBERED_PER_GROUP = 32;
   private static final int SEARCH_STEPS = 8192;
 
   /**
@@ -36,74 +38,42 @@ public final class GroupOrder {
   /** A group, its list without the members, and its places in the table and the tree. */
   public static final int GROUP_BYTES = 176;
 
-  private final class Group {
-    final long id;
-
-    /**
-     * Live messages in rising order: all that have a record, and all up to {@link #knownThrough}.
-     */
-    final LongArrayList members = new LongArrayList(2);
-
-    /** {@link SequenceSet#NONE} unless the search has passed messages for which it had no room. */
-    long knownThrough = SequenceSet.NONE;
-
-    /** The last message for which there was no room. */
-    long lastPassed;
-
-    /** Its place in {@code unblocked}, or 0. */
-    long rank;
-
-    Group(long id) {
-      this.id = id;
-      memberBytes += memberBytes();
-    }
-
-    boolean hasForgotten() {
-      return knownThrough != SequenceSet.NONE;
-    }
-
-    boolean hasRoom() {
-      return members.size() < REMEMBERED_PER_GROUP;
-    }
-
-    void add(long sequence) {
-      int place = Arrays.binarySearch(members.elements(), 0, members.size(), sequence);
-      if (place >= 0) return;
-      memberBytes -= memberBytes();
-      members.add(-place - 1, sequence);
-      memberBytes += memberBytes();
-    }
-
-    long memberBytes() {
-      return (long) members.elements().length * Long.BYTES;
-    }
-
-    void knowThrough(long sequence) {
-      knownThrough = sequence >= lastPassed ? SequenceSet.NONE : Math.max(knownThrough, sequence);
-    }
-  }
+  static final LongPredicate ANY = _ -> true;
 
   private final QueueView view;
   private final Stream stream;
-  private final Long2ObjectMap<Group> groups = new Long2ObjectOpenHashMap<>(2);
+  private final Long2ObjectMap<FifoGroup> groups = new Long2ObjectOpenHashMap<>(2);
 
   /** The groups whose oldest message may be delivered, the oldest first. */
-  private final TreeSet<Group> unblocked =
+  private final TreeSet<FifoGroup> unblocked =
       new TreeSet<>(
           (a, b) -> a.rank != b.rank ? Long.compare(a.rank, b.rank) : Long.compare(a.id, b.id));
 
   private long memberBytes;
   private long searchedThrough;
+
+  /** Behind a delay, the groups have met every message up to this that was visible then. */
+  private long scoutedThrough;
+
+  private long lastScouted;
+
+  /** The newest message whose delay ended after it was scouted past, or 0. */
+  private long lastRipened;
+
+  /** The groups that were scouted last. One search of the delayed messages serves them all. */
+  private List<FifoGroup> scouted = List.of();
+
   private int stepsLeft = SEARCH_STEPS;
   private int wanted;
 
   /** The newest message that the present pick may take. */
   private long pickThrough;
 
+  private LongPredicate choice = ANY;
   private boolean moreToSearch;
 
   /** The group whose messages a search wants, or null if any that can be delivered will do. */
-  private @Nullable Group filling;
+  private @Nullable FifoGroup filling;
 
   /** While one is being filled, how many groups may be unblocked. */
   private int mostUnblocked;
@@ -117,10 +87,11 @@ public final class GroupOrder {
 
   /**
    * Fills the list with up to {@code max} visible messages that are not reserved, and none after
-   * {@code last}.
+   * {@code last}. It passes over a group of which the choice wants no message.
    */
-  void pick(int max, long last, LongList picked) {
+  void pick(int max, long last, LongPredicate newChoice, LongList picked) {
     pickThrough = last;
+    choice = newChoice;
     stepsLeft = SEARCH_STEPS;
     findDeliverable(max, picked);
     if (picked.size() < max && searchedThrough < last) {
@@ -128,7 +99,9 @@ public final class GroupOrder {
       search(last, true);
       findDeliverable(max, picked);
     }
+    while (picked.size() < max && stepsLeft > 0 && scout()) findDeliverable(max, picked);
     moreToSearch = stepsLeft <= 0;
+    choice = ANY;
   }
 
   boolean hasMoreToSearch() {
@@ -152,9 +125,15 @@ public final class GroupOrder {
 
   /** The message has a record, and has gone into flight or has come out of it. */
   void changed(long sequence, long tag) {
-    var group = groups.computeIfAbsent(Tag.group(tag), Group::new);
-    group.add(sequence);
+    var group = groupOf(tag);
+    add(group, sequence);
+    if (sequence <= scoutedThrough) group.meet(sequence, searchedThrough);
     rank(group);
+  }
+
+  /** The message's delay has ended. */
+  void ripened(long sequence) {
+    if (sequence <= scoutedThrough) lastRipened = Math.max(lastRipened, sequence);
   }
 
   /** A follower picks nothing, so this is where its search keeps up with its leader's. */
@@ -175,7 +154,7 @@ public final class GroupOrder {
 
   /** The same for a message whose group is not known. It looks through all of them. */
   void removeUntagged(long sequence) {
-    if (sequence > searchedThrough) return;
+    if (sequence > Math.max(searchedThrough, lastScouted)) return;
     groups.values().stream()
         .filter(group -> group.members.contains(sequence))
         .findAny()
@@ -212,7 +191,11 @@ public final class GroupOrder {
       var group = groupsLeft.next();
       if (group.rank > pickThrough) return;
       passed++;
-      if (takeKnown(group, max, picked) && searchForMore(group, max - picked.size(), passed)) {
+      boolean hasSearched =
+          isChosen(group)
+              ? takeKnown(group, max, picked) && searchForMore(group, max - picked.size(), passed)
+              : group.hasForgotten() && searchForMore(group, 0, passed);
+      if (hasSearched) {
         picked.clear();
         groupsLeft = unblocked.iterator();
         passed = 0;
@@ -220,9 +203,21 @@ public final class GroupOrder {
     }
   }
 
+  private boolean isChosen(FifoGroup group) {
+    if (choice.equals(group.passedOverBy)) return false;
+    for (int i = 0; i < group.members.size(); i++) {
+      long member = group.members.getLong(i);
+      if (member <= pickThrough && choice.test(member)) return true;
+    }
+    // With no room for more, only taking these can show what is behind them.
+    if (group.hasForgotten() && !group.hasRoomFor(group.forgottenAfter() + 1)) return true;
+    group.passedOverBy = choice;
+    return false;
+  }
+
   /** Returns whether the list has room for a message of the group that is not known yet. */
-  private boolean takeKnown(Group group, int max, LongList picked) {
-    long knownThrough = Math.min(group.knownThrough, searchedThrough);
+  private boolean takeKnown(FifoGroup group, int max, LongList picked) {
+    long knownThrough = group.knownThrough(searchedThrough);
     for (int i = 0; i < group.members.size() && picked.size() < max; i++) {
       long member = group.members.getLong(i);
       if (member > knownThrough) break;
@@ -237,8 +232,8 @@ public final class GroupOrder {
    *
    * @param passed how many unblocked groups this receive or an earlier one has taken
    */
-  private boolean searchForMore(Group group, int missing, int passed) {
-    if (stepsLeft <= 0 || !group.hasRoom()) return false;
+  private boolean searchForMore(FifoGroup group, int missing, int passed) {
+    if (stepsLeft <= 0 || !group.hasRoomFor(group.knownThrough(searchedThrough) + 1)) return false;
     if (group.hasForgotten()) {
       searchAgain(group);
       return true;
@@ -256,9 +251,9 @@ public final class GroupOrder {
     return wanted > 0 && (filling == null || unblocked.size() < mostUnblocked);
   }
 
-  /** For a pick it stops once it has what is wanted, or at the first message that is delayed. */
+  /** It stops at the first message that is delayed, and for a pick once it has what is wanted. */
   private void search(long through, boolean forPick) {
-    if (searchedThrough >= through) return;
+    if (searchedThrough >= through || isAtADelay()) return;
     long from = searchedThrough;
     searchedThrough = through;
     stream.scan(
@@ -266,72 +261,136 @@ public final class GroupOrder {
         from,
         (sequence, _, tag, _) -> {
           if (sequence > through) return false;
-          boolean delayed = view.isDelayed(sequence);
-          if ((forPick && (!wantsMore() || delayed)) || --stepsLeft < 0) {
+          if ((forPick && !wantsMore()) || view.isDelayed(sequence) || --stepsLeft < 0) {
             searchedThrough = sequence - 1;
             return false;
           }
-          if (delayed || view.isVisible(sequence)) found(sequence, tag);
+          if (view.isVisible(sequence)) found(sequence, tag);
           return true;
         });
   }
 
+  private boolean isAtADelay() {
+    return view.isDelayed(searchedThrough + 1);
+  }
+
   private void found(long sequence, long tag) {
-    var group = groups.computeIfAbsent(Tag.group(tag), Group::new);
-    if (group.hasForgotten() || !group.hasRoom()) {
-      if (!group.hasForgotten()) group.knownThrough = sequence - 1;
-      group.lastPassed = sequence;
-      return;
+    var group = groupOf(tag);
+    boolean isKept = !group.hasForgotten() && group.hasRoomFor(sequence);
+    if (isKept) add(group, sequence);
+    else group.meet(sequence, sequence - 1);
+    if (isKept || sequence == group.head()) rank(group);
+    if (isKept
+        && (filling == null
+            ? group.rank != 0 && view.isFree(group.head()) && choice.test(sequence)
+            : group.id == filling.id)) wanted--;
+  }
+
+  /**
+   * Meets the next few visible messages behind the delay that has stopped the search, and returns
+   * whether there were any. Their groups then search for what stands before them.
+   */
+  private boolean scout() {
+    scouted = List.of();
+    if (!isAtADelay() || !view.charge().isWithinShare(QueueMemory.Margin.NONE)) return false;
+    if (lastRipened > searchedThrough) scoutedThrough = 0;
+    lastRipened = 0;
+    long next = view.nextVisible(Math.max(scoutedThrough, searchedThrough) + 1);
+    if (next > pickThrough) return false;
+    scouted = new ArrayList<>();
+    for (int i = 0; i < WAITING_GROUPS && next <= pickThrough; i++, stepsLeft--) {
+      var entry = view.context.stores.entry(view.subject(), next);
+      if (entry != null) {
+        var group = groupOf(entry.tag());
+        group.meet(next, searchedThrough);
+        rank(group);
+        scouted.add(group);
+      }
+      scoutedThrough = next;
+      next = view.nextVisible(next + 1);
     }
-    group.add(sequence);
-    rank(group);
-    if (filling == null
-        ? group.rank != 0 && view.isFree(group.members.getLong(0))
-        : group.id == filling.id) wanted--;
+    lastScouted = Math.max(lastScouted, scoutedThrough);
+    return true;
   }
 
   /** Finds the group's next messages, and those of every other group that it can on the way. */
-  private void searchAgain(Group group) {
-    long from = group.knownThrough;
-    long[] reached = {group.lastPassed};
+  private void searchAgain(FifoGroup group) {
+    long from = group.forgottenAfter();
+    long[] reached = {group.lastMet()};
     stream.scan(
         view.subject(),
         from,
         (sequence, _, tag, _) -> {
-          if (!group.hasForgotten() || sequence > group.lastPassed) return false;
-          if (!group.hasRoom() || --stepsLeft < 0) {
+          if (!group.hasForgotten() || sequence > group.lastMet()) return false;
+          if (!group.hasRoomFor(sequence) || --stepsLeft < 0) {
             reached[0] = sequence - 1;
             return false;
           }
           var owner = groups.get(Tag.group(tag));
-          if (owner != null
-              && owner.knownThrough >= from
-              && owner.knownThrough < sequence
-              && owner.hasRoom()) {
-            if (view.isVisible(sequence) || view.isDelayed(sequence)) owner.add(sequence);
-            owner.knowThrough(sequence);
-            rank(owner);
+          if (owner != null && mayLearn(owner, from, sequence)) {
+            if (view.isVisible(sequence) || view.isDelayed(sequence)) add(owner, sequence);
+            knowThrough(owner, sequence);
           }
           return true;
         });
-    group.knowThrough(reached[0]);
+    knowThrough(group, reached[0]);
+    for (int i = 0; i < scouted.size(); i++) {
+      if (mayLearn(scouted.get(i), from, reached[0])) knowThrough(scouted.get(i), reached[0]);
+    }
+  }
+
+  /** Whether a search that began after one message has shown the group all up to the other. */
+  private static boolean mayLearn(FifoGroup group, long from, long sequence) {
+    return group.forgottenAfter() >= from
+        && group.forgottenAfter() < sequence
+        && group.hasRoomFor(sequence);
+  }
+
+  private void knowThrough(FifoGroup group, long sequence) {
+    group.knowThrough(sequence);
     rank(group);
   }
 
-  /** A head with no record stands before a message in flight only if a loss has put it back. */
-  private boolean isBlocked(Group group, long head) {
-    if (view.isInFlight(head) || view.isMovePutOff(head)) return true;
+  private FifoGroup groupOf(long tag) {
+    var group = groups.get(Tag.group(tag));
+    if (group == null) {
+      group = new FifoGroup(Tag.group(tag));
+      groups.put(group.id, group);
+      memberBytes += group.memberBytes();
+    }
+    return group;
+  }
+
+  private void add(FifoGroup group, long sequence) {
+    memberBytes -= group.memberBytes();
+    group.add(sequence);
+    memberBytes += group.memberBytes();
+  }
+
+  /**
+   * A head with no record stands before a message that a worker holds only if a loss has put it
+   * back. One that is on the move holds up nothing before it.
+   */
+  private boolean isBlocked(FifoGroup group, long head) {
+    if (view.isInFlight(head) || view.isMovePutOff(head) || view.isDelayed(head)) return true;
     for (int i = 1; i < group.members.size(); i++) {
-      if (view.isInFlight(group.members.getLong(i)))
-        return !view.context.stores.read(view.subject(), head, new MessageRecord());
+      long member = group.members.getLong(i);
+      if (view.isInFlight(member) && recordOf(member).isLeased()) return recordOf(head).isAbsent();
     }
     return false;
   }
 
+  /** Not into the context's record, which a caller may still be reading. */
+  private MessageRecord recordOf(long sequence) {
+    var record = new MessageRecord();
+    view.context.stores.read(view.subject(), sequence, record);
+    return record;
+  }
+
   /** Puts the group where it now belongs, which is nowhere if it has no message left. */
-  private void rank(Group group) {
-    long head = group.members.isEmpty() ? SequenceSet.NONE : group.members.getLong(0);
-    long rank = head > group.knownThrough ? group.knownThrough + 1 : head;
+  private void rank(FifoGroup group) {
+    long head = group.head();
+    long rank = head > group.forgottenAfter() ? group.forgottenAfter() + 1 : head;
     if (rank == SequenceSet.NONE && groups.remove(group.id, group))
       memberBytes -= group.memberBytes();
     if (rank == SequenceSet.NONE || (rank == head && isBlocked(group, head))) rank = 0;

@@ -379,7 +379,7 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
         return;
       }
     }
-    ensureGroups().pick(max, last, picked);
+    ensureGroups().pick(max, last, GroupOrder.ANY, picked);
     recharge();
   }
 

@@ -210,6 +210,18 @@ class RemovalTest {
   }
 
   @Test
+  void aRedriveToASilentShardHoldsUpNoEarlierMessageOfItsGroup() {
+    queue = shards.queue(FIFO);
+    var target = shards.queueOn(1, FIFO);
+    queue.sendToGroup(1L << 32, numbered("m", 3));
+    shards.silentShards.add(1);
+    queue.start(Call.Remove.redriving(read(1), target.part), _ -> {});
+    shards.simulation.runUntil(() -> !queue.recordKeys().isEmpty());
+
+    assertThat(TestQueue.bodies(queue.receive(10, 30))).containsExactly("m0");
+  }
+
+  @Test
   void aRedriveFromDeepInAFifoQueueTakesNoMemoryForTheGroupsBeforeIt() {
     queue = shards.queue(FIFO);
     queue.sendAll(
