@@ -301,10 +301,11 @@ public sealed interface Call<R extends Reply> extends Encodable {
    * been spent. With a {@code max} of 0 it is spent on nothing.
    *
    * @param through no later message may move
-   * @param toMove the most that the task may move from this part, in all its steps
+   * @param toMove how many of the part's messages were visible as the task began
+   * @param hidden null if all were, or if it began before version 8
    */
   record MoveStep(
-      long task, long number, @Nullable Part destination, long through, long toMove, int max)
+      long task, long number, @Nullable Part destination, long through, long toMove, int max, @Nullable Hidden hidden)
       implements Call<Reply.Stepped> {}
 
   /**

@@ -103,7 +103,8 @@ final class CallCodec {
       }
       case Call.MoveStep step -> {
         CallHead.write(out, CallKind.MOVE_STEP).fixed64(step.task()).number(step.number());
-        destination(out, step.destination());
+        Hidden.encodeAfter(out, step.destination() == null ? 0 : 1, step.hidden());
+        if (step.destination() != null) out.value(step.destination());
         out.number(step.through()).number(step.toMove()).number(step.max());
       }
       case Call.Admit admit ->
@@ -201,14 +202,7 @@ final class CallCodec {
               in.smallNumber(),
               in.list(ReplyCodec::extent),
               in.bool());
-      case MOVE_STEP ->
-          new Call.MoveStep(
-              in.fixed64(),
-              in.number(),
-              destination(in),
-              in.number(),
-              in.number(),
-              in.smallNumber());
+      case MOVE_STEP -> moveStep(in);
       case ADMIT -> new Call.Admit(head.owner(in), in.number(), in.list(CallCodec::moved));
       case MOVE ->
           new Call.Move(
@@ -283,6 +277,16 @@ final class CallCodec {
       changes.add(new Call.Change(receipt, reader.visibilitySeconds()));
     }
     return new Call.ChangeVisibility(changes, reader.stamp());
+  }
+
+  private static Call.MoveStep moveStep(Decoder in) {
+    long task = in.fixed64();
+    long number = in.number();
+    int flags = in.u8();
+    var hidden = Hidden.decodeAfter(in, flags);
+    var destination = (flags & 1) == 0 ? null : Part.decode(in);
+    return new Call.MoveStep(
+        task, number, destination, in.number(), in.number(), in.smallNumber(), hidden);
   }
 
   private static void destination(Encoder out, @Nullable Part part) {

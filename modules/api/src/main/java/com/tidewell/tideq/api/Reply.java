@@ -196,7 +196,7 @@ public sealed interface Reply extends Encodable {
    *
    * @param isBusy whether it has an active task
    */
-  record Extent(Part part, long lastSequence, long visible, boolean isBusy) implements Reply {}
+  record Extent(Part part, long lastSequence, long visible, boolean isBusy, @Nullable Hidden hidden) implements Reply {}
 
   /** What has become of a start, and the ID of the task that stands for it, or 0. */
   record Started(Decision decision, long task) implements Reply {

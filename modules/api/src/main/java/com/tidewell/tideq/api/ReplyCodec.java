@@ -123,11 +123,15 @@ final class ReplyCodec {
 
   static void extent(Encoder out, Reply.Extent extent) {
     out.value(extent.part()).number(extent.lastSequence()).number(extent.visible());
-    out.bool(extent.isBusy());
+    Hidden.encodeAfter(out, extent.isBusy() ? 1 : 0, extent.hidden());
   }
 
   static Reply.Extent extent(Decoder in) {
-    return new Reply.Extent(Part.decode(in), in.number(), in.number(), in.bool());
+    var part = Part.decode(in);
+    long last = in.number();
+    long visible = in.number();
+    int flags = in.u8();
+    return new Reply.Extent(part, last, visible, (flags & 1) != 0, Hidden.decodeAfter(in, flags));
   }
 
   private static void arrival(Encoder out, Reply.Arrival arrival) {

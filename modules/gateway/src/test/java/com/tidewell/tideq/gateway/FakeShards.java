@@ -179,7 +179,7 @@ final class FakeShards implements Queues {
       case Call.Search _ -> new Reply.Matches(new Reply.Listing(List.of(), 0, 0), 0, 0);
       case Call.FindDeadLetter _ -> new Reply.Messages(List.of());
       case Call.Count _ -> new Reply.Counts(messages.size(), 0, 0, 0, 0);
-      case Call.Measure _ -> new Reply.Extent(part, messages.size(), messages.size(), false);
+      case Call.Measure _ -> new Reply.Extent(part, messages.size(), messages.size(), false, null);
       case Call.StartTask start -> new Reply.Started(taskDecision, start.request().id());
       case Call.StartRedrive start ->
           new Reply.Redrives(

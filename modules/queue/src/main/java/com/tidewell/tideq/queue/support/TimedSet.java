@@ -51,6 +51,10 @@ public abstract class TimedSet {
     return members.next(from);
   }
 
+  public final long last() {
+    return members.last();
+  }
+
   public final boolean contains(long sequence) {
     return members.contains(sequence);
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.task;
 
+import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
@@ -45,8 +46,9 @@ record MoveTask(
    * @param moving how many had begun their moves and not arrived, when the part last answered
    * @param openStep 0, or the number of the one step under which the part may still begin moves
    */
+  @SuppressWarnings("EnumOrdinal") // A status is stored so, and shares its byte with a flag.
   record Share(
-      Part part, long through, long toMove, long moved, long moving, long openStep, Status status)
+      Part part, long through, long toMove, @Nullable Hidden hidden, long moved, long moving, long openStep, Status status)
       implements Encodable {
     boolean isAtRest() {
       return openStep == 0 && moving == 0;
@@ -54,36 +56,38 @@ record MoveTask(
 
     Share opened(long step) {
       Invariant.check(openStep == 0, "step %d was opened beside step %d", step, openStep);
-      return new Share(part, through, toMove, moved, moving, step, status);
+      return new Share(part, through, toMove, hidden, moved, moving, step, status);
     }
 
     /** It ends with that status only if the answer leaves it at rest. */
     Share after(Reply.Stepped answer, Status wanted) {
       long step = answer.isSpent() ? 0 : openStep;
       var next = step == 0 && answer.moving() == 0 ? wanted : Status.RUNNING;
-      return new Share(part, through, toMove, answer.moved(), answer.moving(), step, next);
+      return new Share(part, through, toMove, hidden, answer.moved(), answer.moving(), step, next);
     }
 
     /** For a part that is no more. */
     Share abandoned() {
-      return new Share(part, through, toMove, moved, 0, 0, Status.CANCELLED);
+      return new Share(part, through, toMove, hidden, moved, 0, 0, Status.CANCELLED);
     }
 
     @Override
     public void encode(Encoder out) {
       out.value(part).number(through).number(toMove).number(moved).number(moving);
-      out.number(openStep).choice(status);
+      Hidden.encodeAfter(out.number(openStep), status.ordinal(), hidden);
     }
 
     static Share decode(Decoder in) {
+      var part = Part.decode(in);
+      long through = in.number();
+      long toMove = in.number();
+      long moved = in.number();
+      long moving = in.number();
+      long openStep = in.number();
+      int last = in.u8();
+      var status = Status.values()[last & ~Hidden.FLAG];
       return new Share(
-          Part.decode(in),
-          in.number(),
-          in.number(),
-          in.number(),
-          in.number(),
-          in.number(),
-          in.choice(Status.values()));
+          part, through,  toMove, Hidden.decodeAfter(in, last), moved, moving, openStep, status);
     }
   }
 
@@ -93,7 +97,7 @@ record MoveTask(
             .filter(part -> part.visible() > 0)
             .map(part ->
                 new Share(
-                    part.part(), part.lastSequence(), part.visible(), 0, 0, 0, Status.RUNNING))
+                    part.part(), part.lastSequence(), part.visible(), part.hidden(), 0, 0, 0, Status.RUNNING))
             .toList();
     return new MoveTask(
             call.request().id(),
@@ -133,7 +137,7 @@ record MoveTask(
   Redrive asListed() {
     var start = new Redrive.Start(0, 0, 1, destinationName);
     return new Redrive(
-        id, status, destination, perSecond, moved, toMove, 0, startedWallMillis, start, 0, 0);
+        id, status, destination, perSecond, moved, Math.max(toMove, moved), 0, startedWallMillis, start, 0, 0);
   }
 
   private MoveTask with(Status active, List<Share> next) {

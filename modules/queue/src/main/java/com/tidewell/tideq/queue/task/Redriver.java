@@ -48,17 +48,16 @@ public final class Redriver {
   /** What the leader keeps from one of a task's batches to the next. */
   private static final class Search {
     final long task;
-    final long through;
-    final Detour detour = new Detour();
+    final TaskWalk walk;
     boolean isBusy;
     Loop.Timer expiry = () -> {};
 
     /** Ends the reservations that keep unreadable messages out of the way of the others. */
     final List<Runnable> unreadable = new ArrayList<>();
 
-    Search(Call.MoveStep step) {
-      task = step.task();
-      through = step.through();
+    Search(long task, TaskWalk walk) {
+      this.task = task;
+      this.walk = walk;
     }
 
     void releaseUnreadable() {
@@ -118,14 +117,15 @@ public final class Redriver {
    */
   public void noticeUnreadable(QueueView view, long sequence) {
     var search = searches.get(view.subject());
-    if (search != null && sequence <= search.through) setAside(view, search, sequence);
+    if (search != null && search.walk.owns(sequence)) setAside(view, search, sequence);
   }
 
   private Search searchFor(long subject, Call.MoveStep step) {
     var known = searches.get(subject);
     if (known != null && (known.task == step.task() || known.isBusy)) return known;
     if (known != null) forget(subject);
-    var search = new Search(step);
+    var scope = new TaskScope(stores, subject, step.hidden());
+    var search = new Search(step.task(), new TaskWalk(scope, step.through()));
     searches.put(subject, search);
     return search;
   }
@@ -174,10 +174,10 @@ public final class Redriver {
   private boolean pick(Job job, MoveMemory.Hold hold) {
     var view = job.view;
     view.catchUpWithTime();
-    long left = job.step().toMove() - job.batch.begun - job.search.unreadable.size();
+    long left = TaskScope.mostToMove(job.step()) - job.batch.begun - job.search.unreadable.size();
     int max = (int) Math.min(left, job.step().max());
     var picked = new LongArrayList();
-    if (max > 0) job.search.detour.pick(view, job.step().through(), max, picked);
+    if (max > 0) job.search.walk.pick(view, max, picked);
     if (picked.isEmpty()) {
       var outcome = whyNone(job, max > 0);
       if (outcome == Outcome.UNREADABLE) job.search.releaseUnreadable();
@@ -211,11 +211,11 @@ public final class Redriver {
   /** Messages may wait behind one in flight, and a dead letter comes back if its move is undone. */
   private static Outcome whyNone(Job job, boolean wantsMore) {
     var view = job.view;
-    long through = job.step().through();
-    if (wantsMore && view.hasMoreToSearch()) return Outcome.GOES_ON;
+    var lack = job.search.walk.lack();
+    if (wantsMore && (view.hasMoreToSearch() || lack == TaskWalk.Lack.MORE_TO_READ)) return Outcome.GOES_ON;
     if (view.redrivenCount() > 0) return Outcome.HELD_UP;
     if (!job.search.unreadable.isEmpty()) return Outcome.UNREADABLE;
-    boolean mayYetPick = view.hasVisibleThrough(through) || view.isMovingThrough(through);
+    boolean mayYetPick = lack == TaskWalk.Lack.SOME_WAIT || job.search.walk.awaitsAMove(view);
     return wantsMore && mayYetPick ? Outcome.HELD_UP : Outcome.DRAINED;
   }
 
@@ -244,7 +244,7 @@ public final class Redriver {
         movers.add(candidate);
         targets.add(target);
       } else if (movers.isEmpty()) {
-        job.search.detour.passOver(candidate.sequence(), target.shard());
+        job.search.walk.passOver(candidate.sequence(), target.shard());
       }
     }
     if (!targets.isEmpty()) {

@@ -86,7 +86,8 @@ public final class TaskCalls {
         shard.part(view.subject()),
         view.lastSequence(),
         view.visibleCount(),
-        view.profile().tasks().hasActive());
+        view.profile().tasks().hasActive(),
+TaskScope.hiddenNow(view));
   }
 
   /** Null if the task may begin. With nothing to move, it does not matter whether a call is new. */

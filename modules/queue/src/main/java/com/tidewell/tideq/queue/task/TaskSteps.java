@@ -66,7 +66,7 @@ public final class TaskSteps {
     var last = view.profile().tasks().lastStep();
     long begun = last.begunBy(step.task());
     long moving = Math.min(begun, view.redrivenCount());
-    boolean isDrained = begun - moving >= step.toMove();
+    boolean isDrained = begun - moving >= TaskScope.mostToMove(step);
     exchange.answer(
         new Reply.Stepped(
             last.hasSpent(step), begun - moving, moving, isDrained ? Outcome.DRAINED : outcome));

@@ -149,11 +149,6 @@ abstract class CommittedView extends MessageWindow {
     return Math.min(nextDeparture(from), outbox == null ? NONE : outbox.next(from));
   }
 
-  /** Whether a message up to that one is on the move, and has not been purged. */
-  public boolean isMovingThrough(long through) {
-    return nextDeparture(floor + 1) <= Math.min(through, lastSequence());
-  }
-
   /** How many of the messages in flight are on the move. */
   public long movingCount() {
     var departures = departures();

@@ -133,6 +133,8 @@ public final class GroupOrder {
 
   /** The message's delay has ended. */
   void ripened(long sequence) {
+    // A view may hear of a delay after the search has passed its message.
+    searchedThrough = Math.min(searchedThrough, sequence - 1);
     if (sequence <= scoutedThrough) lastRipened = Math.max(lastRipened, sequence);
   }
 

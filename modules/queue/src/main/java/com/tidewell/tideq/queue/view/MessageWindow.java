@@ -86,6 +86,17 @@ abstract class MessageWindow {
     return Long.bitCount(inFlightBits) + (overflow == null ? 0 : overflow.inFlight.count());
   }
 
+  /** {@code NONE} if none is. */
+  public final long firstInFlight() {
+    return Math.min(next(inFlightBits, 0), overflow == null ? NONE : overflow.inFlight.next(0));
+  }
+
+  /** 0 if none is. */
+  public final long lastInFlight() {
+    if (inFlightBits != 0) return tailAfter - Long.numberOfTrailingZeros(inFlightBits);
+    return overflow == null ? 0 : overflow.inFlight.last();
+  }
+
   /** How many messages up to that one are visible or in flight. */
   public final long undelayedThrough(long last) {
     long count =

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.view;
 
+import java.util.function.LongPredicate;
 import static com.tidewell.tideq.queue.support.SequenceSet.NONE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -116,12 +117,12 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
    * Fills the list with up to {@code max} messages to deliver. The caller reserves or offers all.
    */
   public void pick(int max, LongList picked) {
-    if (fifo) {
-      pickThrough(Long.MAX_VALUE, max, picked);
-      return;
-    }
     picked.clear();
     long last = lastSequence();
+    if (fifo) {
+      pickInGroups(max, last, picked);
+      return;
+    }
     if (visibleCount(last) - reservedCount > max && isFair()) pickFairly(max, last, picked);
     pickFrom = pickInOrder(pickFrom, last, max, picked);
   }
@@ -141,21 +142,10 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
     if (fairOrder != null && (visibleCount() == 0 || !context.stores.isLeader())) fairOrder = null;
   }
 
-  /** A pick among the messages up to that one, with no regard to fairness. */
-  public void pickThrough(long through, int max, LongList picked) {
-    picked.clear();
-    long last = Math.min(through, lastSequence());
-    if (fifo) {
-      pickInGroups(max, last, picked);
-      return;
-    }
-    pickFrom = pickInOrder(pickFrom, last, max, picked);
-  }
-
-  /** The same in a standard queue, among the messages after that one. */
-  public void pickBetween(long after, long through, int max, LongList picked) {
-    picked.clear();
-    pickInOrder(Math.max(after + 1, pickFrom), Math.min(through, lastSequence()), max, picked);
+  /** A FIFO pick among the messages up to that one, from the groups that have a chosen one. */
+  public void pickGroupsThrough(long through, LongPredicate choice, int max, LongList picked) {
+    ensureGroups().pick(max, Math.min(through, lastSequence()), choice, picked);
+    recharge();
   }
 
   /** The shards that have yet to confirm a move which a task has begun. */
@@ -264,7 +254,9 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
 
   /** Whether a pick would find something. It overwrites the list. */
   public boolean hasFree(LongList scratch) {
-    pickThrough(Long.MAX_VALUE, 1, scratch);
+    scratch.clear();
+    if (fifo) pickInGroups(1, lastSequence(), scratch);
+    else pickFrom = pickInOrder(pickFrom, lastSequence(), 1, scratch);
     if (scratch.isEmpty()) return false;
     pickFrom = Math.min(pickFrom, scratch.getLong(0));
     return true;
@@ -379,8 +371,7 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
         return;
       }
     }
-    ensureGroups().pick(max, last, GroupOrder.ANY, picked);
-    recharge();
+    pickGroupsThrough(last, GroupOrder.ANY, max, picked);
   }
 
   /** Without it there is no overflow, so every live message that has a record is in the window. */

@@ -44,6 +44,40 @@ class RedriveScopeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasHiddenAtTheStartStaysAndTheRestMoves(boolean fifo) {
+    var dead = shards.queueOn(0, fifo ? FIFO : STANDARD);
+    var jobs = shards.queueOn(1, dead.rules);
+    dead.sendAll(List.of(dead.outgoing("delayed", 2, fifo ? 1 : 0)));
+    dead.sendToGroup(fifo ? 2 : 0, numbered("held", 3));
+    dead.receive(3, 2);
+    dead.sendToGroup(fifo ? 3 : 0, numbered("visible", 12));
+    dead.call(new Call.StartTask(7, jobs.part, 1));
+    shards.simulation.runFor(4_500);
+    assertThat(dead.receive(10, 0)).hasSizeGreaterThan(4);
+    shards.failOver(0);
+    shards.simulation.runFor(20_000);
+
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+    assertThat(jobs.drain()).isEqualTo(numbered("visible", 12));
+    assertThat(dead.drain()).containsExactly("delayed", "held0", "held1", "held2");
+  }
+
+  @Test
+  void aFifoGroupWhoseHeadWasInFlightMovesWholeAndInOrder() {
+    var dead = shards.queueOn(0, FIFO);
+    var jobs = shards.queueOn(1, FIFO);
+    dead.sendToGroup(1, numbered("m", 50));
+    dead.receive(3, 2);
+
+    dead.call(new Call.StartTask(7, jobs.part, 0));
+    shards.simulation.runFor(10_000);
+
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+    assertThat(jobs.drain()).isEqualTo(numbered("m", 50));
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {0, 99})
   void aRetriedStartTakesNoNewerMessageAfterManyOtherTasks(long doubtfulCall) {
     var dead = shards.queueOn(0, STANDARD);

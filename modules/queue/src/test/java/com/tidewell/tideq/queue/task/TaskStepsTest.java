@@ -146,7 +146,7 @@ class TaskStepsTest {
   }
 
   private Call.MoveStep step(long number, int max) {
-    return new Call.MoveStep(7, number, jobs.part, 20, 20, max);
+    return new Call.MoveStep(7, number, jobs.part, 20, 20, max, null);
   }
 
   private void start(int perSecond, TestQueue... others) {

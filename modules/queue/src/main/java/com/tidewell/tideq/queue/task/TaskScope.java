@@ -1,0 +1,66 @@
+package com.tidewell.tideq.queue.task;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Hidden;
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.base.SleepTag;
+import com.tidewell.tideq.queue.store.MessageRecord;
+import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.store.Tag;
+import com.tidewell.tideq.queue.view.QueueView;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a message that is visible now was so when its part's task began.
+ *
+ * <p>A new lease erases the last. So a message that lay between two in flight, and has been received
+ * since, is taken to have been in flight too, and stays.
+ */
+final class TaskScope implements LongPredicate {
+  private final Stores stores;
+  private final long subject;
+  private final @Nullable Hidden hidden;
+  private final MessageRecord record = new MessageRecord();
+
+  TaskScope(Stores stores, long subject, @Nullable Hidden hidden) {
+    this.stores = stores;
+    this.subject = subject;
+    this.hidden = hidden;
+  }
+
+  static @Nullable Hidden hiddenNow(QueueView view) {
+    var stores = view.context.stores;
+    if (view.inFlightCount() + view.delayedCount() == 0
+        || !stores.version().atLeast(ClusterVersion.V8)) return null;
+    return new Hidden(
+        view.firstInFlight(), view.lastInFlight(), stores.stateMillis(), stores.streamMillis());
+  }
+
+  /** No count says when all have moved, since a FIFO message takes along those before it. */
+  static long mostToMove(Call.MoveStep step) {
+    return step.hidden() == null ? step.toMove() : Long.MAX_VALUE;
+  }
+
+  /** Whether one of the task's messages up to that one is on the move, and so may come back. */
+  boolean isAnyMoving(QueueView view, long through) {
+    long next = view.nextDeparture(view.floor() + 1);
+    if (hidden != null && next >= hidden.firstInFlight() && next <= hidden.lastInFlight())
+      next = view.nextDeparture(hidden.lastInFlight() + 1);
+    return next <= Math.min(through, view.lastSequence());
+  }
+
+  @Override
+  public boolean test(long sequence) {
+    if (hidden == null) return true;
+    if (sequence >= hidden.firstInFlight()
+        && sequence <= hidden.lastInFlight()
+        && stores.read(subject, sequence, record)
+        && record.isLeased()
+        && record.untilMillis() > hidden.stateMillis()) return false;
+    var entry = stores.entry(subject, sequence);
+    if (entry == null) return true;
+    long seconds = Tag.delaySeconds(entry.tag()) + (long) SleepTag.seconds(entry.tag());
+    return seconds == 0 || entry.timeMillis() + seconds * 1000 <= hidden.streamMillis();
+  }
+}

@@ -1,0 +1,94 @@
+package com.tidewell.tideq.queue.task;
+
+import com.tidewell.tideq.queue.view.QueueView;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * A task's way through a part's visible messages. It goes round until a whole round finds nothing to
+ * pick, since a message may come back behind it. What it passes takes no memory, and a new leader
+ * reads it again.
+ */
+final class TaskWalk {
+  private static final int STEPS = 8192;
+
+  /** Why a pick was empty. */
+  enum Lack {
+    MORE_TO_READ,
+    /** Some of the task's messages are visible, and cannot be picked yet. */
+    SOME_WAIT,
+    NONE_LEFT
+  }
+
+  private final TaskScope scope;
+  private final long through;
+
+  /** Silent shards, whose messages up to {@link #passedThrough} stay visible for now. */
+  private final Set<Integer> avoided = new HashSet<>();
+
+  private long passedThrough;
+  private long readThrough;
+  private Lack ofRound = Lack.NONE_LEFT;
+  private Lack lack = Lack.MORE_TO_READ;
+
+  TaskWalk(TaskScope scope, long through) {
+    this.scope = scope;
+    this.through = through;
+  }
+
+  boolean owns(long sequence) {
+    return sequence <= through && scope.test(sequence);
+  }
+
+  /** It starts over once the task no longer waits for some shard that it has avoided. */
+  void pick(QueueView view, int max, LongList picked) {
+    if (!view.shardsAwaitedByRedrive().containsAll(avoided)) {
+      avoided.clear();
+      passedThrough = 0;
+      readThrough = 0;
+    }
+    if (view.isFifo()) view.pickGroupsThrough(through, scope, max, picked);
+    if (picked.isEmpty()) readOn(view, max, picked);
+  }
+
+  boolean awaitsAMove(QueueView view) {
+    return scope.isAnyMoving(view, through);
+  }
+
+  Lack lack() {
+    return lack;
+  }
+
+  void passOver(long sequence, int shard) {
+    avoided.add(shard);
+    passedThrough = sequence;
+  }
+
+  private void readOn(QueueView view, int max, LongList picked) {
+    long last = Math.min(through, view.lastSequence());
+    long next = view.nextVisible(Math.max(readThrough, passedThrough) + 1);
+    for (int steps = 0; next <= last && steps < STEPS && picked.size() < max; steps++) {
+      if (scope.test(next)) {
+        if (!view.isFifo() && view.isFree(next)) picked.add(next);
+        else if (ofRound == Lack.NONE_LEFT) ofRound = Lack.SOME_WAIT;
+        // Only the order of groups picks there, so one is enough.
+        if (view.isFifo()) last = next;
+      }
+      next = view.nextVisible(next + 1);
+    }
+    lack = Lack.MORE_TO_READ;
+    if (!picked.isEmpty()) {
+      readThrough = picked.getLong(0) - 1;
+      ofRound = Lack.MORE_TO_READ;
+    } else if (next <= last) {
+      readThrough = next - 1;
+    } else {
+      boolean goesRound = ofRound == Lack.MORE_TO_READ;
+      lack = ofRound;
+      ofRound = Lack.NONE_LEFT;
+      readThrough = 0;
+      if (goesRound) readOn(view, max, picked);
+    }
+  }
+}
