@@ -84,7 +84,7 @@ public final class Arrivals {
     boolean hasGroups = false;
     for (var message : call.messages()) {
       delays |= Tag.delaySeconds(message.tag()) > 0;
-      hasGroups |= !Tag.isMoved(message.tag()) && Tag.group(message.tag()) != 0;
+      hasGroups |= Tag.group(message.tag()) != 0;
     }
     var view = shard.views().get(exchange.subject());
     if (view == null || view.isDropped()) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.fair;
 
+import com.tidewell.tideq.api.Call;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
@@ -33,6 +34,18 @@ class FairQueueTest {
       assertThat(work(5)).contains("quiet");
       assertThat(shards.chargedBytes()).isLessThan(4_096);
     }
+  }
+
+  @Test
+  void aQuietGroupPassesABacklogThatWasMovedHere() {
+    var dead = shards.queueOn(1, STANDARD);
+    dead.sendToGroup(NOISY, numbered("noisy", 5_000));
+    dead.sendToGroup(QUIET, List.of("quiet"));
+
+    dead.call(new Call.StartTask(7, queue.part, 0));
+    shards.simulation.runFor(20_000);
+
+    assertThat(work(5)).contains("quiet");
   }
 
   @Test
