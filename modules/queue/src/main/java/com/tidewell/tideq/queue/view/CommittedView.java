@@ -220,7 +220,7 @@ abstract class CommittedView extends MessageWindow {
 
   /**
    * When the retention began of the message that has had most of it, in the stream's time. {@link
-   * SweepState#NEVER} if none has begun.
+   * SweepState#NEVER} if none has begun. It may be that of a message which has just gone.
    */
   public long oldestStartMillis() {
     long first = nextAwake(1);
@@ -230,7 +230,7 @@ abstract class CommittedView extends MessageWindow {
   }
 
   public long oldestAgeMillis() {
-    return Math.max(0, context.stores.streamMillis() - oldestStartMillis());
+    return Math.max(0, context.stores.streamMillis() - OldestStart.amongLive(this));
   }
 
   /** Null if the message is gone. */

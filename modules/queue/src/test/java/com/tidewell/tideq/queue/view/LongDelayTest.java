@@ -92,6 +92,19 @@ class LongDelayTest {
   }
 
   @Test
+  void theAgeIsNotThatOfALaterMessageWhichIsGone() {
+    queue.sendDelayed("young", SECONDS);
+    queue.send("old");
+    var old = queue.receiveOne(2 * SECONDS);
+    shards.simulation.runFor(MILLIS + 5_000);
+    assertThat(queue.call(new Call.Count()).oldestAgeMillis()).isGreaterThan(MILLIS);
+
+    queue.delete(old);
+
+    assertThat(queue.call(new Call.Count()).oldestAgeMillis()).isBetween(3_000L, 7_000L);
+  }
+
+  @Test
   void retentionBeginsWhenItIsDue() {
     queue.configure(KEEPS_A_MINUTE);
     queue.sendDelayed("later", 2 * SECONDS);

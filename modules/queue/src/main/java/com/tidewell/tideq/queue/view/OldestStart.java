@@ -1,0 +1,38 @@
+package com.tidewell.tideq.queue.view;
+
+import com.tidewell.tideq.base.SleepTag;
+import com.tidewell.tideq.stream.Sleep;
+
+/**
+ * Finds when a queue's oldest message began to age. After a long delay that need not be its first,
+ * and the stream's index of starts also has messages that are gone but whose bodies are kept.
+ */
+final class OldestStart {
+  /** Past so many, the oldest live message that was met will do. */
+  private static final int STEPS = 256;
+
+  private OldestStart() {}
+
+  /** In the stream's time, or {@link Sleep#NEVER}. */
+  static long amongLive(CommittedView view) {
+    var stores = view.context.stores;
+    var sleep = stores.stream().sleep();
+    long leastMillis = view.oldestStartMillis();
+    if (leastMillis == Sleep.NEVER || !sleep.isUsedBy(view.subject)) return leastMillis;
+    long next = view.nextAwake(1);
+    long least = sleep.nextStartedBefore(view.subject, next - 1, leastMillis + 1);
+    if (view.nextAwake(least) == least) return leastMillis;
+
+    long bestMillis = Sleep.NEVER;
+    for (int step = 0; step < STEPS && next != Sleep.NEVER; step++) {
+      long live = view.nextAwake(next);
+      var entry = live == next ? stores.entry(view.subject, live) : null;
+      if (entry != null) {
+        long startMillis = entry.timeMillis() + SleepTag.seconds(entry.tag()) * 1000L;
+        bestMillis = Math.min(bestMillis, startMillis);
+      }
+      next = sleep.nextStartedBefore(view.subject, Math.max(next, live - 1), bestMillis);
+    }
+    return bestMillis;
+  }
+}
