@@ -157,8 +157,8 @@ public sealed interface Reply extends Encodable {
       this(sequence, state, hiddenMillis, receiveCount, payloadBytes, origin, sequence);
     }
 
-    public Listed from(Message.@Nullable Origin past, int bytes) {
-      return new Listed(sequence, state, hiddenMillis, receiveCount, bytes, past, serial);
+    public Listed from(Message.@Nullable Origin past, int moreReceives, int bytes) {
+      return new Listed(sequence, state, hiddenMillis, receiveCount + moreReceives, bytes, past, serial);
     }
 
     public Listed withSerial(long number) {

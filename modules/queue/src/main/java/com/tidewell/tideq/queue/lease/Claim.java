@@ -77,7 +77,7 @@ public final class Claim extends Candidate implements WriteListener {
         serial,
         Message.State.IN_FLIGHT,
         receipt,
-        record.allReceives(),
+        past.receives(record),
         past.firstReceive(record),
         past.origin(),
         past.redrivenWallMillis(),

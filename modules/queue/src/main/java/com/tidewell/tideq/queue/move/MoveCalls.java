@@ -136,7 +136,7 @@ public final class MoveCalls {
                 new Part(shard, subject),
                 sourceName(subject),
                 stores.stream().serial(subject, sequence),
-                record);
+                record, stores.version());
     var origin = next.origin();
     long tag =
         origin == null

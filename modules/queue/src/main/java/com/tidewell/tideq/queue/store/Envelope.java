@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.store;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Bytes;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param move the last one, unless it began before version 7
  * @param sourceName of a dead letter's source, or empty if that is not known
+ * @param untaggedReceives a dead letter's earlier receives beyond those that its tag can hold
  */
 public record Envelope(
     Message.@Nullable Origin origin,
@@ -20,6 +22,7 @@ public record Envelope(
     long redrivenWallMillis,
     @Nullable MoveId move,
     String sourceName,
+    int untaggedReceives,
     Bytes payload) {
   /** Fixed, so that a listing need read only dead letters, which alone may have more. */
   private static final int HEADER_BYTES = 45;
@@ -33,13 +36,16 @@ public record Envelope(
    */
   private static final int HAS_MOVE = 4;
 
+  /** From version 8. */
+  private static final int HAS_RECEIVES = 8;
+
   private static final Message.Origin NO_ORIGIN = new Message.Origin(0, 0, new Part(0, 0));
 
   /** What every message that was sent directly has, besides its payload. */
-  public static final Envelope NO_PAST = new Envelope(null, 0, 0, null, "", Bytes.EMPTY);
+  public static final Envelope NO_PAST = new Envelope(null, 0, 0, null, "", 0, Bytes.EMPTY);
 
   public static Envelope open(long tag, Bytes body) {
-    if (!Tag.isMoved(tag)) return new Envelope(null, 0, 0, null, "", body);
+    if (!Tag.isMoved(tag)) return new Envelope(null, 0, 0, null, "", 0, body);
     var in = new Decoder(body);
     int flags = in.u8();
     var origin =
@@ -60,6 +66,7 @@ public record Envelope(
         redrivenMillis,
         move,
         (flags & HAS_NAME) != 0 ? in.text() : "",
+        (flags & HAS_RECEIVES) != 0 ? in.smallNumber() : 0,
         in.rest());
   }
 
@@ -77,26 +84,27 @@ public record Envelope(
   }
 
   /** A dead letter keeps the ID that it had. */
-  public Envelope deadLettered(Part source, String name, long serial, MessageRecord record) {
+  public Envelope deadLettered(Part source, String name, long serial, MessageRecord record, ClusterVersion version) {
     var past =
         origin == null
             ? new Message.Origin(source.subject(), serial, source)
             : new Message.Origin(origin.idSubject(), origin.idSequence(), source);
-    return new Envelope(past, firstReceive(record), redrivenWallMillis, null, name, payload);
+    int untagged = version.atLeast(ClusterVersion.V8) ? Tag.receivesLeftOut(receives(record)) : 0;
+    return new Envelope(past, firstReceive(record), redrivenWallMillis, null, name, untagged, payload);
   }
 
   public Envelope redriven(long wallMillis) {
-    return new Envelope(null, 0, wallMillis, null, "", payload);
+    return new Envelope(null, 0, wallMillis, null, "", 0, payload);
   }
 
   public Envelope movedBy(MoveId next) {
     return new Envelope(
-        origin, firstReceiveWallMillis, redrivenWallMillis, next, sourceName, payload);
+        origin, firstReceiveWallMillis, redrivenWallMillis, next, sourceName, untaggedReceives, payload);
   }
 
   public Envelope withoutPayload() {
     return new Envelope(
-        origin, firstReceiveWallMillis, redrivenWallMillis, move, sourceName, Bytes.EMPTY);
+        origin, firstReceiveWallMillis, redrivenWallMillis, move, sourceName, untaggedReceives, Bytes.EMPTY);
   }
 
   public Bytes toBody() {
@@ -108,7 +116,8 @@ public record Envelope(
     out.u8(
         (origin == null ? 0 : HAS_ORIGIN)
             | (move == null ? 0 : HAS_MOVE)
-            | (sourceName.isEmpty() ? 0 : HAS_NAME));
+            | (sourceName.isEmpty() ? 0 : HAS_NAME)
+| (untaggedReceives == 0 ? 0 : HAS_RECEIVES));
     out.fixed64(past.idSubject()).fixed64(past.idSequence());
     out.fixed32(past.source().shard()).fixed64(past.source().subject());
     out.fixed64(origin == null && move != null ? counts(move) : firstReceiveWallMillis);
@@ -116,6 +125,7 @@ public record Envelope(
     if (origin != null && move != null)
       out.fixed64(move.number()).fixed64(move.message()).number(counts(move));
     if (!sourceName.isEmpty()) out.text(sourceName);
+    if (untaggedReceives != 0) out.number(untaggedReceives);
     return out.raw(payload).toBytes();
   }
 
@@ -125,10 +135,14 @@ public record Envelope(
         payload,
         state,
         record.revision(),
-        record.allReceives(),
+receives(record),
         firstReceive(record),
         origin,
         redrivenWallMillis);
+  }
+
+  public int receives(MessageRecord record) {
+    return record.allReceives() + untaggedReceives;
   }
 
   public long firstReceive(MessageRecord record) {

@@ -35,6 +35,11 @@ public final class Tag {
     return group(tag) | id | MOVED_BIT | Math.min(earlierReceives, NUMBER_MASK);
   }
 
+  /** Of so many earlier receives, those for which a dead letter's tag has no room. */
+  static int receivesLeftOut(int earlierReceives) {
+    return (int) Math.max(0, earlierReceives - NUMBER_MASK);
+  }
+
   public static boolean isDeadLetter(long tag) {
     return isMoved(tag) && (tag & ID_MASK) != 0;
   }

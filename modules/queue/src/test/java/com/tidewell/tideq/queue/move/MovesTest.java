@@ -208,6 +208,22 @@ class MovesTest {
   }
 
   @Test
+  void deadLetterKeepsThousandsOfReceives() {
+    shards = new SimulatedShards(1);
+    var jobs = shards.queueOn(0, STANDARD);
+    var failed = shards.queueOn(1, STANDARD);
+    jobs.send("poison");
+    for (int i = 0; i < 2_500; i++) jobs.receiveOne(0);
+
+    jobs.deadLetterTo(failed.part, 5);
+    jobs.receive(1, 0);
+    shards.simulation.runFor(1_000);
+
+    assertThat(failed.list().getFirst().receiveCount()).isEqualTo(2_500);
+    assertThat(failed.receiveOne(0).receiveCount()).isEqualTo(2_501);
+  }
+
+  @Test
   void deadLetterWithoutABodyStaysListed() {
     shards = new SimulatedShards(1);
     dead = shards.queueOn(0, STANDARD);
