@@ -305,7 +305,13 @@ public sealed interface Call<R extends Reply> extends Encodable {
    * @param hidden null if all were, or if it began before version 8
    */
   record MoveStep(
-      long task, long number, @Nullable Part destination, long through, long toMove, int max, @Nullable Hidden hidden)
+      long task,
+      long number,
+      @Nullable Part destination,
+      long through,
+      long toMove,
+      int max,
+      @Nullable Hidden hidden)
       implements Call<Reply.Stepped> {}
 
   /**

@@ -158,7 +158,8 @@ public sealed interface Reply extends Encodable {
     }
 
     public Listed from(Message.@Nullable Origin past, int moreReceives, int bytes) {
-      return new Listed(sequence, state, hiddenMillis, receiveCount + moreReceives, bytes, past, serial);
+      return new Listed(
+          sequence, state, hiddenMillis, receiveCount + moreReceives, bytes, past, serial);
     }
 
     public Listed withSerial(long number) {
@@ -196,7 +197,8 @@ public sealed interface Reply extends Encodable {
    *
    * @param isBusy whether it has an active task
    */
-  record Extent(Part part, long lastSequence, long visible, boolean isBusy, @Nullable Hidden hidden) implements Reply {}
+  record Extent(Part part, long lastSequence, long visible, boolean isBusy, @Nullable Hidden hidden)
+      implements Reply {}
 
   /** What has become of a start, and the ID of the task that stands for it, or 0. */
   record Started(Decision decision, long task) implements Reply {

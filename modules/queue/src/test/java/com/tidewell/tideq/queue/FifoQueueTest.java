@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import java.util.stream.IntStream;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -202,7 +202,9 @@ class FifoQueueTest {
   @ValueSource(ints = {1, 20_000})
   void aDelayHoldsUpItsOwnGroupAlone(int delayedGroups) {
     queue.sendAll(
-        IntStream.rangeClosed(1, delayedGroups).mapToObj(i -> queue.outgoing("late", 900, i)).toList());
+        IntStream.rangeClosed(1, delayedGroups)
+            .mapToObj(i -> queue.outgoing("late", 900, i))
+            .toList());
     queue.sendToGroup(1, List.of("behind"));
     queue.sendAll(List.of(queue.outgoing("soon", 20, 30_000), queue.outgoing("next", 0, 30_000)));
     queue.sendToGroup(30_001, numbered("free", 50));

@@ -136,7 +136,8 @@ public final class MoveCalls {
                 new Part(shard, subject),
                 sourceName(subject),
                 stores.stream().serial(subject, sequence),
-                record, stores.version());
+                record,
+                stores.version());
     var origin = next.origin();
     long tag =
         origin == null

@@ -330,7 +330,10 @@ public final class Inspection {
       var envelopes = envelopes(deadLetters, bodies);
       listed.replaceAll(each -> {
         var envelope = envelopes.get(each.sequence());
-        return envelope == null ? each : each.from(envelope.origin(), envelope.untaggedReceives(), envelope.payload().length());
+        return envelope == null
+            ? each
+            : each.from(
+                envelope.origin(), envelope.untaggedReceives(), envelope.payload().length());
       });
       listed.removeIf(each -> leftOut.contains(each.sequence()));
       return new Reply.Listing(listed, resumeAfter, lastSequence);

@@ -40,7 +40,11 @@ public final class Search {
   /** As an {@link com.tidewell.tideq.api.Allowance} counts them. They take under a millisecond. */
   private static final int BYTES_PER_TASK = 256 << 10;
 
-  private record Match(Stores.Entry entry, Message.@Nullable Origin origin, int untaggedReceives, int payloadBytes) {}
+  private record Match(
+      Stores.Entry entry,
+      Message.@Nullable Origin origin,
+      int untaggedReceives,
+      int payloadBytes) {}
 
   private final ShardExchange exchange;
   private final Call.Search call;
@@ -158,7 +162,13 @@ public final class Search {
     }
     var envelope = Envelope.open(entry.tag(), body);
     switch (test.apply(envelope.payload())) {
-      case MATCH -> matches.add(new Match(entry, envelope.origin(), envelope.untaggedReceives(), envelope.payload().length()));
+      case MATCH ->
+          matches.add(
+              new Match(
+                  entry,
+                  envelope.origin(),
+                  envelope.untaggedReceives(),
+                  envelope.payload().length()));
       case UNREADABLE -> unreadable++;
       case NO_MATCH -> {}
     }
@@ -171,7 +181,8 @@ public final class Search {
       var state = current.stateOf(match.entry.sequence());
       if (state == null) continue;
       var listed = inspection.describe(current, match.entry, state);
-      live.put(listed.sequence(), listed.from(match.origin, match.untaggedReceives, match.payloadBytes));
+      live.put(
+          listed.sequence(), listed.from(match.origin, match.untaggedReceives, match.payloadBytes));
     }
     Consumer<Set<Long>> leaveOut =
         arrived -> {

@@ -1,9 +1,9 @@
 package com.tidewell.tideq.queue.store;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -84,13 +84,15 @@ public record Envelope(
   }
 
   /** A dead letter keeps the ID that it had. */
-  public Envelope deadLettered(Part source, String name, long serial, MessageRecord record, ClusterVersion version) {
+  public Envelope deadLettered(
+      Part source, String name, long serial, MessageRecord record, ClusterVersion version) {
     var past =
         origin == null
             ? new Message.Origin(source.subject(), serial, source)
             : new Message.Origin(origin.idSubject(), origin.idSequence(), source);
     int untagged = version.atLeast(ClusterVersion.V8) ? Tag.receivesLeftOut(receives(record)) : 0;
-    return new Envelope(past, firstReceive(record), redrivenWallMillis, null, name, untagged, payload);
+    return new Envelope(
+        past, firstReceive(record), redrivenWallMillis, null, name, untagged, payload);
   }
 
   public Envelope redriven(long wallMillis) {
@@ -99,12 +101,24 @@ public record Envelope(
 
   public Envelope movedBy(MoveId next) {
     return new Envelope(
-        origin, firstReceiveWallMillis, redrivenWallMillis, next, sourceName, untaggedReceives, payload);
+        origin,
+        firstReceiveWallMillis,
+        redrivenWallMillis,
+        next,
+        sourceName,
+        untaggedReceives,
+        payload);
   }
 
   public Envelope withoutPayload() {
     return new Envelope(
-        origin, firstReceiveWallMillis, redrivenWallMillis, move, sourceName, untaggedReceives, Bytes.EMPTY);
+        origin,
+        firstReceiveWallMillis,
+        redrivenWallMillis,
+        move,
+        sourceName,
+        untaggedReceives,
+        Bytes.EMPTY);
   }
 
   public Bytes toBody() {
@@ -117,7 +131,7 @@ public record Envelope(
         (origin == null ? 0 : HAS_ORIGIN)
             | (move == null ? 0 : HAS_MOVE)
             | (sourceName.isEmpty() ? 0 : HAS_NAME)
-| (untaggedReceives == 0 ? 0 : HAS_RECEIVES));
+            | (untaggedReceives == 0 ? 0 : HAS_RECEIVES));
     out.fixed64(past.idSubject()).fixed64(past.idSequence());
     out.fixed32(past.source().shard()).fixed64(past.source().subject());
     out.fixed64(origin == null && move != null ? counts(move) : firstReceiveWallMillis);
@@ -135,7 +149,7 @@ public record Envelope(
         payload,
         state,
         record.revision(),
-receives(record),
+        receives(record),
         firstReceive(record),
         origin,
         redrivenWallMillis);

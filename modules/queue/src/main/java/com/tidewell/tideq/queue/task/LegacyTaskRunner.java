@@ -122,7 +122,8 @@ final class LegacyTaskRunner {
       int max = pace.takeAllowance(loop.nowMillis());
       var batch =
           new Redriver.Batch(
-              new Call.MoveStep(id, 0, task.destination(), task.lastSequence(), task.toMove(), max, null),
+              new Call.MoveStep(
+                  id, 0, task.destination(), task.lastSequence(), task.toMove(), max, null),
               task.moved(),
               now -> task.equals(now.legacy().active()),
               (now, moves) -> {

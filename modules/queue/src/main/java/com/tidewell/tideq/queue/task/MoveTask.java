@@ -1,7 +1,7 @@
 package com.tidewell.tideq.queue.task;
 
-import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Redrive.Status;
@@ -48,7 +48,14 @@ record MoveTask(
    */
   @SuppressWarnings("EnumOrdinal") // A status is stored so, and shares its byte with a flag.
   record Share(
-      Part part, long through, long toMove, @Nullable Hidden hidden, long moved, long moving, long openStep, Status status)
+      Part part,
+      long through,
+      long toMove,
+      @Nullable Hidden hidden,
+      long moved,
+      long moving,
+      long openStep,
+      Status status)
       implements Encodable {
     boolean isAtRest() {
       return openStep == 0 && moving == 0;
@@ -87,7 +94,7 @@ record MoveTask(
       int last = in.u8();
       var status = Status.values()[last & ~Hidden.FLAG];
       return new Share(
-          part, through,  toMove, Hidden.decodeAfter(in, last), moved, moving, openStep, status);
+          part, through, toMove, Hidden.decodeAfter(in, last), moved, moving, openStep, status);
     }
   }
 
@@ -97,7 +104,14 @@ record MoveTask(
             .filter(part -> part.visible() > 0)
             .map(part ->
                 new Share(
-                    part.part(), part.lastSequence(), part.visible(), part.hidden(), 0, 0, 0, Status.RUNNING))
+                    part.part(),
+                    part.lastSequence(),
+                    part.visible(),
+                    part.hidden(),
+                    0,
+                    0,
+                    0,
+                    Status.RUNNING))
             .toList();
     return new MoveTask(
             call.request().id(),
@@ -137,7 +151,17 @@ record MoveTask(
   Redrive asListed() {
     var start = new Redrive.Start(0, 0, 1, destinationName);
     return new Redrive(
-        id, status, destination, perSecond, moved, Math.max(toMove, moved), 0, startedWallMillis, start, 0, 0);
+        id,
+        status,
+        destination,
+        perSecond,
+        moved,
+        Math.max(toMove, moved),
+        0,
+        startedWallMillis,
+        start,
+        0,
+        0);
   }
 
   private MoveTask with(Status active, List<Share> next) {

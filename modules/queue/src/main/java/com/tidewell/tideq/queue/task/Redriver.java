@@ -212,7 +212,8 @@ public final class Redriver {
   private static Outcome whyNone(Job job, boolean wantsMore) {
     var view = job.view;
     var lack = job.search.walk.lack();
-    if (wantsMore && (view.hasMoreToSearch() || lack == TaskWalk.Lack.MORE_TO_READ)) return Outcome.GOES_ON;
+    if (wantsMore && (view.hasMoreToSearch() || lack == TaskWalk.Lack.MORE_TO_READ))
+      return Outcome.GOES_ON;
     if (view.redrivenCount() > 0) return Outcome.HELD_UP;
     if (!job.search.unreadable.isEmpty()) return Outcome.UNREADABLE;
     boolean mayYetPick = lack == TaskWalk.Lack.SOME_WAIT || job.search.walk.awaitsAMove(view);

@@ -87,7 +87,7 @@ public final class TaskCalls {
         view.lastSequence(),
         view.visibleCount(),
         view.profile().tasks().hasActive(),
-TaskScope.hiddenNow(view));
+        TaskScope.hiddenNow(view));
   }
 
   /** Null if the task may begin. With nothing to move, it does not matter whether a call is new. */

@@ -142,7 +142,13 @@ final class TaskDriver {
         .call(
             share.part(),
             new Call.MoveStep(
-                id, share.openStep(), task.destination(), share.through(), share.toMove(), max, share.hidden()),
+                id,
+                share.openStep(),
+                task.destination(),
+                share.through(),
+                share.toMove(),
+                max,
+                share.hidden()),
             reply -> {
               if (reply instanceof Reply.Stepped answer) heard(contact, share, answer, max);
               else if (reply.equals(new Reply.Refused(Refusal.STALE_ROUTE)))

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells whether a message that is visible now was so when its part's task began.
  *
- * <p>A new lease erases the last. So a message that lay between two in flight, and has been received
- * since, is taken to have been in flight too, and stays.
+ * <p>A new lease erases the last. So a message that lay between two in flight, and has been
+ * received since, is taken to have been in flight too, and stays.
  */
 final class TaskScope implements LongPredicate {
   private final Stores stores;

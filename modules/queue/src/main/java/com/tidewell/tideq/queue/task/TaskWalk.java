@@ -6,9 +6,9 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * A task's way through a part's visible messages. It goes round until a whole round finds nothing to
- * pick, since a message may come back behind it. What it passes takes no memory, and a new leader
- * reads it again.
+ * A task's way through a part's visible messages. It goes round until a whole round finds nothing
+ * to pick, since a message may come back behind it. What it passes takes no memory, and a new
+ * leader reads it again.
  */
 final class TaskWalk {
   private static final int STEPS = 8192;

@@ -297,7 +297,8 @@ abstract class CommittedView extends MessageWindow {
     if (overflow == null || overflow.delayed == null) return;
     long streamMillis =
         stores.isLeader() ? stores.streamMillis() : stores.stream().replica().appliedTimeMillis();
-    behindTime |= !overflow.delayed.removeDue(streamMillis, context.dueBlocks::tryTake, this::ripened);
+    behindTime |=
+        !overflow.delayed.removeDue(streamMillis, context.dueBlocks::tryTake, this::ripened);
     if (overflow.delayed.count() == 0) overflow.delayed = null;
   }
 

@@ -1,18 +1,16 @@
 package com.tidewell.tideq.queue.view;
 
-import java.util.function.LongPredicate;
-import java.util.ArrayList;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.queue.support.SequenceSet;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.view;
 
-import java.util.function.LongPredicate;
 import static com.tidewell.tideq.queue.support.SequenceSet.NONE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -14,6 +13,7 @@ import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Profile;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package com.tidewell.tideq.queue.fair;
 
-import com.tidewell.tideq.api.Call;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import java.util.ArrayList;
