@@ -1,6 +1,6 @@
 # Filter policies
 
-**Decision.** Subscriptions' filters are evaluated by 300 lines of our own, under a limit on the work for one message. The library that was tried does not fit a shared loop.
+**Decision.** Subscriptions' filters are evaluated by code of our own, under a limit on the work for one message. The library that was tried does not fit a shared loop.
 
 ## The library
 
@@ -18,7 +18,7 @@ It matches far faster than ours, but every gateway would build it again at each 
 
 ## Ours
 
-A filter is a tree in proportion to its text. A publish walks each of its topic's filters, and is refused after 500,000 steps. [The cost of topics](topic-costs.md) has its timings.
+A filter is a tree in proportion to its text. A publish walks each of its topic's filters, under a limit of 500,000 steps that [costs only their author](bugs/one-filter-refused-every-publish.md). [The cost of topics](topic-costs.md) has its timings.
 
-The operators were written from general knowledge of SNS, and not compared with the service. Two choices may differ from it: `exists: false` matches a message with no attributes at all,
-and in an array of objects one item must match all the keys of a nested filter.
+The operators were written from general knowledge of SNS, and [later held against its guide](bugs/filters-dropped-events.md), but never against the service. One choice may differ from it:
+in an array of objects one item must match all the keys of a nested filter.

@@ -46,7 +46,7 @@ class SmallNodeTest {
     }
   }
 
-  private static void shrink(DevCluster cluster) throws Exception {
+  static void shrink(DevCluster cluster) throws Exception {
     cluster.stop(1);
     Files.writeString(cluster.nodeDir(1).resolve("node.yaml"), "\nmemoryMb: 256\n", APPEND);
     // It has stored next to nothing, so it needs no higher ceiling.

@@ -26,6 +26,11 @@ final class ManualLoop implements Loop {
   Executor executor = Runnable::run;
   double load;
 
+  /** How long each step of work seems to take. */
+  long stepCpuMillis;
+
+  private long cpuMillis;
+
   void runFor(long millis) {
     long end = nowMillis + millis;
     while (!timers.isEmpty() && timers.peek().atMillis() <= end) {
@@ -85,6 +90,12 @@ final class ManualLoop implements Loop {
   @Override
   public double load() {
     return load;
+  }
+
+  @Override
+  public long cpuMillis() {
+    cpuMillis += stepCpuMillis;
+    return cpuMillis;
   }
 
   @Override

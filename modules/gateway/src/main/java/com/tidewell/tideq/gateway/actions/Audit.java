@@ -248,7 +248,7 @@ final class Audit {
     try {
       return LISTS.contains(name)
           ? String.join(",", params.texts(name))
-          : params.bytesOrEmpty(name).toString();
+          : params.bytesOrEmpty(name).abridged();
     } catch (SqsException _) {
       return "(invalid)";
     }

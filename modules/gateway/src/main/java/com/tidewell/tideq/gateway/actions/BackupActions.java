@@ -10,6 +10,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.tenancy.Vault;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
+import com.tidewell.tideq.gateway.wire.Slice;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +77,7 @@ final class BackupActions {
 
   private static Bytes base64(Params params, String name) {
     try {
-      return Bytes.wrap(Base64.getDecoder().decode(params.text(name)));
+      return Bytes.wrap(Base64.getDecoder().decode(params.text(name, new Slice()).toString()));
     } catch (IllegalArgumentException _) {
       throw Params.invalid(name, "It must be Base64.");
     }

@@ -7,6 +7,7 @@ import com.tidewell.tideq.gateway.encryption.MasterKey;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.Hex;
 import com.tidewell.tideq.gateway.http.RequestHead;
+import com.tidewell.tideq.gateway.message.AttributeReader.Rules;
 import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Md5;
 import com.tidewell.tideq.gateway.message.Payload;
@@ -58,7 +59,7 @@ final class Draft implements Encodable {
   void read(Params params, SendEntry entry) {
     readBody(params, BODY);
     delaySeconds = params.integer("DelaySeconds", 0, SentTag.MAX_LONG_DELAY_SECONDS, QUEUES_DELAY);
-    readLabels(params, entry);
+    readLabels(params, entry, Rules.SQS);
     digest(entry);
     readTraceHeader(params, entry.systemAttributesMd5);
     params.escaped(BODY, payload.escapedBody);
@@ -73,12 +74,12 @@ final class Draft implements Encodable {
   }
 
   /** Reads its IDs and its attributes. */
-  void readLabels(Params params, SendEntry entry) {
+  void readLabels(Params params, SendEntry entry, Rules rules) {
     params.optionalId("MessageGroupId", payload.groupId);
     hasGivenDedupId = !params.optionalId("MessageDeduplicationId", payload.dedupId).isEmpty();
     entry.sizeBytes =
         payload.body.length()
-            + workspace.attributeReader.read(params, "MessageAttributes", attributes);
+            + workspace.attributeReader.read(params, "MessageAttributes", rules, attributes);
     payload.attributes.set(attributes);
   }
 
@@ -137,7 +138,7 @@ final class Draft implements Encodable {
     var stored = workspace.systemAttributes;
     stored.release();
     systemAttributesMd5.clear();
-    if (workspace.attributeReader.read(params, SYSTEM_ATTRIBUTES, stored) == 0) return;
+    if (workspace.attributeReader.read(params, SYSTEM_ATTRIBUTES, Rules.SQS, stored) == 0) return;
     var each = workspace.attributes;
     for (each.open(workspace.text.set(stored)); each.next(); ) {
       if (!each.name().is(TRACE_HEADER)

@@ -19,6 +19,7 @@ import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.retry.Invocation;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.tenancy.Caller;
+import com.tidewell.tideq.gateway.tenancy.CostlyWork;
 import com.tidewell.tideq.gateway.tenancy.Permit;
 import com.tidewell.tideq.gateway.topic.SnsErrors;
 import com.tidewell.tideq.gateway.topic.TopicName;
@@ -92,8 +93,41 @@ public final class Exchange implements Encodable, Prefetchable {
     calledShard = NO_SHARD;
     kind = Kind.OTHER;
     attempts.reset();
+    if (isForSns()) runInTurn();
+    else run();
+  }
+
+  private void run() {
     parseAndRun();
     context.workspace().finishRequest();
+  }
+
+  /** A call in JSON may be signed for SQS all the same. */
+  private boolean isForSns() {
+    return signature.service() == Service.SNS
+        || (protocol == Protocol.JSON
+            && RequestParts.targetHeader(http.headers(), context.workspace().text)
+                .hasAt(0, SnsActions.SERVICE));
+  }
+
+  /** What a call of SNS costs depends on its topic's subscriptions, filters and policies. */
+  private void runInTurn() {
+    if (costlyWork().isBusy() && !http.tryPark()) {
+      fail(
+          SqsError.UNAVAILABLE.because(
+              "The tenant has its share of the node's memory in calls that wait. Try again shortly."),
+          false);
+      return;
+    }
+    costlyWork()
+        .run(() -> {
+          run();
+          return false;
+        });
+  }
+
+  CostlyWork costlyWork() {
+    return permit.costlyWork();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
@@ -105,7 +139,7 @@ public final class Exchange implements Encodable, Prefetchable {
       var target = RequestParts.target(http.headers(), protocol, parsed, context.workspace().text);
       type = MessageActionType.named(signature.service(), protocol, target);
       if (type == null) {
-        runOnFutures(target.toString())
+        runOnFutures(target.abridged())
             .whenComplete((answer, failure) -> {
               if (failure == null) succeed(answer);
               else fail(failure, true);
@@ -373,7 +407,7 @@ public final class Exchange implements Encodable, Prefetchable {
   }
 
   /** Throws if another attempt's effect may have been forgotten since the request arrived. */
-  private void checkAge() {
+  void checkAge() {
     var clock = context.backend().loop().clusterClock();
     if (clock.isOlderThan(arrivedMillis(), CallLimits.LIFE_MILLIS))
       throw SqsError.UNAVAILABLE.because(

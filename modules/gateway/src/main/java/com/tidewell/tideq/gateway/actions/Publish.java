@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.Publication;
 import com.tidewell.tideq.gateway.filter.FilterException;
+import com.tidewell.tideq.gateway.message.AttributeReader;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.topic.Audience;
 import com.tidewell.tideq.gateway.topic.MessageStructure;
@@ -29,7 +30,7 @@ final class Publish extends Send {
     if (params.has(MessageStructure.PARAMETER))
       MessageStructure.choose(params.text(MessageStructure.PARAMETER), draft.payload.body);
     draft.delaySeconds = 0;
-    draft.readLabels(params, entry);
+    draft.readLabels(params, entry, AttributeReader.Rules.SNS);
     String subject = params.optionalText("Subject");
     if (subject != null) draft.addAttribute(Notification.SUBJECT, Slice.utf8(checked(subject)));
     draft.digest(entry);

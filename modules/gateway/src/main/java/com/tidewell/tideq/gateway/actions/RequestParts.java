@@ -25,9 +25,11 @@ final class RequestParts {
 
   /** In JSON the service, a dot and the action; in the Query protocol the action alone. */
   static Slice target(RequestHead head, Protocol protocol, Params parsed, Slice into) {
-    return protocol == Protocol.JSON
-        ? view(head, head.start(Header.X_AMZ_TARGET), head.end(Header.X_AMZ_TARGET), into)
-        : parsed.text("Action", into);
+    return protocol == Protocol.JSON ? targetHeader(head, into) : parsed.text("Action", into);
+  }
+
+  static Slice targetHeader(RequestHead head, Slice into) {
+    return view(head, head.start(Header.X_AMZ_TARGET), head.end(Header.X_AMZ_TARGET), into);
   }
 
   /** A request names its queue by a parameter, or else by its path. */

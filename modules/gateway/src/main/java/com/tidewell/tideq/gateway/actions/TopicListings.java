@@ -99,11 +99,14 @@ final class TopicListings {
         TopicActions.named(exchange, "TopicArn").entry(),
         topic ->
             TopicBacklogs.of(exchange, topic)
-                .thenApply(backlogs ->
-                    pageOfSubscriptions(
+                .thenCompose(backlogs ->
+                    Turns.map(
+                        exchange,
                         Subscriptions.from(topic.settings(), from.queue)
-                            .map(each -> item(exchange, topic, each, backlogs.of(each))),
-                        null)));
+                            .limit(PAGE_SIZE + 1)
+                            .toList(),
+                        each -> item(exchange, topic, each, backlogs.of(each))))
+                .thenApply(items -> pageOfSubscriptions(items.stream(), null)));
   }
 
   private static Stream<Item> ofCaller(Exchange exchange, Queue topic, Place from) {

@@ -35,6 +35,7 @@ final class WantedAttributes {
     readSystem(params, "AttributeNames", workspace);
     readSystem(params, "MessageSystemAttributeNames", workspace);
     String list = "MessageAttributeNames";
+    params.checkSize(list);
     for (var item = params.list(list, workspace.item); item.next(); ) {
       var name = item.asText(list, workspace.text);
       if (name.is(ALL) || name.is("*")) allNames = true;

@@ -44,31 +44,15 @@ final class Conditions {
       String operator, JsonNode operand, BiPredicate<String, String> test) {
     String given = text(operator, operand);
     return (value, effort) -> {
-      effort.read(given.length());
-      return value.isString() && test.test(value.asString(), given);
-    };
-  }
-
-  /** Only a star is special. */
-  private static Condition wildcard(String pattern) {
-    var pieces = List.of(pattern.split("\\*+", -1));
-    return (value, effort) -> {
       if (!value.isString()) return false;
-      effort.read((long) value.asString().length() * pattern.length());
-      return hasInOrder(value.asString(), pieces);
+      effort.read(Math.min(given.length(), value.asString().length()));
+      return test.test(value.asString(), given);
     };
   }
 
-  private static boolean hasInOrder(String text, List<String> pieces) {
-    if (pieces.size() == 1) return text.equals(pieces.getFirst());
-    if (!text.startsWith(pieces.getFirst())) return false;
-    int from = pieces.getFirst().length();
-    for (String piece : pieces.subList(1, pieces.size() - 1)) {
-      int at = text.indexOf(piece, from);
-      if (at < 0) return false;
-      from = at + piece.length();
-    }
-    return text.length() - from >= pieces.getLast().length() && text.endsWith(pieces.getLast());
+  private static Condition wildcard(String pattern) {
+    var wildcard = new Wildcard(pattern);
+    return (value, effort) -> value.isString() && wildcard.matches(value.asString(), effort);
   }
 
   private static Condition anythingBut(JsonNode operand) {
@@ -84,7 +68,7 @@ final class Conditions {
         effort.step();
         if (each.holds(value, effort)) return false;
       }
-      return isPresent(value);
+      return !value.isMissingNode();
     };
   }
 
@@ -133,13 +117,12 @@ final class Conditions {
         : new byte[0];
   }
 
+  /** As in SNS, a null or an empty string meets neither form. */
   private static Condition exists(JsonNode operand) {
     if (!operand.isBoolean()) throw new FilterException("exists takes true or false.");
-    return (value, _) -> isPresent(value) == operand.asBoolean();
-  }
-
-  private static boolean isPresent(JsonNode value) {
-    return !value.isMissingNode() && !value.isObject();
+    if (!operand.asBoolean()) return (value, _) -> value.isMissingNode();
+    return (value, _) ->
+        value.isString() ? !value.asString().isEmpty() : !value.isMissingNode() && !value.isNull();
   }
 
   /** Whole numbers are compared exactly, since neighbouring IDs of 64 bits are the same double. */

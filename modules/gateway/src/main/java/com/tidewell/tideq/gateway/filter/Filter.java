@@ -1,12 +1,11 @@
 package com.tidewell.tideq.gateway.filter;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 
 /**
  * A filter policy. A message passes if every key matches, and a key matches if any of its
@@ -14,95 +13,106 @@ import tools.jackson.databind.node.MissingNode;
  */
 public final class Filter {
   private static final int MAX_CONDITIONS = 150;
-  private static final int MAX_DEPTH = 16;
   private static final String OR = "$or";
 
-  private sealed interface Clause {}
+  /** The clauses on one object, gathered from all the keys that lead there. */
+  private static final class Level {
+    final List<Clause> own = new ArrayList<>();
+    final Map<Integer, Level> nested = new LinkedHashMap<>();
 
-  /** Its strings are apart from its other conditions, since one probe tries them all. */
-  private record Leaf(String key, Set<String> strings, List<Condition> others) implements Clause {}
+    Level at(int path) {
+      return nested.computeIfAbsent(path, _ -> new Level());
+    }
 
-  private record Nested(String key, Filter filter) implements Clause {}
-
-  private record AnyOf(List<Filter> filters) implements Clause {}
-
-  private final List<Clause> clauses = new ArrayList<>(1);
-  private int conditions;
-
-  /** Throws {@link FilterException}. Only a filter on bodies may have an object under a key. */
-  public static Filter of(JsonNode policy, boolean mayNest) {
-    return new Filter(policy, mayNest, 1);
+    Clause toClause() {
+      var all = new ArrayList<>(own);
+      nested.forEach((path, level) -> all.add(new Clause.Nested(path, level.toClause())));
+      return Clause.Group.of(true, all);
+    }
   }
 
-  private Filter(JsonNode policy, boolean mayNest, int depth) {
+  private final FieldPaths paths;
+  private final Clause root;
+  private int conditions;
+  private int longestPath;
+
+  /** Reads one that {@link #check} has passed, in any release. It adds its paths to those. */
+  public static Filter of(JsonNode policy, FieldPaths paths) {
+    return new Filter(policy, paths);
+  }
+
+  /** Throws {@link FilterException} unless it may be set. New rules go here alone. */
+  public static void check(JsonNode policy, boolean isOnBodies) {
+    var paths = isOnBodies ? FieldPaths.inBodies() : FieldPaths.inAttributes();
+    if (of(policy, paths).longestPath > FieldPaths.MAX_DEPTH) throw tooDeep();
+  }
+
+  private Filter(JsonNode policy, FieldPaths paths) {
+    this.paths = paths;
+    root = read(policy, FieldPaths.ROOT, 0, 1);
+  }
+
+  /** The fields are those at its paths. Throws {@link FilterException} if the effort is spent. */
+  public boolean passes(Fields message, Effort effort) {
+    return root.holds(message, 0, Integer.MAX_VALUE, effort);
+  }
+
+  private Clause read(JsonNode policy, int path, int depth, int nesting) {
+    var level = new Level();
+    gather(policy, level, path, depth, nesting);
+    return level.toClause();
+  }
+
+  /** The depth counts the names on the path, and the nesting the policy's own objects. */
+  private void gather(JsonNode policy, Level into, int parent, int depth, int nesting) {
     if (!policy.isObject() || policy.isEmpty())
       throw new FilterException("It must be made of objects that are not empty.");
-    if (depth > MAX_DEPTH) throw new FilterException("It is nested too deeply.");
-    for (var member : policy.properties())
-      clauses.add(clause(member.getKey(), member.getValue(), mayNest, depth));
-    if (conditions > MAX_CONDITIONS)
-      throw new FilterException("It may have at most " + MAX_CONDITIONS + " conditions.");
+    if (nesting > FieldPaths.MAX_DEPTH) throw tooDeep();
+    for (var member : policy.properties()) {
+      String key = member.getKey();
+      var value = checked(key, member.getValue());
+      if (key.equals(OR) && value.isArray()) {
+        var choices = value.valueStream().map(each -> read(each, parent, depth, nesting + 1));
+        into.own.add(Clause.Group.of(false, choices.toList()));
+        continue;
+      }
+      var names = paths.namesIn(key, depth);
+      longestPath = Math.max(longestPath, depth + names.size());
+      var level = into;
+      int path = paths.add(parent, names.getFirst());
+      for (String name : names.subList(1, names.size())) {
+        level = level.at(path);
+        path = paths.add(path, name);
+      }
+      if (value.isObject()) gather(value, level.at(path), path, depth + names.size(), nesting + 1);
+      else level.own.add(leaf(path, value));
+    }
   }
 
-  private Clause clause(String key, JsonNode value, boolean mayNest, int depth) {
-    if (value.isObject()) {
-      if (mayNest) return new Nested(key, inner(value, true, depth));
+  private JsonNode checked(String key, JsonNode value) {
+    if (value.isObject() && !paths.areNested)
       throw new FilterException("It can be nested only if FilterPolicyScope is MessageBody.");
-    }
-    if (!value.isArray() || value.isEmpty())
+    if (!value.isObject() && (!value.isArray() || value.isEmpty()))
       throw new FilterException("The value of " + key + " must be an array that is not empty.");
-    if (key.equals(OR))
-      return new AnyOf(value.valueStream().map(each -> inner(each, mayNest, depth)).toList());
-    conditions += value.size();
-    return new Leaf(
-        key,
-        value
+    return value;
+  }
+
+  private Clause leaf(int path, JsonNode items) {
+    conditions += items.size();
+    if (conditions > MAX_CONDITIONS)
+      throw new FilterException("It may have at most " + MAX_CONDITIONS + " conditions.");
+    return new Clause.Leaf(
+        path,
+        items
             .valueStream()
             .filter(JsonNode::isString)
             .map(JsonNode::asString)
-            .collect(Collectors.toUnmodifiableSet()),
-        value.valueStream().filter(each -> !each.isString()).map(Conditions::parse).toList());
+            .collect(ImmutableSet.toImmutableSet()),
+        items.valueStream().filter(each -> !each.isString()).map(Conditions::parse).toList());
   }
 
-  private Filter inner(JsonNode policy, boolean mayNest, int depth) {
-    var filter = new Filter(policy, mayNest, depth + 1);
-    conditions += filter.conditions;
-    return filter;
-  }
-
-  public boolean passes(JsonNode message, Effort effort) {
-    for (int i = 0; i < clauses.size(); i++) {
-      effort.step();
-      boolean matches =
-          switch (clauses.get(i)) {
-            case Leaf leaf -> matches(leaf, message.path(leaf.key), effort);
-            case Nested nested ->
-                any(message.path(nested.key), effort, item -> nested.filter.passes(item, effort));
-            case AnyOf any -> any.filters.stream().anyMatch(each -> each.passes(message, effort));
-          };
-      if (!matches) return false;
-    }
-    return true;
-  }
-
-  private static boolean matches(Leaf leaf, JsonNode value, Effort effort) {
-    if (value.isArray()) return any(value, effort, item -> matches(leaf, item, effort));
-    if (value.isString() && leaf.strings.contains(value.asString())) return true;
-    for (int i = 0; i < leaf.others.size(); i++) {
-      effort.step();
-      if (leaf.others.get(i).holds(value, effort)) return true;
-    }
-    return false;
-  }
-
-  /** An empty array is as good as no value. */
-  private static boolean any(JsonNode value, Effort effort, Predicate<JsonNode> test) {
-    effort.step();
-    if (!value.isArray()) return test.test(value);
-    if (value.isEmpty()) return test.test(MissingNode.getInstance());
-    for (var item : value) {
-      if (any(item, effort, test)) return true;
-    }
-    return false;
+  private static FilterException tooDeep() {
+    return new FilterException(
+        "It may have at most " + FieldPaths.MAX_DEPTH + " levels, of objects or of dots in keys.");
   }
 }

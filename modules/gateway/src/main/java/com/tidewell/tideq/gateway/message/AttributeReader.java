@@ -3,6 +3,8 @@ package com.tidewell.tideq.gateway.message;
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.wire.Characters;
+import com.tidewell.tideq.gateway.wire.JsonScanner;
+import com.tidewell.tideq.gateway.wire.JsonScanner.Token;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;
@@ -13,7 +15,18 @@ import java.util.Base64;
 
 /** Checks a request's attributes, and writes them in the stored form of {@link Attributes}. */
 public final class AttributeReader {
-  private static final int MAX_PER_MESSAGE = 10;
+  /** Whose rules they follow. */
+  public enum Rules {
+    SQS(10),
+    /** It also has arrays of numbers. With the two reserved ones, the count still fits a byte. */
+    SNS(100);
+
+    private final int maxCount;
+
+    Rules(int maxCount) {
+      this.maxCount = maxCount;
+    }
+  }
 
   /** In UTF-16 units. */
   private static final int MAX_LENGTH = 256;
@@ -32,23 +45,23 @@ public final class AttributeReader {
   private final Slice value = new Slice();
 
   /** The entries' positions, sorted by name. */
-  private final int[] sorted = new int[MAX_PER_MESSAGE];
+  private final int[] sorted = new int[Rules.SNS.maxCount];
 
   /** Returns what they add to their message's size. If there are none, it writes nothing. */
-  public int read(Params params, String member, Encoder out) {
+  public int read(Params params, String member, Rules rules, Encoder out) {
     int count = 0;
-    for (params.map(member, entry); entry.next(); ) count = insert(entry.position(), count);
+    for (params.map(member, entry); entry.next(); ) count = insert(entry.position(), count, rules);
     if (count > 0) out.number(count);
     int sizeBytes = 0;
     for (int i = 0; i < count; i++) {
-      readEntry(entry.moveTo(sorted[i]));
+      readEntry(entry.moveTo(sorted[i]), rules);
       out.value(name).value(type).value(value);
       sizeBytes += name.length() + type.length() + value.length();
     }
     return sizeBytes;
   }
 
-  private int insert(int position, int count) {
+  private int insert(int position, int count, Rules rules) {
     entry.key(name);
     int at = count;
     for (; at > 0; at--) {
@@ -56,18 +69,18 @@ public final class AttributeReader {
       if (order == 0) return count;
       if (order < 0) break;
     }
-    if (count == MAX_PER_MESSAGE) {
+    if (count == rules.maxCount) {
       throw Params.invalid(
-          "MessageAttributes", "A message may have at most " + MAX_PER_MESSAGE + ".");
+          "MessageAttributes", "A message may have at most " + rules.maxCount + ".");
     }
     System.arraycopy(sorted, at, sorted, at + 1, count - at);
     sorted[at] = position;
     return count + 1;
   }
 
-  private void readEntry(Params fields) {
+  private void readEntry(Params fields, Rules rules) {
     fields.key(name);
-    if (!fields.isStructure()) throw Params.wrongType(name.toString());
+    if (!fields.isStructure()) throw Params.wrongType(name.abridged());
     if (!isName(name)) {
       throw invalid(
           "has an invalid name. Use up to 256 letters, digits, '_', '-' and single inner dots, with no prefix 'AWS.' or 'Amazon.'");
@@ -82,7 +95,9 @@ public final class AttributeReader {
       throw invalid("must have a " + member + " that is not empty");
     if (Attributes.isBinary(type)) decodeBase64();
     else if (!fields.isAllowed(member)) throw invalid("contains a character that is not allowed");
-    else if (type.hasAt(0, "Number") && !isNumber(value))
+    else if (type.hasAt(0, "Number")
+        && !isNumber(value)
+        && !(rules == Rules.SNS && type.is("Number.Array") && isArrayOfNumbers(value)))
       throw invalid("must be a number of up to 38 digits, between 1e-128 and 1e126");
   }
 
@@ -99,7 +114,7 @@ public final class AttributeReader {
   private SqsException invalid(String problem) {
     return SqsError.INVALID_PARAMETER.because(
         "The message attribute '"
-            + Ascii.truncate(name.toString(), 80, "...")
+            + Ascii.truncate(name.abridged(), 80, "...")
             + "' "
             + problem
             + ".");
@@ -163,6 +178,20 @@ public final class AttributeReader {
       return number.signum() == 0
           || (number.precision() <= MAX_DIGITS && size >= 1e-128 && size <= 1e126);
     } catch (NumberFormatException | ArithmeticException _) {
+      return false;
+    }
+  }
+
+  private static boolean isArrayOfNumbers(Slice value) {
+    var json = new JsonScanner(value);
+    try {
+      if (json.next() != Token.ARRAY) return false;
+      for (Token item; (item = json.next()) != Token.END; ) {
+        if (item != Token.INTEGER && item != Token.DECIMAL) return false;
+      }
+      json.finish();
+      return true;
+    } catch (JsonScanner.NotJsonException _) {
       return false;
     }
   }

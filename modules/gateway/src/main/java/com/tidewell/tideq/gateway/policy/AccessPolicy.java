@@ -13,6 +13,8 @@ public final class AccessPolicy {
   public static final AccessPolicy NONE = new AccessPolicy(List.of());
 
   private static final int CACHED_CHARACTERS = 512 << 10;
+  private static final String DENIES_ALL =
+      "{\"Statement\":{\"Effect\":\"Deny\",\"Principal\":\"*\",\"Action\":\"*\"}}";
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -36,19 +38,29 @@ public final class AccessPolicy {
     this.statements = statements;
   }
 
-  /** Throws {@link InvalidPolicyException}, but never for a text that has passed before. */
+  /**
+   * Reads a stored policy, and never throws. One that cannot be read denies everything, which
+   * leaves its owner able to replace it.
+   */
   public static AccessPolicy of(String text) {
     var policy = PARSED.getIfPresent(text);
     if (policy == null) {
-      policy = parse(text);
+      try {
+        policy = parse(text);
+      } catch (InvalidPolicyException _) {
+        policy = parse(DENIES_ALL);
+      }
       PARSED.put(text, policy);
     }
     return policy;
   }
 
-  /** Throws {@link InvalidPolicyException} unless all of it can be enforced on that resource. */
-  public void check(Resource resource) {
-    statements.forEach(statement -> statement.check(resource));
+  /**
+   * Throws {@link InvalidPolicyException} unless all of it can be enforced on that resource. New
+   * rules go here, and not into the parsers, which must read all that any release has admitted.
+   */
+  public static void check(String text, Resource resource) {
+    parse(text).statements.forEach(statement -> statement.check(resource));
   }
 
   public Decision decide(AccessRequest request) {

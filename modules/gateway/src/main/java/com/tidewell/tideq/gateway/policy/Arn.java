@@ -11,10 +11,12 @@ public record Arn(String service, String account, String name) {
   static Arn parse(String text) {
     if (text.equals("*")) return new Arn("*", "*", "*");
     var fields = Splitter.on(':').limit(FIELDS).splitToList(text);
-    if (fields.size() < FIELDS || !fields.getFirst().equals("arn") || text.contains("${"))
-      throw new InvalidPolicyException(
-          "An ARN must be * or have all six fields, and no variables.");
-    return new Arn(fields.get(2), fields.get(4), fields.get(5));
+    if (fields.size() < FIELDS || !fields.getFirst().equals("arn"))
+      throw new InvalidPolicyException("An ARN must be * or have all six fields.");
+    var arn = new Arn(fields.get(2), fields.get(4), fields.get(5));
+    if (arn.service.contains("${") || arn.account.contains("${") || arn.name.contains("${"))
+      throw new InvalidPolicyException("An ARN's service, account and name can have no variables.");
+    return arn;
   }
 
   static String accountId(long account) {

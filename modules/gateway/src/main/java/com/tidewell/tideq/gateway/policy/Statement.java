@@ -17,7 +17,7 @@ record Statement(
     boolean allows,
     Set<String> principals,
     List<Action> actions,
-    List<Arn> resources,
+    List<String> resources,
     List<Condition> conditions) {
   private static final String ANYONE = "*";
   private static final Pattern ACCOUNT =
@@ -57,12 +57,10 @@ record Statement(
             effect.equals("Allow"),
             principals(json.path("Principal")),
             Members.texts(json.path("Action")).stream().map(Action::parse).toList(),
-            Members.texts(json.path("Resource")).stream().map(Arn::parse).toList(),
+            json.has("Resource") ? Members.texts(json.path("Resource")) : List.of("*"),
             Condition.parseAll(json.path("Condition")));
     if (statement.principals.isEmpty() || statement.actions.isEmpty())
       throw new InvalidPolicyException("Each statement must have a Principal and an Action.");
-    if (json.has("Resource") && statement.resources.isEmpty())
-      throw new InvalidPolicyException("A Resource must not be empty.");
     return statement;
   }
 
@@ -75,7 +73,8 @@ record Statement(
   /** Throws if some part of it would have no effect there, or another than it has in AWS. */
   void check(Resource resource) {
     var arn = Arn.parse(resource.arn());
-    if (!resources.stream().allMatch(pattern -> pattern.matches(arn)))
+    if (resources.isEmpty()) throw new InvalidPolicyException("A Resource must not be empty.");
+    if (!resources.stream().allMatch(pattern -> Arn.parse(pattern).matches(arn)))
       throw new InvalidPolicyException("A Resource must match the ARN of " + arn.name() + ".");
     if (allows
         && principals.contains(ANYONE)

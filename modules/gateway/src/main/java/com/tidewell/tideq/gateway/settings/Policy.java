@@ -121,7 +121,7 @@ public final class Policy {
   }
 
   /** Throws unless all of it can be enforced on that resource. */
-  public static void check(String text, Resource resource) {
+  public static void check(String text, Resource resource, ClusterVersion version) {
     var policy = Documents.parse(ATTRIBUTE, text);
     checkLabels(policy);
     var statements = statements(policy);
@@ -129,15 +129,18 @@ public final class Policy {
       throw SqsError.OVER_LIMIT.because(
           "A policy may have at most " + MAX_STATEMENTS + " statements.");
     try {
-      AccessPolicy.of(text).check(resource);
+      AccessPolicy.check(text, resource);
     } catch (InvalidPolicyException e) {
       throw invalid(e.reason());
     }
+    // A node of 0.3.0 would fail every call that reads it.
+    if (!version.atLeast(ClusterVersion.V8) && statements.stream().anyMatch(Policy::hasVariable))
+      throw invalid("It has a variable in an ARN. " + ClusterVersion.REMEDY);
   }
 
   static void check(String text, QueueName queue, ClusterVersion version) {
     var resource = new Resource(queue.arn(""), "sqs", ACTIONS, SHAREABLE);
-    check(text, resource);
+    check(text, resource, version);
     var statements = statements(Documents.parse(ATTRIBUTE, text));
     // 0.2.0 would pass over a denial for the owner, and fail every partner's call.
     if (!version.atLeast(ClusterVersion.V7)
@@ -153,6 +156,11 @@ public final class Policy {
       if (policy.findValues(label).stream().anyMatch(JsonNode::isContainer))
         throw invalid(label + " must be a string.");
     }
+  }
+
+  private static boolean hasVariable(JsonNode statement) {
+    return Stream.of("Resource", "Condition")
+        .anyMatch(member -> statement.path(member).toString().contains("${"));
   }
 
   private static boolean namesOnly(List<JsonNode> statements, QueueName queue) {

@@ -34,7 +34,7 @@ public record QueueName(long account, String name) {
     long account = split(url, caller, name);
     if (account < 0)
       throw SqsError.INVALID_ADDRESS.because("A queue's URL must end with /ACCOUNT/NAME.");
-    return existing(account, name.toString());
+    return existing(account, name.abridged());
   }
 
   /**

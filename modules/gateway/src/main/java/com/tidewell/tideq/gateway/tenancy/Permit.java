@@ -63,6 +63,10 @@ public final class Permit {
     return !caller.isAdmin() && gate.isOneTooMany(caller.usage.unrouted);
   }
 
+  public CostlyWork costlyWork() {
+    return caller.usage.costlyWork(gate.loop);
+  }
+
   /** Throws if the tenant may add nothing to the audit log just now. */
   public void chargeAudit(long bytes) {
     gate.chargeAudit(caller, bytes);

@@ -33,8 +33,8 @@ public final class QuotaGate {
       SqsError.THROTTLED.because("The tenant is over its budget of bytes in the audit log.");
 
   final LongPolls longPolls;
+  final Loop loop;
 
-  private final Loop loop;
   private final Callers callers;
   private final Calls calls;
   private final UnroutedCalls strangers = new UnroutedCalls();

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.gateway.tenancy;
 
 import com.tidewell.tideq.base.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One tenant on one loop. Its quotas are the node's, but each loop has a thousandth of them to
@@ -24,9 +25,16 @@ final class TenantUsage {
   /** Requests that the meter has been charged for, and that have yet to come. */
   private int prepaid;
 
+  private @Nullable CostlyWork costlyWork;
+
   TenantUsage(long account, Usage.Meter meter) {
     this.account = account;
     this.meter = meter;
+  }
+
+  CostlyWork costlyWork(Loop loop) {
+    if (costlyWork == null) costlyWork = new CostlyWork(loop);
+    return costlyWork;
   }
 
   static int slackOf(int quota) {

@@ -6,7 +6,6 @@ import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.QueueLink;
-import com.tidewell.tideq.gateway.filter.Filter;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.policy.AccessRequest;
 import com.tidewell.tideq.gateway.settings.Permission;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Audience {
   private static final int CACHED_BYTES = 16 << 20;
   private static final int LISTENER_BYTES = 256;
-  private static final int BYTES_PER_FILTER_CHARACTER = 24;
+  private static final int BYTES_PER_FILTER_CHARACTER = 40;
 
   /** By the identity of the topic's entry, so that it goes with that version. */
   private static final Cache<Queue, Audience> KNOWN =
@@ -34,11 +33,12 @@ public final class Audience {
           .build();
 
   private record Listener(
-      Addressee addressee, boolean isFallback, @Nullable Filter filter, boolean filtersBodies) {}
+      Addressee addressee, boolean isFallback, TopicFilters.@Nullable Entry filter) {}
 
   /** By addressee. A queue's own subscription comes before any that only falls back on it. */
   private final List<Listener> listeners = new ArrayList<>();
 
+  private final TopicFilters filters;
   private final long revision;
   private int heapBytes = LISTENER_BYTES;
 
@@ -66,17 +66,14 @@ public final class Audience {
 
   private Audience(Queue topic, Directory directory) {
     revision = directory.revision();
+    filters = new TopicFilters(topic.account());
     Subscriptions.in(topic.settings())
         .forEach(each -> {
           var own = openLink(topic, each.queue(), directory);
           var link = own != null ? own : openLink(topic, each.deadLetterQueue(), directory);
           if (link == null) return;
           listeners.add(
-              new Listener(
-                  Addressee.of(link, each.isRaw()),
-                  own == null,
-                  each.filter(),
-                  each.filtersBodies()));
+              new Listener(Addressee.of(link, each.isRaw()), own == null, filters.add(each)));
           heapBytes += LISTENER_BYTES + BYTES_PER_FILTER_CHARACTER * each.filterLength();
         });
     listeners.sort(
@@ -87,10 +84,9 @@ public final class Audience {
   /** In order, and each queue once. Throws {@code FilterException} if that takes too long. */
   public List<Addressee> addresseesOf(Payload message) {
     var addressees = new ArrayList<Addressee>();
-    var filtered = new FilteredMessage(message);
+    var filtered = new FilteredMessage(message, filters);
     for (var listener : listeners) {
-      if (listener.filter != null && !filtered.passes(listener.filter, listener.filtersBodies))
-        continue;
+      if (listener.filter != null && !filtered.passes(listener.filter)) continue;
       if (addressees.isEmpty() || !addressees.getLast().part().equals(listener.addressee.part()))
         addressees.add(listener.addressee);
     }

@@ -1,69 +1,88 @@
 package com.tidewell.tideq.gateway.topic;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
 import com.tidewell.tideq.gateway.filter.Effort;
-import com.tidewell.tideq.gateway.filter.Filter;
+import com.tidewell.tideq.gateway.filter.Fields;
+import com.tidewell.tideq.gateway.filter.FilterException;
 import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Payload;
+import com.tidewell.tideq.gateway.wire.JsonScanner;
 import com.tidewell.tideq.gateway.wire.Slice;
+import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.BigIntegerNode;
-import tools.jackson.databind.node.DoubleNode;
-import tools.jackson.databind.node.MissingNode;
 
 /**
- * A message as filters see it. Its attributes and its body are parsed only if one asks, and once.
+ * A message as filters see it. Its attributes and its body are read only if one asks, and once.
+ *
+ * <p>Filters that take too long cost only their author. If that is the topic's owner, the publish
+ * is refused. A guest is given the message, as it would be if it removed its filter.
  */
 final class FilteredMessage {
-  private final Payload message;
-  private final Effort effort = new Effort();
-  private @Nullable JsonNode attributes;
-  private @Nullable JsonNode body;
+  private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
 
-  FilteredMessage(Payload message) {
-    this.message = message;
+  private final TopicFilters filters;
+  private final Supplier<Optional<Fields>> attributes;
+  private final Supplier<Optional<Fields>> body;
+  private final Effort ofOwner = new Effort();
+  private final Effort ofAllGuests = new Effort();
+  private final Map<Long, Effort> byGuest = new HashMap<>();
+
+  FilteredMessage(Payload message, TopicFilters filters) {
+    this.filters = filters;
+    body = Suppliers.memoize(() -> Optional.ofNullable(Fields.in(message.body, filters.inBodies)));
+    attributes =
+        Suppliers.memoize(
+            () -> asJson(message.attributes).map(json -> Fields.in(json, filters.inAttributes)));
   }
 
-  /** A body that is no JSON object passes no filter on bodies. */
-  boolean passes(Filter filter, boolean onBody) {
-    var seen = onBody ? body() : attributes();
-    return seen.isObject() && filter.passes(seen, effort);
-  }
-
-  private JsonNode body() {
-    if (body == null) body = parse(message.body);
-    return body;
-  }
-
-  private JsonNode attributes() {
-    if (attributes != null) return attributes;
-    var all = JsonMapper.shared().createObjectNode();
-    for (var each = new Attributes().open(message.attributes); each.next(); ) {
-      if (Notification.isReserved(each.name())) continue;
-      String name = each.name().toString();
-      if (each.type().is("String.Array")) all.set(name, parse(each.value()));
-      else if (each.type().hasAt(0, "String")) all.put(name, each.value().toString());
-      else if (each.type().hasAt(0, "Number")) all.set(name, number(each.value()));
-    }
-    attributes = all;
-    return all;
-  }
-
-  private static JsonNode number(Slice text) {
-    var number = new BigDecimal(text.toString());
-    return number.scale() == 0
-        ? BigIntegerNode.valueOf(number.toBigInteger())
-        : DoubleNode.valueOf(number.doubleValue());
-  }
-
-  private static JsonNode parse(Slice json) {
+  /** As in SNS, no filter passes a body that is no JSON object, or an empty set of attributes. */
+  boolean passes(TopicFilters.Entry entry) {
+    var seen = (entry.isOnBodies() ? body : attributes).get();
+    if (seen.isEmpty()) return false;
+    if (entry.author() == filters.topicOwner) return entry.filter().passes(seen.get(), ofOwner);
+    var effort =
+        byGuest.computeIfAbsent(entry.author(), _ -> ofAllGuests.forOneOf(filters.guests()));
     try {
-      return JsonMapper.shared().readTree(json.array(), json.start(), json.length());
-    } catch (JacksonException _) {
-      return MissingNode.getInstance();
+      return entry.filter().passes(seen.get(), effort);
+    } catch (FilterException _) {
+      return true;
+    }
+  }
+
+  private static Optional<Slice> asJson(Slice stored) {
+    var text = new ByteArrayOutputStream(stored.length());
+    boolean any = false;
+    try (var json = JsonMapper.shared().createGenerator(text)) {
+      json.writeStartObject();
+      for (var each = new Attributes().open(stored); each.next(); ) {
+        if (Notification.isReserved(each.name())) continue;
+        any = true;
+        write(json, each);
+      }
+      json.writeEndObject();
+    }
+    return any ? Optional.of(Slice.of(text.toByteArray())) : Optional.empty();
+  }
+
+  /** Filters do not see a binary attribute, or an array that is not JSON. */
+  private static void write(JsonGenerator json, Attributes attribute) {
+    String name = attribute.name().toString();
+    var value = attribute.value();
+    boolean isNumeric = attribute.type().hasAt(0, "Number");
+    if (isNumeric && value.indexOf('[', 0) == value.length()) {
+      json.writeName(name).writeNumber(new BigDecimal(value.toString()));
+    } else if (isNumeric || attribute.type().is("String.Array")) {
+      if (JsonScanner.isJson(value))
+        json.writeName(name).writeRawValue(BYTE_ORDER_MARK.trimLeadingFrom(value.toString()));
+    } else if (attribute.type().hasAt(0, "String")) {
+      json.writeName(name).writeUTF8String(value.array(), value.start(), value.length());
     }
   }
 }

@@ -29,7 +29,11 @@ public final class Notification {
   public static final Slice TOPIC = Slice.utf8("~TopicArn");
   public static final Slice SUBJECT = Slice.utf8("~Subject");
 
+  /** Enough for a message with the usual number of attributes, reserved ones among them. */
   private static final int MARKUP_BYTES = 1 << 10;
+
+  private static final int USUAL_ATTRIBUTES = 12;
+  private static final long ATTRIBUTE_MARKUP_BYTES = 32;
   private static final DateTimeFormatter TIME =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
@@ -57,6 +61,8 @@ public final class Notification {
   public static boolean fits(Payload message) {
     var body = message.body;
     long bytes = MARKUP_BYTES + 2L * message.attributes.length() + body.length();
+    if (!message.attributes.isEmpty())
+      bytes += ATTRIBUTE_MARKUP_BYTES * Math.max(0, message.attributes.at(0) - USUAL_ATTRIBUTES);
     if (bytes + body.length() <= Limits.MAX_MESSAGE_BYTES) return true;
     for (int i = 0; i < body.length(); i++) {
       if ("\"\\\n\r\t".indexOf(body.at(i)) >= 0) bytes++;

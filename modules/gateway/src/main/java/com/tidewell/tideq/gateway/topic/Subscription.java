@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -37,9 +38,14 @@ public record Subscription(
     var all = new TreeMap<>(attributes);
     changes.forEach((name, value) -> all.put(name, checked(name, value)));
     all.values().removeIf(String::isEmpty);
+    // A scope goes with its filter. One that is set ahead of a filter waits for it.
+    if (attributes.containsKey(FILTER) && !all.containsKey(FILTER)) all.remove(SCOPE);
     var changed = new Subscription(id, owner, queue, all);
     try {
-      var _ = changed.filter();
+      var policy = changed.filterPolicy();
+      if (policy != null
+          && !(policy.equals(filterPolicy()) && changed.filtersBodies() == filtersBodies()))
+        Filter.check(policy, changed.filtersBodies());
     } catch (FilterException e) {
       throw SnsErrors.invalid(FILTER, e.reason());
     }
@@ -62,7 +68,6 @@ public record Subscription(
     var shown = new TreeMap<>(attributes);
     shown.putIfAbsent(RAW, "false");
     if (shown.containsKey(FILTER)) shown.putIfAbsent(SCOPE, ON_ATTRIBUTES);
-    else shown.remove(SCOPE);
     shown.putAll(summary(topic, region));
     shown.put("PendingConfirmation", "false");
     shown.put("ConfirmationWasAuthenticated", "true");
@@ -101,9 +106,9 @@ public record Subscription(
     return attributes.containsKey(SCOPE);
   }
 
-  @Nullable Filter filter() {
+  @Nullable JsonNode filterPolicy() {
     String policy = attributes.get(FILTER);
-    return policy == null ? null : Filter.of(Documents.parse(FILTER, policy), filtersBodies());
+    return policy == null ? null : Documents.parse(FILTER, policy);
   }
 
   int filterLength() {

@@ -172,7 +172,7 @@ public final class TopicSettings {
   private String checkedPolicy(String text) {
     if (text.isEmpty()) return text;
     Documents.checkEscapes(Policy.ATTRIBUTE, text);
-    Policy.check(text, new Resource(topic.arn(""), "sns", ACTIONS, ACTIONS));
+    Policy.check(text, new Resource(topic.arn(""), "sns", ACTIONS, ACTIONS), version);
     return text;
   }
 

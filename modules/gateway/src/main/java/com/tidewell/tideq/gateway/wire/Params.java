@@ -20,6 +20,12 @@ public final class Params {
 
   static final int MAX_DEPTH = 8;
 
+  /** Of a text that is made a string, which no budget counts. The longest valid one has 8 KiB. */
+  private static final int MAX_STRING_BYTES = 32 << 10;
+
+  /** The same for all the texts in a list or a map. The most tags take 75 KiB. */
+  private static final int MAX_COLLECTION_BYTES = 192 << 10;
+
   private static final int MAX_NUMBER_BYTES = 20;
   private static final int MAX_ID_LENGTH = 128;
   private static final Tape NO_VALUES = new Tape();
@@ -88,11 +94,11 @@ public final class Params {
   }
 
   public String text(String name) {
-    return text(name, new Slice()).toString();
+    return string(name, text(name, new Slice()));
   }
 
   public @Nullable String optionalText(String name) {
-    return has(name) ? textOrEmpty(name, new Slice()).toString() : null;
+    return has(name) ? string(name, textOrEmpty(name, new Slice())) : null;
   }
 
   /** A group, dedup or attempt ID. Empty if it is absent. */
@@ -176,6 +182,7 @@ public final class Params {
   }
 
   public List<Params> structures(String name) {
+    checkSize(name);
     var items = new ArrayList<Params>();
     for (var item = list(name, new Params()); item.next(); ) {
       if (!item.isStructure()) throw wrongType(name);
@@ -185,20 +192,22 @@ public final class Params {
   }
 
   public List<String> texts(String name) {
+    checkSize(name);
     var items = new ArrayList<String>();
     for (var item = list(name, new Params()); item.next(); )
-      items.add(item.asText(name, new Slice()).toString());
+      items.add(string(name, item.asText(name, new Slice())));
     return items;
   }
 
   public SortedMap<String, String> textMap(String name) {
+    checkSize(name);
     var map = new TreeMap<String, String>();
     for (var entry = map(name, new Params()); entry.next(); ) {
       var key = entry.key(new Slice());
       if (!Characters.areAllowed(key.array(), key.start(), key.end()))
         throw forbiddenCharacter(name);
-      if (!map.containsKey(key.toString()))
-        map.put(key.toString(), entry.asText(name, new Slice()).toString());
+      String named = string(name, key);
+      if (!map.containsKey(named)) map.put(named, string(name, entry.asText(name, new Slice())));
     }
     return map;
   }
@@ -223,6 +232,29 @@ public final class Params {
   static SqsException tooComplex() {
     return SqsError.MALFORMED_REQUEST.because(
         "The request has too many values, or they are nested too deeply.");
+  }
+
+  private static String string(String name, Slice text) {
+    if (text.length() > MAX_STRING_BYTES)
+      throw invalid(
+          name,
+          "It is too long. No text but a message may have over " + MAX_STRING_BYTES + " bytes.");
+    return text.toString();
+  }
+
+  /** Throws if the list or map is too large to be copied. */
+  public void checkSize(String name) {
+    int member = tape.member(node, name);
+    if (member != NONE && sizeBytes(member) > MAX_COLLECTION_BYTES)
+      throw invalid(name, "It is too long. It may hold " + MAX_COLLECTION_BYTES + " bytes in all.");
+  }
+
+  private int sizeBytes(int value) {
+    int bytes = tape.nameLength(value);
+    if (tape.isText(value)) return bytes + tape.textLength(value);
+    for (int child = tape.firstChild(value); child != NONE; child = tape.next(child))
+      bytes += sizeBytes(child);
+    return bytes;
   }
 
   private Params open(String name, int kind, Params cursor) {

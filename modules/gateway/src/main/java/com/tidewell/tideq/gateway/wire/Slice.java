@@ -14,6 +14,7 @@ public final class Slice implements Encodable {
   /** What {@link #toInt} gives for anything but a whole number that fits. */
   public static final long NOT_AN_INT = Long.MIN_VALUE;
 
+  private static final int KEPT_END_BYTES = 1_024;
   private static final byte[] NOTHING = {};
 
   private byte[] array = NOTHING;
@@ -118,6 +119,14 @@ public final class Slice implements Encodable {
   @Override
   public String toString() {
     return new String(array, start, length, UTF_8);
+  }
+
+  /** For a text of any length. One that is far too long for a name keeps only its two ends. */
+  public String abridged() {
+    if (length <= 2 * KEPT_END_BYTES) return toString();
+    return new String(array, start, KEPT_END_BYTES, UTF_8)
+        + "..."
+        + new String(array, end() - KEPT_END_BYTES, KEPT_END_BYTES, UTF_8);
   }
 
   static boolean holds(byte[] array, int at, String ascii) {

@@ -3,6 +3,8 @@ package com.tidewell.tideq.gateway.filter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.gateway.wire.Slice;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,16 +40,23 @@ class FilterTest {
           {'a': [{'numeric': ['<', 5]}]}                 | {'a': -1e999}               | {'a': 1e999}
           {'a': [{'cidr': '10.0.0.0/24'}]}               | {'a': '10.0.0.255'}         | {'a': '10.0.1.0'}
           {'a': [{'cidr': 'fd00::/8'}]}                  | {'a': 'fd12::1'}            | {'a': 'depot'}
-          {'a': [{'exists': true}]}                      | {'a': ''}                   | {'b': 1}
+          {'a': [{'exists': true}]}                      | {'a': false}                | {'b': 1}
+          {'a': [{'exists': true}]}                      | {'a': ' '}                  | {'a': ''}
+          {'a': [{'exists': true}]}                      | {'a': 0}                    | {'a': null}
+          {'a': [{'exists': false}]}                     | {'a': {'b': 1}}             | {'a': null}
+          {'a.b': [1]}                                   | {'a': {'b': 1}}             | {'a': {'b': 2}}
+          {'a': {'b.c': [1]}}                            | {'a.b': {'c': 1}}           | {'a.b': 1, 'c': 1}
+          {'a.b': [{'exists': false}]}                   | {'a': {'c': 1}}             | {'a': {'b': 1}}
+          {'a': {'b': [1], 'c': [2]}}                    | {'a.b': 1, 'a': {'c': 2}}   | {'a.b': 1}
+          {'a.b': [1], 'a.c': [2]}                       | {'a': [{'b': 1, 'c': 2}]}   | {'a': [{'b': 1}, {'c': 2}]}
+          {'a.b': [1]}                                   | {'a': [{}], 'a.b': 1}       | {'a': [{}], 'a.': 1}
           {'a': {'b': [{'exists': false}]}}              | {}                          | {'a': {'b': 1}}
           {'a': {'b': [1], 'c': [2]}}                    | {'a': [{'b': 1, 'c': 2}]}   | {'a': [{'b': 1}, {'c': 2}]}
           {'a': [1], '$or': [{'b': [2]}, {'c': [3]}]}    | {'a': 1, 'c': 3}            | {'b': 2, 'c': 3}
           """)
   void passesOneAndNotTheOther(String policy, String passed, String stopped) {
-    var filter = Filter.of(json(policy), true);
-
-    assertThat(filter.passes(json(passed), new Effort())).isTrue();
-    assertThat(filter.passes(json(stopped), new Effort())).isFalse();
+    assertThat(passes(policy, passed)).isTrue();
+    assertThat(passes(policy, stopped)).isFalse();
   }
 
   @ParameterizedTest
@@ -67,16 +76,51 @@ class FilterTest {
         "{'$or': ['x']}"
       })
   void aPolicyOnAttributesThatMakesNoSenseIsRefused(String policy) {
-    assertThatThrownBy(() -> Filter.of(json(policy), false)).isInstanceOf(FilterException.class);
+    assertThatThrownBy(() -> Filter.check(json(policy), false)).isInstanceOf(FilterException.class);
   }
 
   @Test
   void theWorkOnOneMessageIsLimited() {
-    var filter = Filter.of(json("{'a': [" + "{'prefix': 'x'},".repeat(149) + "1]}"), true);
-    var message = json("{'a': [" + "'y',".repeat(100_000) + "'y']}");
+    String policy = "{'a': [" + "{'prefix': 'x'},".repeat(149) + "1]}";
+    String message = "{'a': [" + "'y',".repeat(100_000) + "'y']}";
 
-    assertThatThrownBy(() -> filter.passes(message, new Effort()))
-        .isInstanceOf(FilterException.class);
+    assertThatThrownBy(() -> passes(policy, message)).isInstanceOf(FilterException.class);
+  }
+
+  @Test
+  void aKeyWithTooManyDotsCannotBeSetButStillMatchesIfItIsStored() {
+    String key = "a" + ".a".repeat(3_000);
+    String policy = "{'" + key + "': [1]}";
+
+    assertThatThrownBy(() -> Filter.check(json(policy), true)).hasMessageContaining("16 levels");
+    assertThat(passes(policy, "{'" + key + "': 1}")).isTrue();
+    assertThat(passes(policy, "{'" + key + ".a': 1}")).isFalse();
+  }
+
+  @Test
+  void wildcardsMatchAsARegularExpressionDoes() {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 200_000; round++) {
+      String pattern = text(random, "aaab*", 10);
+      String text = text(random, "aab", 14);
+
+      assertThat(new Wildcard(pattern).matches(text, new Effort()))
+          .as("%s on %s", pattern, text)
+          .isEqualTo(text.matches(pattern.replace("*", ".*")));
+    }
+  }
+
+  private static String text(SplittableRandom random, String letters, int maxLength) {
+    var text = new StringBuilder();
+    for (int i = random.nextInt(maxLength); i > 0; i--)
+      text.append(letters.charAt(random.nextInt(letters.length())));
+    return text.toString();
+  }
+
+  private static boolean passes(String policy, String message) {
+    var paths = FieldPaths.inBodies();
+    var filter = Filter.of(json(policy), paths);
+    return filter.passes(Fields.in(Slice.utf8(message.replace('\'', '"')), paths), new Effort());
   }
 
   private static JsonNode json(String text) {

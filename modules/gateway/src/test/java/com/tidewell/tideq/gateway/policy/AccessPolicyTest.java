@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +79,7 @@ class AccessPolicyTest {
         "'Deny','Principal':'*','Action':'*','Condition':{'Bool':{'aws:ViaAWSService':'true'}}",
         "'Deny','Principal':'*','Action':'*','Condition':{'Bool':{'aws:SecureTransport':[]}}",
         "'Deny','Principal':'*','Action':'*','Condition':{'ArnLike':{'aws:SourceArn':'arn:*'}}",
+        "'Deny','Principal':'*','Action':'*','Condition':{'ArnLike':{'aws:SourceArn':'arn:::::${a}'}}",
         "'deny','Principal':'*','Action':[['*']]"
       })
   void whatWouldNotBeEnforcedIsRefused(String rest) {
@@ -84,9 +87,36 @@ class AccessPolicyTest {
         .isInstanceOf(InvalidPolicyException.class);
   }
 
+  @Test
+  void aStoredPolicyThatCannotBeReadDeniesEverything() {
+    assertThat(AccessPolicy.of("{\"Statement\":{\"Effect\":\"Perhaps\"}}").decide(DELIVERY))
+        .isEqualTo(AccessPolicy.Decision.DENY);
+  }
+
+  @Test
+  void wildcardsMatchAsARegularExpressionDoes() {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 20_000; round++) {
+      var name = new StringBuilder();
+      for (int i = random.nextInt(260); i > 0; i--)
+        name.append(random.nextInt(20) == 0 ? 'b' : 'a');
+      var pattern = new StringBuilder(name);
+      for (int edits = random.nextInt(4); edits > 0; edits--) {
+        int at = random.nextInt(pattern.length() + 1);
+        String put = List.of("*", "*", "?", "b", "é", "").get(random.nextInt(6));
+        pattern.replace(at, at + random.nextInt(put.equals("*") ? 100 : 2), put);
+      }
+      String expression = pattern.toString().replace("*", ".*").replace('?', '.');
+
+      assertThat(Glob.matches(pattern.toString(), name.toString()))
+          .as("%s on %s", pattern, name)
+          .isEqualTo(name.toString().matches(expression));
+    }
+  }
+
   private static AccessPolicy checked(String members) {
-    var policy = AccessPolicy.of(("{'Statement':{" + members + "}}").replace('\'', '"'));
-    policy.check(JOBS);
-    return policy;
+    String text = ("{'Statement':{" + members + "}}").replace('\'', '"');
+    AccessPolicy.check(text, JOBS);
+    return AccessPolicy.of(text);
   }
 }

@@ -1,0 +1,245 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.CallFailedException;
+import com.tidewell.tideq.client.Outcome;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
+
+/**
+ * Whatever a tenant puts in a request, the smallest node takes or refuses it, and serves others.
+ */
+@Timeout(600)
+class OversizedRequestsTest {
+  private static final int REQUEST_BYTES = 7_200_000;
+  private static final List<Integer> LIMITS_ON_TEXTS =
+      List.of(80, 128, 256, 8_192, 32_768, 1 << 20);
+  private static final List<Integer> LIMITS_ON_ITEMS = List.of(10, 50, 100, 600, 1_990);
+
+  /**
+   * A request for each action of a tenant. Q, T and S stand for a queue, a topic and a
+   * subscription.
+   */
+  private static final String REQUESTS =
+      """
+      SQS.CreateQueue {'QueueName':'new','Attributes':{'Policy':''},'tags':{'k':'v'}}
+      SQS.GetQueueUrl {'QueueName':'jobs','QueueOwnerAWSAccountId':'000000000001'}
+      SQS.ListQueues {'QueueNamePrefix':'j','NextToken':'','MaxResults':5}
+      SQS.GetQueueAttributes {'QueueUrl':'jobs','AttributeNames':['All']}
+      SQS.SetQueueAttributes {'QueueUrl':'jobs','Attributes':{'Policy':'','RedrivePolicy':'','RedriveAllowPolicy':''}}
+      SQS.TagQueue {'QueueUrl':'jobs','Tags':{'k':'v'}}
+      SQS.UntagQueue {'QueueUrl':'jobs','TagKeys':['k']}
+      SQS.ListQueueTags {'QueueUrl':'jobs'}
+      SQS.AddPermission {'QueueUrl':'jobs','Label':'a','AWSAccountIds':['000000000001'],'Actions':['*']}
+      SQS.RemovePermission {'QueueUrl':'jobs','Label':'a'}
+      SQS.SendMessage {'QueueUrl':'jobs','MessageBody':'x','MessageGroupId':'g','MessageDeduplicationId':'d','DelaySeconds':0}
+      SQS.SendMessage {'QueueUrl':'jobs','MessageBody':'x','MessageAttributes':{'a':{'DataType':'Binary','BinaryValue':'AA=='}}}
+      SQS.SendMessage {'QueueUrl':'jobs','MessageBody':'x','MessageSystemAttributes':{'AWSTraceHeader':{'DataType':'String','StringValue':'v'}}}
+      SQS.SendMessageBatch {'QueueUrl':'jobs','Entries':[{'Id':'a','MessageBody':'x','MessageAttributes':{'a':{'DataType':'String','StringValue':'v'}}}]}
+      SQS.ReceiveMessage {'QueueUrl':'jobs','AttributeNames':['All'],'MessageAttributeNames':['a'],'ReceiveRequestAttemptId':'r'}
+      SQS.DeleteMessage {'QueueUrl':'jobs','ReceiptHandle':'r'}
+      SQS.DeleteMessageBatch {'QueueUrl':'jobs','Entries':[{'Id':'a','ReceiptHandle':'r'}]}
+      SQS.ChangeMessageVisibility {'QueueUrl':'jobs','ReceiptHandle':'r','VisibilityTimeout':1}
+      SQS.ChangeMessageVisibilityBatch {'QueueUrl':'jobs','Entries':[{'Id':'a','ReceiptHandle':'r','VisibilityTimeout':1}]}
+      SQS.ListMessages {'QueueUrl':'jobs','NextToken':''}
+      SQS.SearchMessages {'QueueUrl':'jobs','Text':'none','Attributes':{'a':'v'}}
+      SQS.GetMessage {'QueueUrl':'jobs','MessageId':'m'}
+      SQS.DeleteMessageById {'QueueUrl':'jobs','MessageId':'m','Revision':'r'}
+      SQS.RedriveMessageById {'QueueUrl':'jobs','MessageId':'m','Revision':'r','DestinationArn':'Q'}
+      SQS.GetQueueHistory {'QueueUrl':'jobs'}
+      SQS.ListDeadLetterSourceQueues {'QueueUrl':'jobs','NextToken':''}
+      SQS.StartMessageMoveTask {'SourceArn':'Q','DestinationArn':'Q'}
+      SQS.ListMessageMoveTasks {'SourceArn':'Q'}
+      SQS.CancelMessageMoveTask {'TaskHandle':'h'}
+      SQS.PurgeQueue {'QueueUrl':'none'}
+      SQS.DeleteQueue {'QueueUrl':'none'}
+      SNS.CreateTopic {'Name':'new','Attributes':{'Policy':'','DisplayName':'d'},'Tags':[{'Key':'k','Value':'v'}]}
+      SNS.ListTopics {'NextToken':''}
+      SNS.GetTopicAttributes {'TopicArn':'T'}
+      SNS.SetTopicAttributes {'TopicArn':'T','AttributeName':'Policy','AttributeValue':''}
+      SNS.AddPermission {'TopicArn':'T','Label':'a','AWSAccountId':['000000000001'],'ActionName':['Publish']}
+      SNS.RemovePermission {'TopicArn':'T','Label':'a'}
+      SNS.TagResource {'ResourceArn':'T','Tags':[{'Key':'k','Value':'v'}]}
+      SNS.UntagResource {'ResourceArn':'T','TagKeys':['k']}
+      SNS.ListTagsForResource {'ResourceArn':'T'}
+      SNS.Publish {'TopicArn':'T','Message':'x','Subject':'s','MessageAttributes':{'a':{'DataType':'String.Array','StringValue':'[]'}}}
+      SNS.PublishBatch {'TopicArn':'T','PublishBatchRequestEntries':[{'Id':'a','Message':'x','MessageStructure':'json'}]}
+      SNS.Subscribe {'TopicArn':'T','Protocol':'sqs','Endpoint':'Q','Attributes':{'FilterPolicy':'','RedrivePolicy':''}}
+      SNS.GetSubscriptionAttributes {'SubscriptionArn':'S'}
+      SNS.SetSubscriptionAttributes {'SubscriptionArn':'S','AttributeName':'DeliveryPolicy','AttributeValue':''}
+      SNS.ListSubscriptions {'NextToken':''}
+      SNS.ListSubscriptionsByTopic {'TopicArn':'T','NextToken':''}
+      SNS.Unsubscribe {'SubscriptionArn':'none'}
+      SNS.DeleteTopic {'TopicArn':'none'}
+      """;
+
+  private DevCluster cluster;
+  private BlockingClient client;
+  private Tenant tenant;
+  private Tenant neighbour;
+  private Publisher app;
+  private String topic;
+
+  @BeforeEach
+  void startTheSmallestNode() throws Exception {
+    cluster = DevCluster.start(1, "--shards", "1");
+    SmallNodeTest.shrink(cluster);
+    client = new BlockingClient(cluster.file());
+    tenant = new Tenant(cluster);
+    neighbour = new Tenant(cluster);
+    app = new Publisher(tenant);
+    tenant.createQueue("jobs");
+    neighbour.createQueue("orders");
+    topic = app.createTopic("events");
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    for (var each : List.of(cluster, app, tenant, neighbour, client)) each.close();
+  }
+
+  @Test
+  void everyTextAndCollectionAtItsLimitJustPastItAndFarPastIt(@TempDir Path dir) throws Exception {
+    String subscription = app.subscribe(topic, "jobs", "FilterPolicy", "{\"a\": [1]}");
+    for (String line : REQUESTS.lines().toList()) {
+      String action = line.substring(0, line.indexOf(' '));
+      String request =
+          line.substring(action.length())
+              .replace("'Q'", "'" + tenant.arn("jobs") + "'")
+              .replace("'T'", "'" + topic + "'")
+              .replace("'S'", "'" + subscription + "'")
+              .replace('\'', '"');
+      enlargeEachPart(JsonMapper.shared().readTree(request), large -> assertNoFault(action, large));
+      neighbour.send("orders", action);
+    }
+
+    cluster.kill(1);
+    cluster.restart(1);
+    cluster.awaitReady(1);
+    assertThat(neighbour.counts("orders").getFirst()).isEqualTo(REQUESTS.lines().count());
+    cluster.run("catalog", "backup", dir.resolve("backup")).succeeds();
+    cluster.run("catalog", "restore", dir.resolve("backup"), "--yes").succeeds();
+  }
+
+  @Test
+  void theTextForQueuesIsFoundAmongMegabytesForOtherProtocols() {
+    app.subscribe(topic, "jobs");
+    String message = "{\"http\":" + nestedArrays(REQUEST_BYTES) + ",\"default\":\"x\"}";
+
+    publish(Map.of("TopicArn", topic, "MessageStructure", "json", "Message", message));
+
+    assertThat(tenant.take("jobs").body()).isEqualTo("x");
+  }
+
+  @Test
+  void aMegabyteOfSmallArraysIsFiltered() throws Exception {
+    app.sns()
+        .setTopicAttributes(
+            r -> r.topicArn(topic).attributeName("MaximumMessageSize").attributeValue("1048576"));
+    tenant.createQueue("audit");
+    String filter = "{\"a\": [1]}";
+    app.subscribe(topic, "jobs", "FilterPolicy", filter, "FilterPolicyScope", "MessageBody");
+    app.subscribe(topic, "audit", "FilterPolicy", filter);
+    String arrays = nestedArrays(1_048_000);
+    var attribute = Map.of("a", Map.of("DataType", "String.Array", "StringValue", arrays));
+
+    for (int i = 0; i < 5; i++) {
+      publish(Map.of("TopicArn", topic, "Message", "{\"a\":" + arrays + "}"));
+      publish(Map.of("TopicArn", topic, "Message", "x", "MessageAttributes", attribute));
+    }
+
+    app.awaitDeliveries(topic);
+    assertThat(tenant.counts("jobs")).isEqualTo(tenant.counts("audit")).containsExactly(5, 0, 0);
+  }
+
+  private void publish(Map<String, ?> request) {
+    var _ = client.call(tenant.credentials(), "AmazonSNS.Publish", request);
+  }
+
+  private void assertNoFault(String action, JsonNode request) {
+    try {
+      var _ = client.call(tenant.credentials(), "Amazon" + action, request);
+    } catch (CallFailedException e) {
+      if (!(e.outcome() instanceof Outcome.Answered answer) || answer.status() >= 500)
+        throw new AssertionError("%s %.300s".formatted(action, request), e);
+    }
+  }
+
+  /** Gives copies of the value, each with one part enlarged. */
+  private static void enlargeEachPart(JsonNode value, Consumer<JsonNode> each) {
+    if (value instanceof ArrayNode list) {
+      enlarge(list.get(0), item -> each.accept(list.arrayNode().add(item)));
+    } else if (value instanceof ObjectNode object) {
+      for (var member : object.properties())
+        enlarge(
+            member.getValue(), part -> each.accept(object.deepCopy().set(member.getKey(), part)));
+    }
+  }
+
+  private static void enlarge(JsonNode value, Consumer<JsonNode> each) {
+    if (!value.isContainer()) {
+      texts().map(StringNode::valueOf).forEach(each);
+      return;
+    }
+    enlargeEachPart(value, each);
+    var item = value.values().iterator().next();
+    if (value instanceof ObjectNode map)
+      texts().forEach(key -> each.accept(map.objectNode().set(key, item)));
+    for (int limit : LIMITS_ON_ITEMS) {
+      each.accept(collection(value.isArray(), item, limit, 1));
+      each.accept(collection(value.isArray(), item, limit + 1, 1));
+    }
+    each.accept(collection(value.isArray(), item, 300, REQUEST_BYTES / 310));
+  }
+
+  /** Each item has a text of about that length, in place of the last text of the one given. */
+  private static JsonNode collection(boolean isList, JsonNode item, int count, int length) {
+    var map = JsonMapper.shared().createObjectNode();
+    for (int i = 0; i < count; i++) {
+      var text = StringNode.valueOf("A".repeat(length) + i);
+      map.set("k" + i, item.isObject() ? withLastText(item.asObject(), text) : text);
+    }
+    return isList ? map.arrayNode().addAll(map.values()) : map;
+  }
+
+  private static JsonNode withLastText(ObjectNode item, JsonNode text) {
+    var names = item.propertyNames().stream().filter(name -> item.get(name).isString()).toList();
+    return item.deepCopy().set(names.getLast(), text);
+  }
+
+  /** One character beyond Latin-1 makes Java keep two bytes for each. */
+  private static Stream<String> texts() {
+    var nearLimits =
+        LIMITS_ON_TEXTS.stream()
+            .flatMapToInt(limit -> IntStream.of(limit, limit + 1))
+            .mapToObj("A"::repeat);
+    return Stream.concat(
+        nearLimits,
+        Stream.of(
+            "{\"a\":" + nestedArrays(8_000) + "}",
+            "{\"a\":" + "[".repeat(4_000) + "]".repeat(4_000) + "}",
+            "€" + "A".repeat(REQUEST_BYTES)));
+  }
+
+  /** An array of about that many bytes, whose last item is 1. */
+  private static String nestedArrays(int bytes) {
+    String item = "[".repeat(100) + "]".repeat(100) + ",";
+    return "[" + item.repeat(bytes / item.length()) + "1]";
+  }
+}
