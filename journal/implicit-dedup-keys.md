@@ -1,7 +1,7 @@
 # Every send has a dedup key
 
 **Decision.** A send with no dedup ID is keyed by its SDK's invocation ID and its content. That ID is proof of one call only from SDKs that are known to draw it afresh.
-From any other it is evidence: two first attempts are two messages, a retry matches only a lone earlier attempt, and a receive is not replayed.
+From any other it is evidence: two first attempts are two messages, a retry that meets an earlier attempt [is refused](bugs/two-sends-one-stored.md), and a receive is not replayed.
 
 ## The problem
 Messages must never be duplicated, but an unchanged SQS app sets no dedup ID on a standard queue. When a

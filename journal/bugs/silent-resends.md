@@ -1,6 +1,6 @@
 # The SDKs for PHP and Kotlin stored a send twice when a node died
 
-**Fixed** for PHP 8.2 or later, and for Kotlin outside Lambda. The rest is one of the [limits](../../docs/guarantees.md#retries).
+**Fixed.** Trusting Kotlin's ID, as below, lost its clones' messages. Its repeats and those of old PHP [are now refused](two-sends-one-stored.md).
 
 **Found by** an independent tester of the clients, with the real SDKs behind the shipped HAProxy: duplicates in 3 of 4 kills.
 

@@ -9,6 +9,7 @@ package com.tidewell.tideq.base;
  *   <li>{@link #RETRY}: all of them, and for longer.
  *   <li>{@link #first}: all but a first attempt that was made in another second.
  *   <li>{@link #doubtful}: different calls may have this hash, so the tag also names one request.
+ *   <li>{@link #repeatable}: a doubtful tag of a send, whose attempt may come as several requests.
  * </ul>
  */
 public final class AttemptTag {
@@ -35,6 +36,14 @@ public final class AttemptTag {
   private static final int MAX_NUMBER = 127;
   private static final int REQUEST_BITS = 56;
 
+  /**
+   * A repeatable tag has no number in the usual place, but: | number 5 | second 12 | request 39 |.
+   */
+  private static final int SHORT_REQUEST_BITS = 39;
+
+  private static final int SECOND_BITS = 12;
+  private static final int LAST_REPEATABLE_NUMBER = 31;
+
   private AttemptTag() {}
 
   public static long first(long epochSeconds) {
@@ -51,6 +60,38 @@ public final class AttemptTag {
     return Long.MIN_VALUE
         | ((long) Math.min(number, MAX_NUMBER) << REQUEST_BITS)
         | (request & ((1L << REQUEST_BITS) - 1));
+  }
+
+  /**
+   * For one request of a send, from a client that may send the same bytes again. From version 8.
+   */
+  public static long repeatable(int number, long signedSeconds, long request) {
+    long attempt =
+        ((long) Math.clamp(number, 1, LAST_REPEATABLE_NUMBER) << SECOND_BITS)
+            | (signedSeconds & ((1 << SECOND_BITS) - 1));
+    return doubtful(
+        ANONYMOUS, (attempt << SHORT_REQUEST_BITS) | (request & ((1L << SHORT_REQUEST_BITS) - 1)));
+  }
+
+  /** What a send's tag has in common with that of any other request of the same attempt. */
+  public static long attemptOfSend(long tag) {
+    return number(tag) == ANONYMOUS ? tag & -(1L << SHORT_REQUEST_BITS) : tag;
+  }
+
+  /** Whether a send's tag is that of a marked retry under a doubtful ID. */
+  public static boolean isDoubtfulResend(long tag) {
+    return numberOfSend(tag) > 1;
+  }
+
+  /**
+   * Whether two sends under one doubtful ID are surely two calls, as no call has a number twice.
+   */
+  public static boolean areTwoSends(long tag, long stored) {
+    int lastNumber = number(tag) == ANONYMOUS ? LAST_REPEATABLE_NUMBER : LAST_NUMBER;
+    return haveOneNumber(tag, stored)
+        && numberOfSend(tag) == numberOfSend(stored)
+        && numberOfSend(tag) < lastNumber
+        && attemptOfSend(tag) != attemptOfSend(stored);
   }
 
   public static boolean isDoubtful(long tag) {
@@ -102,6 +143,12 @@ public final class AttemptTag {
 
   private static boolean matchesAll(long tag) {
     return tag == ANY || tag == RETRY;
+  }
+
+  private static int numberOfSend(long tag) {
+    return number(tag) == ANONYMOUS
+        ? (int) (tag >> (SHORT_REQUEST_BITS + SECOND_BITS)) & LAST_REPEATABLE_NUMBER
+        : number(tag);
   }
 
   private static int number(long tag) {

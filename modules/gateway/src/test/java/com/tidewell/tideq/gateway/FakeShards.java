@@ -14,6 +14,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -205,7 +206,9 @@ final class FakeShards implements Queues {
   private long store(List<Message> messages, Call.Outgoing sent) {
     messages.add(
         new Message(messages.size() + 1, sent.payload(), Message.State.VISIBLE, 7, 1, 0, null, 0));
-    sequences.put(sent.key(), (long) messages.size());
+    var key = sent.key();
+    sequences.put(key, (long) messages.size());
+    sequences.put(new DedupKey(key.high(), key.low(), AttemptTag.ANY), (long) messages.size());
     return messages.size();
   }
 }

@@ -62,6 +62,7 @@ class RetriesTest {
         numbering(PHP.replace("8.2.37", "9.0.0"), true),
         numbering(PHP.replace("8.2.37", "8.1.13"), false),
         numbering(KOTLIN + " exec-env/AWS_Lambda_java21", false),
+        numbering(KOTLIN, false),
         numbering(CPP, false),
         numbering("aws-sdk-rust/1.3.3 os/linux", false),
         numbering("aws-sdk-java/1.12.797 Linux", false),
@@ -71,10 +72,10 @@ class RetriesTest {
 
   @ParameterizedTest
   @MethodSource("clients")
-  void aRetriedSendCanBeMatchedWithItsOriginal(Client client) {
+  void aRetriedSendIsMergedUnderAUniqueIdAndRefusedUnderAnyOther(Client client) {
     client.attempts.forEach(headers -> node.call("SendMessage", SEND, headers));
 
-    assertThat(lastSendRepeatsTheFirst()).isTrue();
+    assertThat(fateOfLastSend()).isEqualTo(client.uniqueIds ? Fate.MERGED : Fate.REFUSED);
   }
 
   @ParameterizedTest
@@ -137,7 +138,35 @@ class RetriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {DOTNET, PHP, KOTLIN})
+  @ValueSource(
+      strings = {
+        KOTLIN,
+        KOTLIN + " exec-env/AWS_Lambda_java21",
+        "aws-sdk-php/3.280.0 lang/php#8.1.2"
+      })
+  void aSendThatMayBeASilentRepeatOrAClonesIsRefused(String agent) {
+    for (int i = 0; i < 2; i++) node.call("SendMessage", SEND, attempt(agent, 1));
+
+    assertThat(fateOfLastSend()).isEqualTo(Fate.REFUSED);
+  }
+
+  @Test
+  void soItIsBeforeTheUpgradeIsFinalized() {
+    var old = TestNode.unfinalized();
+    old.call("CreateQueue", "{'QueueName':'jobs'}");
+
+    assertThat(old.call("SendMessage", SEND, attempt(KOTLIN, 1)).status()).isEqualTo(200);
+    var repeat = old.call("SendMessage", SEND, attempt(KOTLIN, 1));
+
+    assertThat(repeat.status()).isEqualTo(503);
+    assertThat(repeat.body()).contains("MessageDeduplicationId");
+    assertThat(old.shards.sentKeys())
+        .singleElement()
+        .matches(key -> !AttemptTag.isAnonymous(key.attempt()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DOTNET, PHP})
   void aSendThatItsHttpClientRepeatsAsAFirstAttemptIsOneSend(String agent) {
     for (int i = 0; i < 2; i++) node.call("SendMessage", SEND, attempt(agent, 1));
 
@@ -598,9 +627,23 @@ class RetriesTest {
   }
 
   private boolean lastSendRepeatsTheFirst() {
+    return fateOfLastSend() == Fate.MERGED;
+  }
+
+  private enum Fate {
+    STORED,
+    MERGED,
+    REFUSED
+  }
+
+  /** At a shard that has stored the first. */
+  private Fate fateOfLastSend() {
     var first = node.shards.sentKeys().getFirst();
     var last = node.shards.sentKeys().getLast();
-    return last.high() == first.high() && AttemptTag.mayRepeat(last.attempt(), first.attempt());
+    if (last.high() != first.high()) return Fate.STORED;
+    if (AttemptTag.isDoubtful(last.attempt()))
+      return AttemptTag.areTwoSends(last.attempt(), first.attempt()) ? Fate.STORED : Fate.REFUSED;
+    return AttemptTag.mayRepeat(last.attempt(), first.attempt()) ? Fate.MERGED : Fate.STORED;
   }
 
   private static Client numbering(String agent, boolean uniqueIds) {

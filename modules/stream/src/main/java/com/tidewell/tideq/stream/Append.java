@@ -1,6 +1,7 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 
@@ -19,13 +20,9 @@ public final class Append implements Command {
   public long keyHigh;
   public long keyLow;
   public long attempt;
-  boolean isProbe;
 
-  /** Whether it is an entry of format 1 or 2, and must apply as it did then. */
-  boolean isFormer;
-
-  /** False in every entry of format 4 or older. */
-  boolean isDoubtfulRetry;
+  /** An entry of an earlier format must apply as it did then. */
+  public Kind kind = Kind.APPEND;
 
   long tag;
   int checksum;
@@ -37,10 +34,8 @@ public final class Append implements Command {
     subject = in.number();
     version = in.number();
     readKey(in);
-    isProbe = kind == Kind.PROBE || kind == Kind.FORMER_PROBE;
-    isFormer = kind == Kind.FORMER_APPEND || kind == Kind.FORMER_PROBE;
-    isDoubtfulRetry = kind == Kind.DOUBTFUL_RETRY_APPEND;
-    if (!isProbe) {
+    this.kind = kind;
+    if (!isProbe()) {
       readTagAndChecksum(in);
       in.view(in.remaining(), body);
     }
@@ -50,7 +45,6 @@ public final class Append implements Command {
   /** Takes a caller's next message, and keeps the subject and the version. */
   void readMessage(Decoder in) {
     readKey(in);
-    isDoubtfulRetry = AttemptTag.isDoubtfulRetry(attempt);
     readTagAndChecksum(in);
     in.view(in.fixed32(), body);
   }
@@ -63,20 +57,27 @@ public final class Append implements Command {
     return body.remaining();
   }
 
-  Stream.Key key() {
+  public Stream.Key key() {
     return new Stream.Key(keyHigh, keyLow, attempt);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.choice(kind()).number(subject).number(version);
+    out.choice(kind).number(subject).number(version);
     Stream.Key.encode(out, keyHigh, keyLow, attempt);
-    if (!isProbe) out.signed(tag).fixed32(checksum).raw(body.array(), body.position(), bodyBytes());
+    if (!isProbe())
+      out.signed(tag).fixed32(checksum).raw(body.array(), body.position(), bodyBytes());
   }
 
-  private Kind kind() {
-    if (isProbe) return Kind.PROBE;
-    return isDoubtfulRetry ? Kind.DOUBTFUL_RETRY_APPEND : Kind.APPEND;
+  boolean isProbe() {
+    return kind == Kind.PROBE || kind == Kind.FORMER_PROBE;
+  }
+
+  /** The kind that stores this message. */
+  Kind kindIn(ClusterVersion active) {
+    if (!AttemptTag.isDoubtful(attempt)) return Kind.APPEND;
+    if (active.atLeast(ClusterVersion.V8)) return Kind.DOUBTFUL_APPEND;
+    return AttemptTag.isDoubtfulRetry(attempt) ? Kind.DOUBTFUL_RETRY_APPEND : Kind.APPEND;
   }
 
   private void readKey(Decoder in) {

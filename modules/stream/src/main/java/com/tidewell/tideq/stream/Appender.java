@@ -9,7 +9,6 @@ import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.Stream.AppendListener;
 import com.tidewell.tideq.stream.StreamOutcome.Refused;
-import com.tidewell.tideq.stream.retry.DedupTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -90,7 +89,7 @@ final class Appender {
     batch.messages.borrow(messages.array(), start, length);
     batch.append.subject = subject;
     batch.append.version = version;
-    batch.append.isProbe = pending.crowded || !hasDiskRoomFor(subject);
+    batch.isProbe = pending.crowded || !hasDiskRoomFor(subject);
     if (lacksSecondVoter()) context.loop().execute(() -> pending.failed(NO_SECOND_VOTER));
     else replica.submit(batch, deadlineMillis, pending);
     batch.messages.forget();
@@ -98,10 +97,11 @@ final class Appender {
   }
 
   /** One caller's messages, while Raft copies them. */
-  private static final class Batch implements Commands {
+  private final class Batch implements Commands {
     final Decoder messages = new Decoder();
     final Append append = new Append();
     int count;
+    boolean isProbe;
 
     @Override
     public int count() {
@@ -111,6 +111,7 @@ final class Appender {
     @Override
     public void encode(int position, Encoder out) {
       append.readMessage(messages);
+      append.kind = isProbe ? Command.Kind.PROBE : append.kindIn(replica.version());
       append.encode(out);
     }
   }
@@ -164,8 +165,7 @@ final class Appender {
     private OptionalLong original(int position) {
       int at = position * LONGS_PER_KEY;
       var key = new Stream.Key(keys.getLong(at), keys.getLong(at + 1), keys.getLong(at + 2));
-      var scoped = DedupTable.Scoped.of(DedupTable.Use.APPEND, subject, key);
-      return context.state().dedup().find(scoped, replica.timeMillis());
+      return context.state().sendKeys().findOwn(subject, key, replica.timeMillis());
     }
 
     /** Counts one outcome as told. After the last, this may be in use for another append. */

@@ -45,14 +45,16 @@ public sealed interface Command extends Encodable
     DOUBTFUL_RETRY_MARK,
     /** From format 7, for a mark that leaves one of the {@code MarkRecords}. */
     RECORDED_MARK,
-    /** From format 7, as are all that follow. */
+    /** From format 7, as are all up to {@code KEEP_TIME}. */
     CLOSE,
     APPEND_TO_INBOX,
     FORGET,
     INDEX_LABELS,
     WAKE,
     WAKE_ONE,
-    KEEP_TIME;
+    KEEP_TIME,
+    /** From format 8, for every append under a doubtful ID. See {@code SendKeys}. */
+    DOUBTFUL_APPEND;
 
     private static final Kind[] ALL = values();
   }
@@ -235,7 +237,7 @@ public sealed interface Command extends Encodable
   static Command decode(Decoder in, Append reused) {
     var kind = in.choice(Kind.ALL);
     return switch (kind) {
-      case APPEND, DOUBTFUL_RETRY_APPEND, PROBE, FORMER_APPEND, FORMER_PROBE ->
+      case APPEND, DOUBTFUL_APPEND, DOUBTFUL_RETRY_APPEND, PROBE, FORMER_APPEND, FORMER_PROBE ->
           reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
       case APPEND_TO_INBOX ->
@@ -263,8 +265,10 @@ public sealed interface Command extends Encodable
 
   /** Reads the command into the one given, unless it is of another kind, or empty. */
   static boolean decodeIfAppend(Decoder in, Append reused) {
-    if (in.remaining() == 0 || in.choice(Kind.ALL) != Kind.APPEND) return false;
-    var _ = reused.readCommand(Kind.APPEND, in);
+    if (in.remaining() == 0) return false;
+    var kind = in.choice(Kind.ALL);
+    if (kind != Kind.APPEND && kind != Kind.DOUBTFUL_APPEND) return false;
+    var _ = reused.readCommand(kind, in);
     return true;
   }
 

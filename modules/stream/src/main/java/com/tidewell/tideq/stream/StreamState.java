@@ -14,6 +14,7 @@ import com.tidewell.tideq.stream.retry.DedupWindow;
 import com.tidewell.tideq.stream.retry.MarkRecords;
 import com.tidewell.tideq.stream.retry.Marks;
 import com.tidewell.tideq.stream.retry.RetriedKeys;
+import com.tidewell.tideq.stream.retry.SendKeys;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -27,6 +28,7 @@ final class StreamState {
   private final MessageIndex index;
   private final DedupTable dedup;
   private final RetriedKeys retried;
+  private final SendKeys sendKeys;
   private final Marks marks;
   private final MarkRecords records;
   private final InboxRows inbox;
@@ -55,6 +57,7 @@ final class StreamState {
     index = new MessageIndex(table, cacheBytes);
     this.dedup = dedup;
     retried = new RetriedKeys(dedup.sibling(table, DedupWindow.RETRIED));
+    sendKeys = new SendKeys(dedup, retried);
     marks = new Marks(dedup);
     records = new MarkRecords(dedup.sibling(table, DedupWindow.MARK_RECORDS));
     inbox = new InboxRows(table);
@@ -93,6 +96,10 @@ final class StreamState {
     records.table().close();
   }
 
+  SendKeys sendKeys() {
+    return sendKeys;
+  }
+
   Marks marks() {
     return marks;
   }
@@ -116,7 +123,7 @@ final class StreamState {
     retried.table().expire(timeMillis);
     records.table().expire(timeMillis);
     return switch (command) {
-      case Append append -> appendUnlessRetried(append, timeMillis, address, length);
+      case Append append -> append(append, timeMillis, address, length);
       case Command.AppendOnce append -> appendOnce(append, timeMillis, address, length);
       case Command.AppendToInbox append ->
           appendToInbox(append, logIndex, timeMillis, address, length);
@@ -214,50 +221,14 @@ final class StreamState {
       retried.keep(DedupTable.Use.MARK, mark.subject(), mark.key(), done.sequence(), timeMillis);
   }
 
-  private @Nullable StreamOutcome appendUnlessRetried(
-      Append append, long timeMillis, long address, int length) {
-    if (retried.table().mayHave(append)) {
-      var retry = retried.find(DedupTable.Use.APPEND, append.subject, append.key(), timeMillis);
-      if (retry != null) return retry;
-      if (!append.isFormer && isLongOvertaken(append, timeMillis)) return Refused.OVERTAKEN;
-    }
-    var outcome = append(append, timeMillis, address, length);
-    // Not if it was taken for a lone attempt: a fork's, once refused, would be taken for that too.
-    if (append.isDoubtfulRetry && outcome == null)
-      retried.keepInDoubt(DedupTable.Use.APPEND, append.subject, append.key(), timeMillis);
-    if (append.attempt == AttemptTag.RETRY && (outcome == null || outcome instanceof Done)) {
-      long sequence =
-          outcome instanceof Done done ? done.sequence() : index.subject(append.subject).last;
-      retried.keep(DedupTable.Use.APPEND, append.subject, append.key(), sequence, timeMillis);
-    }
-    return outcome;
-  }
-
-  /** One that is stored already keeps its answer. */
-  private boolean isLongOvertaken(Append append, long timeMillis) {
-    var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, append.subject, append.key());
-    return retried.isOvertaken(DedupTable.Use.APPEND, append.subject, append.key(), timeMillis)
-        && dedup.find(key, timeMillis).isEmpty();
-  }
-
   private @Nullable StreamOutcome append(Append append, long timeMillis, long address, int length) {
     var subject = index.subject(append.subject);
     var obstacle = obstacle(subject, append.version);
-    boolean mayStore = !append.isProbe && obstacle == null;
-    if (!mayStore || !dedup.addIfSurelyNew(append, subject.last + 1, timeMillis)) {
-      var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, append.subject, append.key());
-      // The key comes first: to refuse the retry of a stored message would say that it was not.
-      var original = dedup.find(key, timeMillis);
-      if (original.isPresent()) return new Done(original.getAsLong(), true);
-      if (!append.isFormer && dedup.isOvertaken(key, timeMillis)) return Refused.OVERTAKEN;
-      if (obstacle != null) return obstacle;
-      if (append.isProbe) return Refused.DISK_FULL;
-      var place =
-          append.isFormer ? dedup.formerPlaceFor(key, timeMillis) : dedup.placeFor(key, timeMillis);
-      dedup.add(place, subject.last + 1, timeMillis);
-    }
-    store(subject, append.tag, append.bodyBytes(), append.checksum, timeMillis, address, length);
-    return null;
+    if (obstacle == null && append.isProbe()) obstacle = Refused.DISK_FULL;
+    var answer = sendKeys.admit(append, obstacle, subject.last + 1, timeMillis);
+    if (answer == null)
+      store(subject, append.tag, append.bodyBytes(), append.checksum, timeMillis, address, length);
+    return answer;
   }
 
   private static @Nullable Refused obstacle(Subject subject, long version) {

@@ -79,13 +79,13 @@ class CodecTest {
     var sent = new Append();
     sent.subject = a;
     sent.version = b;
-    sent.isProbe = isProbe;
+    sent.kind = isProbe ? Command.Kind.PROBE : Command.Kind.APPEND;
     sent.readMessage(new Decoder(new Stream.Keyed(key, new Draft(b, Bytes.wrap(body))).toBytes()));
 
     var logged = sent.toBytes();
     var applied = (Append) Command.decode(new Decoder(logged));
 
-    assertThat(List.of(applied.subject, applied.version, applied.key(), applied.isProbe))
+    assertThat(List.of(applied.subject, applied.version, applied.key(), applied.isProbe()))
         .containsExactly(a, b, key, isProbe);
     if (isProbe) return;
     assertThat(applied.tag).isEqualTo(b);

@@ -65,6 +65,11 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     return CompletableFuture.completedFuture(false);
   }
 
+  /** What its client is told of a failure. */
+  Throwable explain(Throwable failure) {
+    return failure;
+  }
+
   /** How long its call may wait for messages. */
   int waitMillis() {
     return 0;
@@ -303,7 +308,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     boolean reusable = failure == null || !usedFutures;
     if (!reusable) request.forgoReuse();
     if (failure == null) request.succeed(this);
-    else request.fail(failure, begun);
+    else request.fail(explain(failure), begun);
     if (!reusable) return;
     clear();
     exchange = null;

@@ -3,6 +3,8 @@ package com.tidewell.tideq.gateway.actions;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.SentFrame;
 import com.tidewell.tideq.api.SentTag;
 import com.tidewell.tideq.api.retry.DedupKey;
@@ -93,6 +95,9 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     payload.sentWallMillis = exchange.wallMillis();
     payload.sender = exchange.account();
     draft.settleDedupId(dedupsByContent(route));
+    entry.repeatsUntagged =
+        payload.dedupId.isEmpty()
+            && exchange.invocation().repeatsUntagged(exchange.backend().version());
     if (payload.dedupId.isEmpty()) setUnnamedKey(entry, route.subject(0));
     else keys.namedSend(route.subject(0), payload, dedupsPerGroup(route), draft.key);
     return route.partFor(draft.key.low());
@@ -121,6 +126,7 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
         .unnamedSend(
             firstSubject,
             exchange().invocation(),
+            exchange().backend().version(),
             type().isBatch ? entry.id() : NO_ID,
             draft.payload,
             entry.attributesMd5,
@@ -182,7 +188,7 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
       var entry = entry(i);
       if (entry.failure == null
           && entry.mayBeResent
-          && (entry.obstacle != null || overQuota() != null)) return false;
+          && (entry.obstacle != null || entry.repeatsUntagged || overQuota() != null)) return false;
     }
     return !route.wasWidened() && !mayHoldKeysOfOtherScope(route);
   }
@@ -236,7 +242,36 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
       (entry.obstacle == null ? admitted : barred).add(entry);
     }
     var lookedUp = barred.isEmpty() ? CompletableFuture.allOf() : findOrRefuse(part, barred);
-    return admitted.isEmpty() ? lookedUp : lookedUp.thenCompose(_ -> store(part, admitted));
+    return admitted.isEmpty()
+        ? lookedUp
+        : lookedUp
+            .thenCompose(_ -> refuseUntaggedRepeats(part, admitted))
+            .thenCompose(_ -> store(part, admitted));
+  }
+
+  /**
+   * Before version 8 a shard would store them again, as it does the first attempts of two forks.
+   */
+  private CompletableFuture<Void> refuseUntaggedRepeats(Part part, List<SendEntry> some) {
+    var keys =
+        some.stream()
+            .filter(entry -> entry.repeatsUntagged)
+            .map(entry -> Invariant.present(entry.carried, "a message").message().key())
+            .map(key -> new DedupKey(key.high(), key.low(), AttemptTag.ANY))
+            .toList();
+    if (keys.isEmpty()) return CompletableFuture.allOf();
+    return WideCalls.findSends(exchange().shards(), route().queue(), part, keys)
+        .thenAccept(found -> {
+          if (!found.isEmpty()) throw new RefusedException(Refusal.OVERTAKEN, /* inDoubt= */ false);
+        });
+  }
+
+  @Override
+  Throwable explain(Throwable failure) {
+    if (!Refusals.is(failure, Refusal.OVERTAKEN)) return failure;
+    return SqsError.UNAVAILABLE.because(
+        "An equal message is stored under this invocation ID: by another attempt at this call, unless a forked"
+            + " or restored process shares the ID. Give each message a MessageDeduplicationId, and its retry succeeds.");
   }
 
   @Override

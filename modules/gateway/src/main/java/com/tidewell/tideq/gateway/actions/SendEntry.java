@@ -23,6 +23,9 @@ final class SendEntry extends RequestEntry {
   /** Whether an earlier request may have stored it. */
   boolean mayBeResent;
 
+  /** Whether its shard could not tell it from such a request. */
+  boolean repeatsUntagged;
+
   /** Why the queue would not store it now, if it {@link #mayBeResent}. */
   @Nullable SqsException obstacle;
 

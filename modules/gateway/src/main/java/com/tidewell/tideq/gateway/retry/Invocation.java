@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.RequestHead;
@@ -109,12 +110,16 @@ public final class Invocation {
     return unique() && isRetry() ? AttemptTag.RETRY : changeTag();
   }
 
-  /**
-   * The same for a send. No refusal is safe here, since its application would send it again. So an
-   * ID that only a checkpoint can copy is trusted: a silent repeat is likelier than an equal clone.
-   */
-  long sendTag() {
-    return sdk == Sdk.UNIQUE_UNLESS_CLONED ? trustedTag() : purgeTag();
+  /** The same for a send. */
+  long sendTag(ClusterVersion version) {
+    return sdk == Sdk.DOUBTFUL_AND_REPEATS && version.atLeast(ClusterVersion.V8)
+        ? AttemptTag.repeatable(attempt, signedSeconds, request)
+        : purgeTag();
+  }
+
+  /** Whether a send may repeat another's bytes, though this version has no tag that says so. */
+  public boolean repeatsUntagged(ClusterVersion version) {
+    return sdk == Sdk.DOUBTFUL_AND_REPEATS && !version.atLeast(ClusterVersion.V8);
   }
 
   private long trustedTag() {
@@ -137,7 +142,7 @@ public final class Invocation {
    * snapshot copies.
    */
   public boolean unique() {
-    return sdk != Sdk.DOUBTFUL && sdk != Sdk.UNIQUE_UNLESS_CLONED;
+    return sdk != Sdk.DOUBTFUL && sdk != Sdk.DOUBTFUL_AND_REPEATS;
   }
 
   /** As a text. A header is Latin-1, and stored keys were made from its UTF-8. */
@@ -150,7 +155,7 @@ public final class Invocation {
 
   /** Whether any earlier attempt was the same bytes, as a proxy's repeat is. */
   private boolean isSurelyFirst() {
-    return attempt == 1 && sdk != Sdk.REPEATS_UNNUMBERED;
+    return attempt == 1 && sdk != Sdk.REPEATS_UNNUMBERED && sdk != Sdk.DOUBTFUL_AND_REPEATS;
   }
 
   private void readAgent(Slice name) {

@@ -12,8 +12,8 @@ enum Sdk {
   /** A fork may copy its generator, or nobody has checked. */
   DOUBTFUL,
 
-  /** No fork copies its generator, but a checkpoint does. It is trusted for sends alone. */
-  UNIQUE_UNLESS_CLONED,
+  /** Doubtful, and its HTTP client may send an attempt's bytes again by itself. */
+  DOUBTFUL_AND_REPEATS,
 
   UNIQUE,
 
@@ -57,12 +57,10 @@ enum Sdk {
       int php = after(agent, "lang/php");
       return php >= 0 && php < agent.length() && version(agent, php + 1) >= PHP_8_2
           ? REPEATS_UNNUMBERED
-          : DOUBTFUL;
+          : DOUBTFUL_AND_REPEATS;
     }
-    // Lambda starts many processes from one checkpoint.
-    if (after(agent, "aws-sdk-kotlin/") >= 0 && after(agent, "exec-env/AWS_Lambda") < 0)
-      return UNIQUE_UNLESS_CLONED;
-    return DOUBTFUL;
+    // A checkpoint copies its generator.
+    return after(agent, "aws-sdk-kotlin/") >= 0 ? DOUBTFUL_AND_REPEATS : DOUBTFUL;
   }
 
   static boolean isSlowToRetry(Slice agent) {

@@ -13,9 +13,9 @@ class SdkTest {
   @CsvSource({
     "lang/php#8.2.7, REPEATS_UNNUMBERED",
     "lang/php/8.2.7, REPEATS_UNNUMBERED",
-    "lang/php/8.1.2, DOUBTFUL",
-    "lang/php#, DOUBTFUL",
-    "lang/php, DOUBTFUL"
+    "lang/php/8.1.2, DOUBTFUL_AND_REPEATS",
+    "lang/php#, DOUBTFUL_AND_REPEATS",
+    "lang/php, DOUBTFUL_AND_REPEATS"
   })
   void theVersionOfPhpIsReadInEitherForm(String language, Sdk expected) {
     byte[] agent = ("aws-sdk-php/3.280.0 " + language).getBytes(US_ASCII);

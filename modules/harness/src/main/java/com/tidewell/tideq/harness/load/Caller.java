@@ -47,6 +47,10 @@ public final class Caller {
         action,
         first,
         harmlessErrors,
-        invocation -> sign(action, request, invocation).deliver().outcome());
+        invocation ->
+            sdk.attempt(
+                invocation,
+                (kind, next) ->
+                    new Attempt(wire.endpoint(node), kind, tenant.key(), action, request, next)));
   }
 }

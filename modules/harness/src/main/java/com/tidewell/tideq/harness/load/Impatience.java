@@ -41,13 +41,14 @@ public final class Impatience implements Exchange.Courier {
       int node, Credentials key, String action, Object request, @Nullable Invocation invocation) {
     Sdk sdk = sdkOf(action, invocation);
     boolean givesUp = !hasEnded && ThreadLocalRandom.current().nextInt(GIVES_UP_ONE_IN) == 0;
-    if (!givesUp && sdk != Sdk.DOUBTFUL_ID) {
-      return wire.callSqs(node, key, action, request, invocation);
+    if (!givesUp) {
+      return invocation != null && sdk == Sdk.DOUBTFUL_ID
+          ? sdk.attempt(
+              invocation,
+              (kind, next) -> new Attempt(wire.endpoint(node), kind, key, action, request, next))
+          : wire.callSqs(node, key, action, request, invocation);
     }
     var attempt = new Attempt(wire.endpoint(node), sdk, key, action, request, invocation);
-    if (!givesUp) {
-      return attempt.deliver().outcome();
-    }
     network.execute(() -> deliverLate(action, attempt));
     return new Outcome.Unknown("given up");
   }

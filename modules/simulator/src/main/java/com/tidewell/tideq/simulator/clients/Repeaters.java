@@ -39,61 +39,46 @@ final class Repeaters {
   void act() {
     if (dice.oneIn(3)) purgeAndRepeat();
     else if (dice.oneIn(2)) sendFromForks();
-    else sendAndRepeat();
-    if (dice.oneIn(6)) sendOutOfOrder();
+    else sendAndRepeat(1, 2);
+    if (dice.oneIn(6)) sendAndRepeat(2, 1);
   }
 
-  /** A retry that follows two stored sends cannot be matched with either. */
+  /** Each is a call of its own, and the first attempts of some have been lost. */
   private void sendFromForks() {
     var shared = Letter.newDedupKey(dice);
     var stored = new HashSet<Long>();
-    for (int i = dice.between(2, 4); i > 0; i--) {
+    for (int i = dice.between(2, 7); i > 0; i--) {
       client.within(
           500,
-          () -> {
-            int number = stored.size() > 1 && dice.oneIn(2) ? 2 : 1;
-            send(
-                FORKS,
-                attempt(shared, number),
-                sequence -> {
-                  require(stored.add(sequence), "the sends of forked workers are all stored");
-                  client.world().trace.count("sends under a shared ID", 1);
-                });
-          });
+          () ->
+              send(
+                  FORKS,
+                  attempt(shared, dice.oneIn(4) ? 2 : 1),
+                  sequence -> {
+                    require(
+                        stored.add(sequence),
+                        "the acknowledged sends of forked workers are all stored");
+                    client.world().trace.count("sends under a shared ID", 1);
+                  }));
     }
   }
 
-  private void sendAndRepeat() {
+  /** Attempts at one call, in any order. */
+  private void sendAndRepeat(int first, int second) {
     var id = Letter.newDedupKey(dice);
-    send(
-        FORKS,
-        attempt(id, 1),
-        original ->
-            send(
-                FORKS,
-                attempt(id, 2),
-                retried -> require(retried == original, "a lone sender's retry is stored once")));
+    send(FORKS, attempt(id, first), _ -> repeat(id, second, () -> repeat(id, 3, () -> {})));
   }
 
-  private void sendOutOfOrder() {
-    var id = Letter.newDedupKey(dice);
-    send(
+  private void repeat(DedupKey id, int number, Runnable then) {
+    attemptSend(
         FORKS,
-        attempt(id, 2),
-        stored ->
-            attemptSend(
-                FORKS,
-                attempt(id, 1),
-                late -> {
-                  require(!late.ok(), "an overtaken attempt is refused");
-                  if (late.refusal() == Refusal.OVERTAKEN)
-                    client.world().trace.count("sends refused as overtaken", 1);
-                  // Had it been stored for all that, this one would have two to choose from.
-                  send(
-                      FORKS,
-                      attempt(id, 3),
-                      again -> require(again == stored, "an overtaken attempt stores nothing"));
-                }));
+        attempt(id, number),
+        answer -> {
+          require(!answer.ok(), "what may be a stored call's other attempt is refused");
+          if (answer.refusal() == Refusal.OVERTAKEN)
+            client.world().trace.count("sends refused as overtaken", 1);
+          then.run();
+        });
   }
 
   private void purgeAndRepeat() {

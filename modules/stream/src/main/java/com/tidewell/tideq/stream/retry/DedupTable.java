@@ -52,7 +52,7 @@ public final class DedupTable {
 
   private static final int MIN_SLICE_ENTRIES = 512;
   private static final int SLICES_A_WINDOW = 3;
-  private static final int MOST_WITH_ONE_HASH = 4;
+  static final int MOST_WITH_ONE_HASH = 4;
 
   /** How far a burst is trusted to go on, as a multiple of the keys held. */
   private static final int MAX_GROWTH = 16;
@@ -111,7 +111,9 @@ public final class DedupTable {
   public static long requestHashOf(Append append) {
     return hash(
         scopedHigh(append.subject, append.keyHigh),
-        lowOfRequest(scopedLow(Use.APPEND, append.subject, append.keyLow), append.attempt));
+        lowOfRequest(
+            scopedLow(Use.APPEND, append.subject, append.keyLow),
+            AttemptTag.attemptOfSend(append.attempt)));
   }
 
   /** See {@code Prefetcher}. */
@@ -148,7 +150,8 @@ public final class DedupTable {
     long low = scopedLow(Use.APPEND, append.subject, append.keyLow);
     if (findSuspectRows(hash(high, low))) return false;
     if (append.attempt != AttemptTag.ANY
-        && findSuspectRows(hash(high, lowOfRequest(low, append.attempt)))) return false;
+        && findSuspectRows(hash(high, lowOfRequest(low, AttemptTag.attemptOfSend(append.attempt)))))
+      return false;
     add(high, low, append.attempt, sequence, timeMillis);
     return true;
   }
@@ -156,7 +159,8 @@ public final class DedupTable {
   /**
    * The sequence number that an earlier attempt at this write was given, if it is in the window.
    * Once two requests have been stored under a hash, it is known to be shared by several calls, and
-   * a doubtful retry is taken for neither.
+   * a doubtful retry is taken for neither. For a doubtful key this is a guess, by which no send may
+   * be acknowledged: see {@link SendKeys}.
    */
   public OptionalLong find(Scoped key, long nowMillis) {
     boolean doubtful = AttemptTag.isDoubtful(key.attempt);

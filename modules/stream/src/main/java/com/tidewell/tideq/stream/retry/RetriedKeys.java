@@ -36,6 +36,13 @@ public record RetriedKeys(DedupTable table) {
     if (!isCovered) keep(use, scoped, 0, nowMillis);
   }
 
+  /** For a stored send under a doubtful ID. One entry stands for all in the next dedup window. */
+  void keepStored(Scoped key, long nowMillis) {
+    if (table.withHash(key, nowMillis).stream()
+        .noneMatch(entry -> nowMillis - entry.timeMillis() < Stream.DEDUP_WINDOW_MILLIS))
+      keep(Use.APPEND, key, 0, nowMillis);
+  }
+
   /** Whether a retry that was {@linkplain #keepInDoubt kept} may have replaced this attempt. */
   public boolean isOvertaken(Use use, long subject, Stream.Key key, long nowMillis) {
     return table.isOvertaken(Scoped.of(use, subject, key), nowMillis);

@@ -38,12 +38,63 @@ class SharedKeyTest {
     assertThat(keys.stream().map(this::append)).containsExactlyElementsOf(sequences);
   }
 
-  @Test
-  void aRetryIsTakenForTheOnlyEarlierAttempt() {
-    long original = append(attempt(1));
+  /** The second attempt may be the stored one's retry, or a fork's whose first never arrived. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5})
+  void aRetryThatMeetsEarlierAttemptsIsNeitherAcknowledgedNorStored(int forks) {
+    for (int i = 0; i < forks; i++) append(attempt(1));
 
-    assertThat(append(attempt(2))).isEqualTo(original);
-    assertThat(append(attempt(3))).isEqualTo(original);
+    for (int number = 2; number < 200; number++)
+      assertThat(outcome(attempt(number))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
+
+    assertThat(append(attempt(1))).as("another fork's first attempt").isEqualTo(forks + 1);
+  }
+
+  @Test
+  void aRetryIsRefusedThoughOnlyTheFirstForksKeysHaveExpired() {
+    for (int i = 0; i < 2; i++) append(attempt(1));
+    cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS - 5_000);
+    append(attempt(1));
+    cluster.simulation.runFor(200_000);
+
+    assertThat(outcome(attempt(2))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
+  }
+
+  @Test
+  void aSecondAttemptThatWasHeldForMinutesIsNotStoredAfterTheThirdWasRefused() {
+    append(attempt(1));
+    var _ = outcome(attempt(3));
+    cluster.simulation.runFor(1_800_000);
+
+    assertThat(outcome(attempt(2))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
+  }
+
+  @Test
+  void attemptsPastTheLastNumberAreNotTakenForTwoCalls() {
+    append(attempt(AttemptTag.LAST_NUMBER));
+
+    assertThat(outcome(attempt(AttemptTag.LAST_NUMBER))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
+  }
+
+  @Test
+  void clonesOfAClientThatRepeatsSilentlyAreToldApartOnlyByTheSecondsOfTheirSignatures() {
+    for (int second = 1; second <= 10; second++) {
+      var first = repeatable(1, second);
+      assertThat(append(first)).isEqualTo(second);
+
+      assertThat(outcome(repeatable(1, second))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
+      assertThat(outcome(repeatable(2, second + 20))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
+      assertThat(append(first)).as("a node's own repeat").isEqualTo(second);
+    }
+  }
+
+  @Test
+  void entriesOfFormatSevenStoreWhatTheyStoredThen() {
+    assertThat(propose(Command.Kind.APPEND, attempt(1))).isEqualTo(1);
+    assertThat(propose(Command.Kind.DOUBTFUL_RETRY_APPEND, attempt(2))).isEqualTo(1);
+    assertThat(propose(Command.Kind.APPEND, attempt(1))).isEqualTo(2);
+    assertThat(propose(Command.Kind.DOUBTFUL_RETRY_APPEND, attempt(2))).isEqualTo(3);
+    assertThat(propose(Command.Kind.APPEND, attempt(1))).isEqualTo(3);
   }
 
   @Test
@@ -89,14 +140,6 @@ class SharedKeyTest {
   }
 
   @Test
-  void aForksFirstAttemptIsStoredAfterARetryThatWasTakenForALoneAttempt() {
-    long original = append(attempt(1));
-    append(attempt(2));
-
-    assertThat(append(attempt(1))).isEqualTo(original + 1);
-  }
-
-  @Test
   void aDoubtfulRetryOfFormatFourIsForgottenWithItsWindow() {
     long retry = propose(Command.Kind.APPEND, attempt(2));
     cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS + 1_000);
@@ -131,16 +174,7 @@ class SharedKeyTest {
   }
 
   @Test
-  void aRetryIsStoredOnceItsIdIsKnownToBeShared() {
-    var firsts = List.of(append(attempt(1)), append(attempt(1)));
-
-    assertThat(append(attempt(2))).isNotIn(firsts);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void anOvertakenAttemptIsNeitherStoredNorMergedAndItsOwnRetryIsStored(int forks) {
-    for (int i = 0; i < forks; i++) append(attempt(1));
+  void anOvertakenAttemptIsNeitherStoredNorMergedAndItsOwnRetryIsStored() {
     long retry = append(attempt(2));
 
     assertThat(outcome(attempt(1))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
@@ -178,10 +212,11 @@ class SharedKeyTest {
 
   @ParameterizedTest
   @ValueSource(longs = {AttemptTag.ANY, 1_800_000_000})
-  void aRetryFindsAKeyThatWasStoredWithoutDoubt(long storedTag) {
-    long original = append(new Stream.Key(1, 2, storedTag));
+  void aRetryIsRefusedByAKeyThatWasStoredWithoutDoubt(long storedTag) {
+    append(new Stream.Key(1, 2, storedTag));
 
-    assertThat(append(attempt(2))).isEqualTo(original);
+    assertThat(outcome(attempt(2))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
+    assertThat(outcome(repeatable(1, 1))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
   }
 
   @Test
@@ -240,6 +275,10 @@ class SharedKeyTest {
             leader.replica().propose(out -> out.raw(entry.toBytes()), Replica.NO_DEADLINE, null));
     cluster.simulation.runFor(1_000);
     return leader.last(ORDERS);
+  }
+
+  private Stream.Key repeatable(int number, int second) {
+    return new Stream.Key(1, 2, AttemptTag.repeatable(number, second, ++requests));
   }
 
   private Stream.Key attempt(int number) {
