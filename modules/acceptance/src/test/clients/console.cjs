@@ -67,7 +67,80 @@ async function spoilEachChange(page, spoil, after) {
   }
 }
 
+/** Searches the queue "failed", with those fields filled in. */
+async function searchFailed(page, fields) {
+  await signIn(page, SECRET_KEY);
+  await page.getByRole("link", { name: "failed" }).click();
+  for (const [label, text] of Object.entries(fields)) await page.getByLabel(label, { exact: true }).fill(text);
+  await button(page, "Search").click();
+}
+
+async function beginRedriveOfLast(page) {
+  await signIn(page, SECRET_KEY);
+  await page.getByRole("link", { name: "failed" }).click();
+  await page.getByRole("row", { name: "load 29" }).getByRole("button").click();
+  await button(page, "Redrive this one…").click();
+}
+
+async function redriveTo(page, destination) {
+  await page.getByLabel("Destination queue").fill(destination);
+  await confirm(page, "Redrive from queue", "failed");
+}
+
 const stories = {
+  async valueWithNoName(page) {
+    await searchFailed(page, { Text: "load", "Its exact value": "Leeds" });
+    await sees(page, "Name the attribute");
+  },
+
+  async nameWithNoValue(page) {
+    await searchFailed(page, { Attribute: "depot" });
+    await sees(page, "Give the value");
+  },
+
+  async strayBlanks(page) {
+    await searchFailed(page, { Text: "load 24 " });
+    await sees(page, "Searched all 20, found 1.");
+    await page.getByLabel("Attribute", { exact: true }).fill("depot");
+    await page.getByLabel("Its exact value").fill("Leeds ");
+    await button(page, "Search").click();
+    await sees(page, "The value begins or ends with a space");
+  },
+
+  async purgeEndsSearch(page) {
+    await searchFailed(page, { Text: "load 24" });
+    await sees(page, "found 1.");
+    await button(page, "Purge…").click();
+    await confirm(page, "Purge", "failed");
+    await sees(page, "No messages.");
+    assert.equal(await page.locator("td button").count(), 0);
+  },
+
+  async doubtOutlastsRefusal(page) {
+    await beginRedriveOfLast(page);
+    const mend = await intercept(page, /RedriveMessageById/, loseAnswer);
+    await redriveTo(page, "jobs");
+    await notice(page, "warn", "outcome unknown");
+    await mend();
+    await redriveTo(page, "missing");
+    await notice(page, "warn", /outcome unknown.*earlier attempt/);
+  },
+
+  async unsentRedrive(page) {
+    await beginRedriveOfLast(page);
+    await intercept(page, /GetQueueAttributes/, loseAnswer);
+    await redriveTo(page, "jobs");
+    await notice(page, "bad", "Nothing was changed");
+  },
+
+  async noticeInView(page) {
+    await beginRedriveOfLast(page);
+    await redriveTo(page, "jobs");
+    await notice(page, "good", "Redrove");
+    const { y } = await page.locator("#notices .good").boundingBox();
+    assert.ok(y >= 0, `the notice is ${-y} pixels above the window`);
+  },
+
   async findOne(page) {
     await signIn(page, SECRET_KEY);
     await page.getByRole("link", { name: "failed" }).click();

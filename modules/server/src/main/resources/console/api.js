@@ -101,6 +101,7 @@ export async function signIn(accessKey, secretKey) {
     const isRefused = answer?.__type && status < 500 && invocation.attempt === 1;
     if (!isRefused && !LOOKING.test(action)) throw new InDoubt(reason);
     unsettled.delete(action + body);
+    if (unsettled.size > 0) throw new InDoubt(`That goes for an earlier attempt. This one was refused: ${reason}`);
     throw new Error(reason);
   }
 

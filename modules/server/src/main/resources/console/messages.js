@@ -113,7 +113,8 @@ export function messageList(queue, signal) {
     pages.buttons,
   );
   const card = h("section", { class: "card stack" }, heading, errors.element, reading.element, listing);
-  return { element: h("div", { class: "stack" }, search.element, card), reload: pages.restart };
+  const element = h("div", { class: "stack" }, search.element, card);
+  return { element, reload: pages.restart, clearSearch: search.clear };
 }
 
 function state({ State, VisibleInSeconds }) {

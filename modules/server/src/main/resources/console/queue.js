@@ -27,7 +27,19 @@ const REDRIVE_FAILURES = {
 export function queueView(session, signal, name) {
   // A bare name stands for the caller's own queue, so nothing needs to succeed before the page is drawn.
   const call = (action, request, unsettled) => session.call(action, { QueueUrl: name, ...request }, unsettled);
-  return h("div", { class: "stack" }, h("a", { href: "#/" }, "← Queues"), ...sections({ name, call }, signal));
+  let ownArn;
+
+  /** It asks once, or a failure here would pass for that of an attempt which is in doubt. */
+  async function arnOf(queueName) {
+    try {
+      ownArn ??= (await call("GetQueueAttributes", { AttributeNames: ["QueueArn"] })).Attributes.QueueArn;
+    } catch (error) {
+      throw new Error(`Nothing was changed, since the queue could not be read first. ${error.message}`);
+    }
+    return ownArn.slice(0, -name.length) + queueName;
+  }
+
+  return h("div", { class: "stack" }, h("a", { href: "#/" }, "← Queues"), ...sections({ name, call, arnOf }, signal));
 }
 
 function sections(queue, signal) {
@@ -84,19 +96,18 @@ function sections(queue, signal) {
           () => `Purged ${quoted}.`,
           (error) => (error instanceof Repeated ? again : Promise.reject(error)),
         );
-      await announce(`Purging ${quoted}`, run);
+      // A purge of unknown outcome may have taken the matches too.
+      await announce(`Purging ${quoted}`, run).finally(messages.clearSearch);
       changed();
     });
 
   function redrive() {
     const destination = h("input", { autocomplete: "off", spellcheck: "false" });
-    let QueueArn;
     async function start(unsettled) {
-      // Asked once, or a failure here would pass for that of an attempt which is in doubt.
-      QueueArn ??= (await attributes("QueueArn")).QueueArn;
       const to = destination.value.trim();
-      const DestinationArn = to ? QueueArn.slice(0, -queue.name.length) + to : undefined;
-      await queue.call("StartMessageMoveTask", { SourceArn: QueueArn, DestinationArn }, unsettled);
+      const SourceArn = await queue.arnOf(queue.name);
+      const DestinationArn = to ? await queue.arnOf(to) : undefined;
+      await queue.call("StartMessageMoveTask", { SourceArn, DestinationArn }, unsettled);
       return began;
     }
     const run = (unsettled) => announce(`Redriving ${quoted}`, () => start(unsettled)).then(changed);

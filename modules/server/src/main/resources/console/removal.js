@@ -26,11 +26,9 @@ export function removalButtons(queue, { MessageId, Revision, State }, removed) {
 
   function redrive() {
     const destination = h("input", { autocomplete: "off", spellcheck: "false" });
-    let arn;
     async function call(unsettled) {
-      arn ??= (await queue.call("GetQueueAttributes", { AttributeNames: ["QueueArn"] })).Attributes.QueueArn;
       const to = destination.value.trim();
-      const DestinationArn = to ? arn.slice(0, -queue.name.length) + to : undefined;
+      const DestinationArn = to ? await queue.arnOf(to) : undefined;
       await queue.call("RedriveMessageById", { MessageId, Revision, DestinationArn }, unsettled);
     }
     ask("Redrive", ["Redriving", "Redrove"], REDRIVE, call, field("Destination queue (optional)", destination));

@@ -17,9 +17,20 @@ export function searchCard(queue, signal, open, state) {
 
   function begin(event) {
     event.preventDefault();
-    const request = { Text: text.value, Attributes: name.value ? { [name.value.trim()]: value.value } : {} };
-    current = { request, matches: [], searched: 0, unreadable: 0 };
+    clear();
+    const attribute = name.value.trim();
+    const Text = text.value.trim();
+    errors.element.textContent = lack(Text, attribute, value.value);
+    if (errors.element.textContent) return;
+    const request = { Text, Attributes: attribute ? { [attribute]: value.value } : {} };
+    const hasBlankEdge = Boolean(attribute) && value.value !== value.value.trim();
+    current = { request, hasBlankEdge, matches: [], searched: 0, unreadable: 0 };
     proceed(current);
+  }
+
+  function clear() {
+    current = undefined;
+    update(results);
   }
 
   /** A page that fails changes nothing, so the search can go on from there. */
@@ -60,7 +71,8 @@ export function searchCard(queue, signal, open, state) {
   }
 
   function draw() {
-    const { matches, searched, total = 0, unreadable, isRunning, isComplete } = current;
+    if (!current) return;
+    const { matches, searched, total = 0, unreadable, isRunning, isComplete, hasBlankEdge } = current;
     const extent = isComplete ? `all ${count(searched)}` : `${count(searched)} of about ${count(total)}`;
     const control = isRunning
       ? h("button", { onclick: () => (current.limit = 0) }, "Stop")
@@ -68,6 +80,7 @@ export function searchCard(queue, signal, open, state) {
     update(
       results,
       h("p", { class: "row" }, `Searched ${extent}, found ${count(matches.length)}.`, control),
+      hasBlankEdge && h("p", { class: "quiet" }, "The value begins or ends with a space, which must match too."),
       unreadable > 0 && h("p", { role: "alert" }, `${count(unreadable)} could not be read, and may match.`),
       matches.length > 0 && table(["ID", "State when found", "Receives", "Stored"], matches.map(matchRow)),
     );
@@ -81,5 +94,12 @@ export function searchCard(queue, signal, open, state) {
 
   const form = h("form", { class: "row", onsubmit: begin }, text, name, value, h("button", {}, "Search"));
   const heading = h("div", { class: "row" }, h("h2", {}, "Search"), form);
-  return { element: h("section", { class: "card stack" }, heading, errors.element, results), forget };
+  return { element: h("section", { class: "card stack" }, heading, errors.element, results), forget, clear };
+}
+
+/** What the fields still need for a search, or an empty string. */
+function lack(text, attribute, value) {
+  if (attribute) return value ? "" : `Give the value that “${attribute}” must have. A name alone cannot be searched for.`;
+  if (value.trim()) return "Name the attribute, or put its value under “Text” to find it in any attribute.";
+  return text ? "" : "Give some text, or an attribute and its value.";
 }

@@ -171,6 +171,25 @@ class ConsoleTest {
     assertThat(tenant.counts(failed)).containsExactly(24, 0, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "valueWithNoName",
+        "nameWithNoValue",
+        "strayBlanks",
+        "purgeEndsSearch",
+        "doubtOutlastsRefusal",
+        "unsentRedrive",
+        "noticeInView"
+      })
+  void aSearchOrRedriveSaysWhatIsSo(String story, Tenant tenant) throws Exception {
+    tenant.createQueue("jobs");
+    String failed = tenant.createQueue("failed");
+    for (int i = 10; i < 30; i++) tenant.send(failed, "load " + i);
+
+    play(story, tenant);
+  }
+
   @Test
   void aDeadLetterIsSeenAndRedriven(Tenant tenant) throws Exception {
     String failed = tenant.createQueue("failed");
