@@ -15,7 +15,8 @@ import time
 
 import boto3
 from botocore.config import Config
-from botocore.exceptions import BotoCoreError, ClientError
+from botocore.exceptions import BotoCoreError, ClientError, HTTPClientError
+from botocore.exceptions import ConnectionError as NoConnection
 
 log = logging.getLogger("worker")
 
@@ -74,6 +75,23 @@ class Lease:
                     return
 
 
+def persist(call, **request):
+    """Waits out an outage or a limit that outlasts boto3's retries. A wrong key or queue still raises."""
+    while True:
+        try:
+            return call(**request)
+        except (NoConnection, HTTPClientError, ClientError) as error:
+            if isinstance(error, ClientError) and not will_pass(error.response):
+                raise
+            log.warning("will try again: %s", error)
+            time.sleep(1)
+
+
+def will_pass(refusal):
+    is_limit = refusal["Error"].get("Code") in ("RequestThrottled", "OverLimit")
+    return is_limit or refusal["ResponseMetadata"]["HTTPStatusCode"] >= 500
+
+
 def main():
     parser = argparse.ArgumentParser()
     parser.add_argument("queue")
@@ -88,10 +106,13 @@ def main():
     # With boto3's own 60 s, a delete on a node that hangs would outlast the lease, and the job would run again.
     sqs = boto3.client("sqs", endpoint_url=endpoint, config=Config(connect_timeout=2, read_timeout=12))
     polls = boto3.client("sqs", endpoint_url=endpoint, config=Config(connect_timeout=2, read_timeout=35))
-    url = sqs.get_queue_url(QueueName=options.queue)["QueueUrl"]
+    url = persist(sqs.get_queue_url, QueueName=options.queue)["QueueUrl"]
     while True:
-        messages = polls.receive_message(
-            QueueUrl=url, VisibilityTimeout=options.lease_seconds, WaitTimeSeconds=1 if options.drain else 20
+        messages = persist(
+            polls.receive_message,
+            QueueUrl=url,
+            VisibilityTimeout=options.lease_seconds,
+            WaitTimeSeconds=1 if options.drain else 20,
         ).get("Messages", [])
         if not messages and options.drain:
             return

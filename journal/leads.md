@@ -12,7 +12,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 - A move task can fail while moves wait for a dead shard. A new one to a sound destination should then move nothing.
 - A stale membership in mid-move may give "no loss to accept" while nobody can be elected.
-- `examples/worker.py` exits when a receive runs out of retries, as one of four workers did in a full restart.
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](bugs/stalls-of-earlier-builds.md).
 - `GetMessage` searches a dead-letter queue at [about 4.6 million messages a second](bugs/long-walks.md), so past some 45 million it should get 503.
 - If one loop stands still for a second while memory for requests is half spent, another may take its uploads for stalled.

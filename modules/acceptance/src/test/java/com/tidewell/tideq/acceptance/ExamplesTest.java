@@ -56,6 +56,16 @@ class ExamplesTest {
     assertThat(drainThrough("old_boto3.py", tenant).errors()).isEqualTo("finished " + id + "\n");
   }
 
+  @Test
+  void theWorkerGoesOnAfterReceivesThatRanOutOfRetries(Tenant tenant) throws Exception {
+    String id = tenant.send(tenant.createQueue("jobs"), "{\"seconds\": 0}");
+
+    var worker = drainThrough("failed_receives.py", tenant);
+
+    worker.succeeds();
+    assertThat(worker.errors()).hasLineCount(4).endsWith("finished " + id + "\n");
+  }
+
   private static Program drainThrough(String script, Tenant tenant) throws Exception {
     var command =
         List.of(
