@@ -24,13 +24,18 @@ public final class MetricsToken {
 
   /** The key that a tenant's token names, or else an empty string. */
   static String accessKeyIn(String authorization) {
-    int end = authorization.indexOf('.');
-    return end > 0 && authorization.startsWith(SCHEME)
-        ? authorization.substring(SCHEME.length(), end)
-        : "";
+    String token = tokenIn(authorization);
+    return token.substring(0, Math.max(0, token.indexOf('.')));
   }
 
   static boolean isIn(String authorization, String token) {
-    return MessageDigest.isEqual(authorization.getBytes(UTF_8), (SCHEME + token).getBytes(UTF_8));
+    return MessageDigest.isEqual(tokenIn(authorization).getBytes(UTF_8), token.getBytes(UTF_8));
+  }
+
+  /** HTTP lets a scheme have any case, and any number of spaces after it. */
+  private static String tokenIn(String authorization) {
+    return authorization.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())
+        ? authorization.substring(SCHEME.length()).strip()
+        : "";
   }
 }
