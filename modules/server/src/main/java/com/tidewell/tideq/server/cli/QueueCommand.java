@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
@@ -34,7 +35,7 @@ final class QueueCommand extends Subcommand {
       @Mixin QueueOptions options,
       @Mixin Output output) {
     try (var session = new TenantSession(tideq())) {
-      var attributes = options.attributes(session, "");
+      var attributes = options.attributes(session, () -> "");
       if (name.endsWith(".fifo")) attributes.put("FifoQueue", "true");
       var request = Map.of("QueueName", name, "Attributes", attributes);
       output.print(session.call("CreateQueue", request), made -> made.path("QueueUrl").asString());
@@ -112,17 +113,24 @@ final class QueueCommand extends Subcommand {
       @Mixin Confirmation confirmation,
       @Mixin Output output) {
     try (var session = new TenantSession(tideq())) {
-      var before = session.attributes(queue);
-      var attributes = options.attributes(session, before.path("RedrivePolicy").asString(""));
+      // Read only if needed, since a policy may deny all but its own change.
+      var before = Suppliers.memoize(() -> session.attributes(queue));
+      var attributes =
+          options.attributes(session, () -> before.get().path("RedrivePolicy").asString(""));
       UserException.require(
           !attributes.isEmpty(), "name a setting to change. See 'tideq queue set --help'.");
       Integer retentionSeconds = Ints.tryParse(attributes.getOrDefault(RETENTION, ""));
       if (retentionSeconds != null)
-        confirmShortening(before, retentionSeconds, queue, confirmation);
+        confirmShortening(before.get(), retentionSeconds, queue, confirmation);
       var request = session.on(queue);
       request.put("Attributes", attributes);
       session.call("SetQueueAttributes", request);
-      output.print(session.attributes(queue), QueueCommand::attributeTable);
+      try {
+        output.print(session.attributes(queue), QueueCommand::attributeTable);
+      } catch (CallFailedException e) {
+        output.print(JsonMapper.shared().valueToTree(attributes), QueueCommand::attributeTable);
+        output.note("The change is made. The other settings are not shown: " + e.getMessage());
+      }
     }
   }
 

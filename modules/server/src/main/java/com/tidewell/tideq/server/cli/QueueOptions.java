@@ -4,6 +4,7 @@ import com.tidewell.tideq.server.UserException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.json.JsonMapper;
@@ -48,8 +49,8 @@ final class QueueOptions {
       description = "Any other SQS queue attribute.")
   private Map<String, String> others = new TreeMap<>();
 
-  /** The second argument is the queue's RedrivePolicy so far, or empty. */
-  Map<String, String> attributes(TenantSession session, String redrivePolicy) {
+  /** The second argument gives the queue's RedrivePolicy so far, or an empty string. */
+  Map<String, String> attributes(TenantSession session, Supplier<String> redrivePolicy) {
     UserException.require(
         maxReceives == null || deadLetter != null, "--max-receives needs --dead-letter QUEUE");
     var attributes = new TreeMap<>(others);
@@ -64,12 +65,13 @@ final class QueueOptions {
               "deadLetterTargetArn",
               session.arn(deadLetter),
               "maxReceiveCount",
-              Objects.requireNonNullElse(
+              Objects.requireNonNullElseGet(
                   maxReceives,
-                  JsonMapper.shared()
-                      .readTree(redrivePolicy)
-                      .path("maxReceiveCount")
-                      .asInt(DEFAULT_MAX_RECEIVES)));
+                  () ->
+                      JsonMapper.shared()
+                          .readTree(redrivePolicy.get())
+                          .path("maxReceiveCount")
+                          .asInt(DEFAULT_MAX_RECEIVES)));
       attributes.put("RedrivePolicy", JsonMapper.shared().writeValueAsString(policy));
     }
     return attributes;
