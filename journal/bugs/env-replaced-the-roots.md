@@ -1,6 +1,6 @@
 # After `env`, boto3 could not connect to a balancer with its own certificate
 
-**Fixed,** but the fix prints a stack trace for a faulty endpoint or CA file, which is **open**.
+**Fixed,** and so is a stack trace that the fix brought.
 
 **Found by** an independent tester of clients, with the shipped HAProxy and a `publicUrl`. Every call failed with `CERTIFICATE_VERIFY_FAILED`.
 
@@ -13,5 +13,6 @@ We did not write a bundle of both, since Java's roots are not the client's, and 
 
 **Cost.** One handshake. An endpoint that is silent delays `env` by 3 s, and gets the bundle as before.
 
-**The fix caused a small bug, which is open.** An independent tester of it got a stack trace for a port out of range, a host with an underscore and an empty CA file: `ShownCertificate` lets `IllegalArgumentException` out.
-`TlsTest.envRefusesAPortThatIsOutOfRangeInOneLine` is expected to fail.
+**The fix caused a small bug.** An independent tester of it got a stack trace for a port out of range, a host with an underscore and an empty CA file: `ShownCertificate` lets `IllegalArgumentException` out.
+Other commands did the same for such a host. One class, `Endpoints`, now judges an endpoint before it is dialled, and names the fault in one line. So does a CA file that cannot be read.
+`TlsTest.envRefusesAPortThatIsOutOfRangeInOneLine` and `envRefusesAFaultyHostOrAuthorityInOneLine` failed before.

@@ -10,7 +10,6 @@ import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Client;
 import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.client.Trust;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.transport.tls.Authority;
 import com.tidewell.tideq.transport.tls.Identity;
 import java.io.IOException;
@@ -157,18 +156,33 @@ class TlsTest {
   }
 
   @Test
-  @KnownBug("env prints a stack trace for a faulty https endpoint or CA file")
   void envRefusesAPortThatIsOutOfRangeInOneLine() throws Exception {
     assertThat(envFor(URI.create("https://127.0.0.1:99999")).fails()).hasLineCount(1);
   }
 
+  @Test
+  void envRefusesAFaultyHostOrAuthorityInOneLine() throws Exception {
+    var authority = cluster.clusterFile().resolveSibling("ca.pem");
+    var empty = Files.createFile(authority.resolveSibling("empty.pem"));
+
+    assertThat(envFor("https://my_queues.localhost", authority).fails())
+        .hasLineCount(1)
+        .contains("host name");
+    assertThat(envFor("https://[:::]", authority).fails()).hasLineCount(1).contains("not a URL");
+    assertThat(envFor(cluster.endpoint(1), empty).fails()).hasLineCount(1).contains("empty.pem");
+  }
+
   private static Program envFor(URI endpoint) throws Exception {
+    return envFor(endpoint, cluster.clusterFile().resolveSibling("ca.pem"));
+  }
+
+  private static Program envFor(Object endpoint, Path authority) throws Exception {
     var environment =
         Map.of(
             "TIDEQ_ENDPOINT", endpoint.toString(),
             "TIDEQ_ACCESS_KEY", cluster.file().accessKey(),
             "TIDEQ_SECRET_KEY", cluster.file().secretKey(),
-            "TIDEQ_CA_FILE", cluster.clusterFile().resolveSibling("ca.pem").toString());
+            "TIDEQ_CA_FILE", authority.toString());
     return Program.run(environment, "", List.of(DevCluster.LAUNCHER, "env"));
   }
 

@@ -80,11 +80,7 @@ public final class Client implements AutoCloseable {
   /** A connection on one of {@link #loops}. It dials at its first call. */
   public Connection connection(URI endpoint, EventLoop loop) {
     boolean https = "https".equals(endpoint.getScheme());
-    if (!(https || "http".equals(endpoint.getScheme())) || endpoint.getHost() == null) {
-      throw new IllegalArgumentException(
-          "expected an endpoint like https://host:port, not " + endpoint);
-    }
-    int port = endpoint.getPort() >= 0 ? endpoint.getPort() : https ? 443 : 80;
+    int port = Endpoints.portOf(endpoint);
     var pipeline = new Pipeline(https ? trust.nettyContext() : null, endpoint.getHost(), port);
     var shakesHands = https && diallers != null ? diallers.next() : loop;
     var bootstrap =

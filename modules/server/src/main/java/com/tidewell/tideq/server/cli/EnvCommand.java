@@ -1,7 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.client.Endpoints;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -21,7 +21,7 @@ final class EnvCommand extends Subcommand implements Callable<Integer> {
     var key = TenantSession.key(tideq());
     var given = TenantSession.endpointFromEnvironment();
     var endpoint = given.orElseGet(() -> tideq().cluster().endpoints().getFirst());
-    var url = given.isEmpty() ? publicUrl().map(URI::create).orElse(endpoint) : endpoint;
+    var url = given.isEmpty() ? publicUrl().map(Endpoints::parse).orElse(endpoint) : endpoint;
     var variables =
         JsonMapper.shared()
             .createObjectNode()

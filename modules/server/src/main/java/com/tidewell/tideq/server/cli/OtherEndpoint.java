@@ -2,11 +2,11 @@ package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.client.Endpoints;
 import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +30,7 @@ final class OtherEndpoint {
     var parts = URL.matcher(url);
     UserException.require(
         parts.matches(), "a queue's URL looks like https://queues.example.com/123456789012/jobs");
-    var endpoint = URI.create(parts.group(1));
+    var endpoint = Endpoints.parse(parts.group(1));
     var key = key(url, System.getenv());
     String authority = System.getenv("AWS_CA_BUNDLE");
     var trust = new Trust(authority == null ? null : Files.readString(Path.of(authority)));

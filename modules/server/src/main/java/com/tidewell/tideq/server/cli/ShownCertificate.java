@@ -1,5 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.client.Endpoints;
+import com.tidewell.tideq.server.UserException;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -13,19 +15,13 @@ import javax.net.ssl.SSLSocket;
 /** Looks at the certificate that an https endpoint shows. */
 final class ShownCertificate {
   private static final int TIMEOUT_MILLIS = 3_000;
-  private static final int HTTPS_PORT = 443;
 
   private ShownCertificate() {}
 
   /** Whether that authority does not vouch for it. False if the endpoint does not answer. */
   static boolean isForeignTo(Path authority, URI endpoint) throws IOException {
-    var context =
-        (JdkSslContext)
-            SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(authority.toFile())
-                .build();
-    int port = endpoint.getPort() < 0 ? HTTPS_PORT : endpoint.getPort();
+    int port = Endpoints.portOf(endpoint);
+    var context = trustingOnly(authority);
     try (var socket = (SSLSocket) context.context().getSocketFactory().createSocket()) {
       socket.setSoTimeout(TIMEOUT_MILLIS);
       socket.connect(new InetSocketAddress(endpoint.getHost(), port), TIMEOUT_MILLIS);
@@ -33,6 +29,15 @@ final class ShownCertificate {
       return false;
     } catch (IOException e) {
       return e.getCause() instanceof CertificateException;
+    }
+  }
+
+  private static JdkSslContext trustingOnly(Path authority) throws IOException {
+    var builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    try {
+      return (JdkSslContext) builder.trustManager(authority.toFile()).build();
+    } catch (IllegalArgumentException e) {
+      throw new UserException(authority + " cannot be read as a PEM certificate.", e);
     }
   }
 }

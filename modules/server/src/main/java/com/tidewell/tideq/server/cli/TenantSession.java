@@ -6,6 +6,7 @@ import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.client.Endpoints;
 import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
@@ -53,7 +54,7 @@ final class TenantSession implements AutoCloseable {
     UserException.require(
         endpoint.matches("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?/?"),
         "TIDEQ_ENDPOINT must look like https://queues.example.com:9324");
-    return Optional.of(URI.create(endpoint));
+    return Optional.of(Endpoints.parse(endpoint));
   }
 
   static Optional<Path> authorityFromEnvironment() {
@@ -171,6 +172,8 @@ final class TenantSession implements AutoCloseable {
     try {
       return call("GetQueueUrl", Map.of("QueueName", name)).path("QueueUrl").asString();
     } catch (CallFailedException e) {
+      // A bare name stands for the caller's own queue, and the call itself may be allowed.
+      if (e.errorCode().startsWith("AccessDenied")) return name;
       if (!e.errorCode().equals("QueueDoesNotExist")) throw e;
       throw new UserException(
           "there is no queue '"

@@ -9,6 +9,7 @@ import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.ClusterSource;
+import com.tidewell.tideq.client.Endpoints;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -203,7 +204,11 @@ public final class Tideq implements ClusterSource {
           case NoSuchFileException e -> e.getFile() + " does not exist";
           case AccessDeniedException e -> "no permission to use " + e.getFile();
           case CallFailedException e -> Advice.on(e, command.getCommandSpec());
-          case UserException _, IOException _, UncheckedIOException _, IllegalStateException _ ->
+          case UserException _,
+              Endpoints.InvalidException _,
+              IOException _,
+              UncheckedIOException _,
+              IllegalStateException _ ->
               failure.getMessage();
           default -> throw failure;
         };
