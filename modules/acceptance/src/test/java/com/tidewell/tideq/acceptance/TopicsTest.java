@@ -36,6 +36,22 @@ class TopicsTest {
   }
 
   @Test
+  void aSearchMatchesTheTopicAndSubjectOnlyWhereACopyShowsThem() throws InterruptedException {
+    tenant.createQueue("audit");
+    app.subscribe(topic, "billing");
+    app.subscribe(topic, "audit", "RawMessageDelivery", "false");
+    app.sns().publish(r -> r.topicArn(topic).message("paid").subject("No. 881"));
+    app.awaitDeliveries(topic);
+
+    for (String text : List.of("invoice", "881")) {
+      assertThat(List.of("billing", "audit"))
+          .map(queue -> tenant.call("SearchMessages", Map.of("QueueUrl", queue, "Text", text)))
+          .map(found -> found.path("Messages").size())
+          .containsExactly(0, 1);
+    }
+  }
+
+  @Test
   void oneQueueGetsTheMessageItselfAndAnotherANotification() {
     tenant.createQueue("audit");
     app.subscribe(topic, "billing");

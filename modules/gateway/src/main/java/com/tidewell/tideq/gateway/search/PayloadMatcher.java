@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.search;
 
+import com.tidewell.tideq.gateway.topic.Notification;
 import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.base.Bytes;
@@ -47,7 +48,11 @@ public record PayloadMatcher(Keyring keyring) implements Matcher {
     @Override
     public Result apply(Bytes stored) {
       try {
-        return matches(open(new Decoder(stored))) ? Result.MATCH : Result.NO_MATCH;
+        var in = new Decoder(stored);
+        boolean isNotification =
+            in.remaining() > 0 && in.array()[in.position()] == Payloads.NOTIFICATION;
+        if (isNotification) in.skip(1 + 2 * Long.BYTES);
+        return matches(open(in), isNotification) ? Result.MATCH : Result.NO_MATCH;
       } catch (SqsException | MalformedException _) {
         return Result.UNREADABLE;
       } finally {
@@ -56,10 +61,7 @@ public record PayloadMatcher(Keyring keyring) implements Matcher {
       }
     }
 
-    /** A topic's message is tested as it was published. */
     private Payload open(Decoder stored) {
-      if (stored.remaining() > 0 && stored.array()[stored.position()] == Payloads.NOTIFICATION)
-        stored.skip(1 + 2 * Long.BYTES);
       if (PayloadCipher.isEncrypted(stored)) {
         cipher.decrypt(stored, decrypted);
         stored.borrow(decrypted);
@@ -69,10 +71,12 @@ public record PayloadMatcher(Keyring keyring) implements Matcher {
       return payload;
     }
 
-    private boolean matches(Payload payload) {
+    /** A topic's message is tested as it was published. Only a notification shows its topic. */
+    private boolean matches(Payload payload, boolean isNotification) {
       int met = 0;
       boolean hasText = hasText(payload.groupId);
       for (var each = new Attributes().open(payload.attributes); each.next(); ) {
+        if (!isNotification && Notification.isReserved(each.name())) continue;
         var value = each.shownValue();
         String whole = wanted.get(each.name().toString());
         if (whole != null && value.is(Slice.utf8(whole))) met++;
