@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,18 +23,19 @@ final class Publisher implements AutoCloseable {
 
   Publisher(Tenant tenant) {
     this.tenant = tenant;
-    var key =
-        AwsBasicCredentials.create(
-            tenant.credentials().accessKey(), tenant.credentials().secretKey());
+    var key = tenant.credentials();
     sdks =
         tenant.endpoints().stream()
-            .map(endpoint ->
-                SnsClient.builder()
-                    .endpointOverride(endpoint)
-                    .region(Region.US_EAST_1)
-                    .credentialsProvider(() -> key)
-                    .build())
+            .map(endpoint -> sdk(endpoint, key.accessKey(), key.secretKey()))
             .toList();
+  }
+
+  static SnsClient sdk(URI endpoint, String accessKey, String secretKey) {
+    return SnsClient.builder()
+        .endpointOverride(endpoint)
+        .region(Region.US_EAST_1)
+        .credentialsProvider(() -> AwsBasicCredentials.create(accessKey, secretKey))
+        .build();
   }
 
   static void assertRefused(String code, ThrowingCallable call) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import software.amazon.awssdk.services.sns.SnsClient;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.Message;
 import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
@@ -52,11 +53,14 @@ class StoredDataTest {
   void whatThisBuildStoresOpensWhole() throws Exception {
     var archive = MODULE.resolve("target/cluster.tar.gz");
     try (var cluster = DevCluster.start(3, "--shards", "2");
-        var sqs = cluster.sdk(1).build()) {
+        var sqs = cluster.sdk(1).build();
+        var sns = sns(cluster)) {
       var notes = new Properties();
       fill(sqs, "early", notes);
+      fillWithTopics(sqs, sns, "early-events", notes);
       Thread.sleep(CHECKPOINT_WAIT);
       fill(sqs, "late", notes);
+      fillWithTopics(sqs, sns, "late-events", notes);
       try (var out = Files.newOutputStream(cluster.clusterFile().resolveSibling(NOTES))) {
         notes.store(out, null);
       }
@@ -137,9 +141,45 @@ class StoredDataTest {
     notes.put(name + ".leased", receipt);
   }
 
+  /** A fair queue with a long delay, and a topic's copy that has passed a filter. */
+  private static void fillWithTopics(SqsClient sqs, SnsClient sns, String name, Properties notes) {
+    sqs.createQueue(r -> r.queueName(name));
+    String topic = sns.createTopic(r -> r.name(name)).topicArn();
+    var attributes =
+        Map.of(
+            "RawMessageDelivery", "true",
+            "FilterPolicyScope", "MessageBody",
+            "FilterPolicy", "{\"paid\":[{\"numeric\":[\">\",0]}]}");
+    String arn = attributes(sqs, name).get("QueueArn");
+    sns.subscribe(r -> r.topicArn(topic).protocol("sqs").endpoint(arn).attributes(attributes));
+    sqs.sendMessage(r -> r.queueUrl(name).messageBody("tomorrow").delaySeconds(86_400));
+    sqs.sendMessage(r -> r.queueUrl(name).messageBody("grouped").messageGroupId("depot"));
+    sns.publish(r -> r.topicArn(topic).message("{\"paid\":1}"));
+    notes.put(name + ".topic", topic);
+  }
+
+  private static void checkTopics(SqsClient sqs, SnsClient sns, String name, Properties notes)
+      throws InterruptedException {
+    for (var body : List.of("{\"paid\":0}", "{\"paid\":2}"))
+      sns.publish(r -> r.topicArn(notes.getProperty(name + ".topic")).message(body));
+    DevCluster.await(
+        "the copies arrive",
+        () -> attributes(sqs, name).get("ApproximateNumberOfMessages").equals("3"));
+    assertThat(receive(sqs, name))
+        .extracting(Message::body)
+        .containsExactlyInAnyOrder("grouped", "{\"paid\":1}", "{\"paid\":2}");
+    assertThat(attributes(sqs, name)).containsEntry("ApproximateNumberOfMessagesDelayed", "1");
+  }
+
+  private static SnsClient sns(DevCluster cluster) {
+    return Publisher.sdk(
+        cluster.endpoint(1), cluster.file().accessKey(), cluster.file().secretKey());
+  }
+
   private static void check(Path archive) throws Exception {
     try (var cluster = ClusterArchive.start(archive);
-        var sqs = cluster.sdk(2).build()) {
+        var sqs = cluster.sdk(2).build();
+        var sns = sns(cluster)) {
       var notes = new Properties();
       try (var in = Files.newInputStream(cluster.clusterFile().resolveSibling(NOTES))) {
         notes.load(in);
@@ -149,6 +189,10 @@ class StoredDataTest {
       // The archive of format 1 has none of these.
       for (var name : List.of("early-changed", "late-changed")) {
         if (notes.containsKey(name + ".leased")) checkChanges(sqs, name, notes);
+      }
+      // Nor have those before format 7 these.
+      for (var name : List.of("early-events", "late-events")) {
+        if (notes.containsKey(name + ".topic")) checkTopics(sqs, sns, name, notes);
       }
     }
   }

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.search;
 
-import com.tidewell.tideq.gateway.topic.Notification;
 import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.base.Bytes;
@@ -12,6 +11,7 @@ import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Compression;
 import com.tidewell.tideq.gateway.message.Payload;
+import com.tidewell.tideq.gateway.topic.Notification;
 import com.tidewell.tideq.gateway.wire.JsonUnescaper;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsException;
