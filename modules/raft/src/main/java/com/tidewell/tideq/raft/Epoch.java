@@ -12,6 +12,9 @@ import com.tidewell.tideq.base.Loop;
  *
  * <p>Only the time of day tells two restores of one backup apart, and puts them in order. Where it
  * is no use, chance keeps them apart.
+ *
+ * <p>Any other leader is unsure only of what earlier ones have left uncommitted, and {@linkplain
+ * #skipping skips} that much.
  */
 public record Epoch(long wallMillis, long random) implements Encodable {
   /** The start of 2025. */
@@ -25,6 +28,11 @@ public record Epoch(long wallMillis, long random) implements Encodable {
 
   public static Epoch beginningNow(Loop loop) {
     return new Epoch(loop.wallMillis(), loop.random().nextLong());
+  }
+
+  /** One that has no time of day, and moves each counter on by just that many numbers. */
+  public static Epoch skipping(long numbers) {
+    return new Epoch(0, numbers - 1);
   }
 
   /**

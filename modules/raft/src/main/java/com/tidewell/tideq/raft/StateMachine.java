@@ -41,6 +41,15 @@ public interface StateMachine<W extends Waiter> {
     return false;
   }
 
+  /**
+   * Whether clients get the numbers that its commands count off. Each term then begins an epoch, so
+   * that entries which replace each other never give the same number. An accepted loss can commit
+   * the replaced ones after all.
+   */
+  default boolean handsOutNumbers() {
+    return false;
+  }
+
   /** Applies the start of an epoch, which comes before any command of its term. */
   default void begin(Epoch epoch) {}
 

@@ -249,6 +249,11 @@ public final class ReplicatedStateStore implements StateStore {
     }
 
     @Override
+    public boolean handsOutNumbers() {
+      return true;
+    }
+
+    @Override
     public void begin(Epoch epoch) {
       records().begin(epoch);
     }

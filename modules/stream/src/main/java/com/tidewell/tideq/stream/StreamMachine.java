@@ -100,6 +100,11 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   }
 
   @Override
+  public boolean handsOutNumbers() {
+    return true;
+  }
+
+  @Override
   public void begin(Epoch epoch) {
     context.state().begin(epoch);
   }

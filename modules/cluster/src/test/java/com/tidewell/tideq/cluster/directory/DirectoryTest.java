@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.api.Call;
+import com.google.common.collect.Iterables;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static com.tidewell.tideq.cluster.TestCluster.settings;
@@ -141,7 +143,10 @@ class DirectoryTest {
     for (var queue : queues) {
       var send = cluster.call(5, cluster.lookUp(5, queue.name()), cluster.sendOf("job"));
       if (cluster.hosts(shardOf(queue)).size() > 1) {
-        assertThat(cluster.finish(send).sequences()).containsExactly(1L);
+        var sent = cluster.finish(send).sequences();
+        assertThat(cluster.finish(cluster.call(5, queue, new Call.ListMessages(0, 10))).messages())
+            .map(listed -> List.of(listed.sequence(), listed.serial()))
+            .containsExactly(List.of(1L, Iterables.getOnlyElement(sent)));
       } else {
         assertThat(cluster.refusal(send)).isEqualTo(Refusal.UNAVAILABLE);
       }

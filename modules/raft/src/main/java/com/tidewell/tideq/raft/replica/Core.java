@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft.replica;
 
+import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.raft.StateMachine;
@@ -38,6 +39,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Core<W extends Waiter> {
   private static final Logger LOG = LoggerFactory.getLogger(Core.class);
+
+  /** More than a leader's uncommitted entries can count off: they take under 48 MB. */
+  private static final long NUMBERS_PER_TAIL = 1 << 24;
 
   public final Group group;
   public final StateMachine<W> machine;
@@ -144,11 +148,17 @@ public final class Core<W extends Waiter> {
     election.heardFromLeader();
     clock.start(term(), log);
     leadership = new Leadership(this);
-    // A group that has no past has given nothing out. One that accepts a loss has forgotten some.
-    boolean mayHaveForgotten = !hasCurrentEpoch || !Terms.sameEra(term(), log.lastTerm());
-    boolean hasPast = log.lastIndex() > 0 || Terms.lossesAccepted(term()) > 0;
-    leadership.begin(membership, mayHaveForgotten && hasPast);
+    leadership.begin(membership, nextEpoch());
     setLeader(group.self);
+  }
+
+  private @Nullable Epoch nextEpoch() {
+    // A group that has no past has given nothing out. One that accepts a loss has forgotten some.
+    if (log.lastIndex() == 0 && Terms.lossesAccepted(term()) == 0) return null;
+    if (!hasCurrentEpoch || !Terms.sameEra(term(), log.lastTerm()))
+      return Epoch.beginningNow(group.loop);
+    long terms = term() - log.lastTerm();
+    return machine.handsOutNumbers() ? Epoch.skipping(terms * NUMBERS_PER_TAIL) : null;
   }
 
   /** Stops leading, or believing in a leader. */

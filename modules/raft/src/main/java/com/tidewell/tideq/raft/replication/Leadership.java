@@ -65,9 +65,9 @@ public final class Leadership {
     reconfiguration = new Reconfiguration(core, this, followers);
   }
 
-  public void begin(Membership membership, boolean beginsEpoch) {
+  public void begin(Membership membership, @Nullable Epoch epoch) {
     var command = new Encoder(48).value(membership);
-    if (beginsEpoch) command.value(Epoch.beginningNow(group.loop));
+    if (epoch != null) command.value(epoch);
     appendMembership(membership, command.toBytes());
     rounds.begin();
   }

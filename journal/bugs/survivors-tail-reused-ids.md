@@ -1,0 +1,25 @@
+# An accepted loss gave one ID to two messages
+
+**Fixed.**
+
+**Found by** an independent test of recovery, on three real nodes.
+
+**How it showed.** A shard's leader was cut off, and logged order B without committing it. The other two acknowledged order A, and then lost their disks. After `accept-loss`, B's resend was acknowledged with A's ID and sequence number.
+Simulated clusters then showed two more forms. A claim in the tail got the receipt of a lost delivery, so two workers held one valid receipt. And if A had been redriven, the recovery took B for it: B's resend was acknowledged, and B was in no queue.
+
+**Cause.** IDs and receipts are counted off as entries are applied. Numbers leapt at the first entry after the loss, but the survivor's uncommitted tail comes before that. It took the numbers that the lost majority had given to other entries.
+
+| Option | Verdict |
+|---|---|
+| Drop the tail | It may be committed and acknowledged. A follower hears of commits late, and a restarted replica does not know that its last entries committed. |
+| Leap before the tail | For the same reason, acknowledged messages would change their IDs and lose their receipts. One that had moved away would be doubled. |
+| Begin an epoch from the time of day in every term | One node's wrong clock would then reach the numbers at any election, and each later election would skip hours' worth. |
+| **Skip a fixed amount in every term** | Chosen, and the only one built. |
+
+**Fix.** No survivor can tell a tail that committed from one that was replaced, so the two histories must not share numbers in the first place. Histories part only at a new term's first entry.
+That entry now skips 2^24 numbers for each term since the leader's last entry. The factor keeps two rival successors apart. It is written as an epoch with no time of day, which 0.3.0 applies alike, so it needs no new version. A term that a node of 0.3.0 began has no skip.
+
+**Cost.** A queue's row gains a span, about 20 bytes on disk and 48 in memory, for each term in which it took a message that it still holds. [We had declined that](../epochs-after-a-restore.md) when only restores seemed to need it.
+FIFO sequence numbers jump at a change of leader. A skip is 16 ms' worth of the numbers that a restore takes from the clock.
+
+**Test.** `TailOfAShardTest`. All three stories failed before, each with three seeds.
