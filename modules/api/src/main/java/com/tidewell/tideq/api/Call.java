@@ -374,6 +374,18 @@ public sealed interface Call<R extends Reply> extends Encodable {
     }
   }
 
+  /**
+   * Asks a source's shard, under any subject, whether its leader still waits for the answer to a
+   * {@link Move} of those numbers. If not, it is refused as OVERTAKEN.
+   */
+  record ConfirmMoves(long sourceSubject, Part target, List<Long> numbers)
+      implements Call<Reply.Done> {
+    public static ConfirmMoves of(Move batch, Part target) {
+      var numbers = batch.messages().stream().map(Moved::number).toList();
+      return new ConfirmMoves(batch.source().subject(), target, numbers);
+    }
+  }
+
   /** Asks what has become of those moves, and stores nothing. */
   record FindMoves(Part source, long losses, List<Sought> moves) implements Call<Reply.Moves> {}
 

@@ -123,6 +123,11 @@ final class CallCodec {
               .value(find.source())
               .number(find.losses())
               .list(find.moves(), (to, move) -> to.number(move.number()).number(move.sequence()));
+      case Call.ConfirmMoves confirm ->
+          CallHead.write(out, CallKind.CONFIRM_MOVES)
+              .number(confirm.sourceSubject())
+              .value(confirm.target())
+              .list(confirm.numbers(), Encoder::number);
       case Call.ListMoves list ->
           CallHead.write(out, CallKind.LIST_MOVES)
               .number(list.sourceShard())
@@ -217,6 +222,8 @@ final class CallCodec {
               Part.decode(in),
               in.number(),
               in.list(from -> new Call.Sought(from.number(), from.number())));
+      case CONFIRM_MOVES ->
+          new Call.ConfirmMoves(in.number(), Part.decode(in), in.list(Decoder::number));
       case LIST_MOVES ->
           new Call.ListMoves(
               in.smallNumber(),

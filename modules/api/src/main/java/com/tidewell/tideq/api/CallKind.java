@@ -41,7 +41,9 @@ public enum CallKind {
   REMOVE,
   CHECK_LEVEL,
   READ_FIGURES,
-  READ_HISTORY;
+  READ_HISTORY,
+  /** From version 8. */
+  CONFIRM_MOVES;
 
   static final CallKind[] ALL = values();
 

@@ -22,6 +22,7 @@ public final class Effects {
           FIND_RECORDED_PURGE,
           FIND_CLAIM,
           FIND_MOVES,
+          CONFIRM_MOVES,
           LIST_MOVES,
           CHECK_LEVEL,
           FIND_MOVE_FLOOR,

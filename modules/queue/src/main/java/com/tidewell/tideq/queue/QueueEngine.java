@@ -189,6 +189,7 @@ public final class QueueEngine implements Engine {
           throw Invariant.broken("a common call was read as a record");
       case Call.Admit call -> arrivals.admit(exchange, call);
       case Call.Move call -> arrivals.take(exchange, call);
+      case Call.ConfirmMoves call -> shard.openBatches().confirm(exchange, call);
       case Call.FindMoves call -> standings.find(exchange, call);
       case Call.ListMoves call -> standings.list(exchange, call);
       case Call.RepeatMoves call -> shard.settler().repeat(exchange, call);

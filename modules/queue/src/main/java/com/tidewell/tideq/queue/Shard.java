@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.queue.move.OpenBatches;
+import com.tidewell.tideq.queue.move.Doorstep;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.queue.call.MemoryAdmission;
@@ -45,6 +47,8 @@ public final class Shard implements Views.Observer {
   private final Waker waker;
   private final DeadLetters deadLetters;
   private final MoveMemory moveMemory;
+  private final OpenBatches openBatches;
+  private final Doorstep doorstep;
   private final Mover mover;
   private final Settler settler;
   private final Departed departed;
@@ -89,6 +93,8 @@ public final class Shard implements Views.Observer {
     deadLetters = new DeadLetters(this);
     moveMemory = limits.bodyBytes().moves;
     var moveCalls = new MoveCalls(id, stores, courier, names, moveMemory);
+    openBatches = moveCalls.batches();
+    doorstep = new Doorstep(this);
     mover = new Mover(stores, views, moveCalls, moveMemory, other -> recall().awaitsListOf(other));
     settler = new Settler(stores, views, mover, moveMemory);
     departed = new Departed(stores, mover, moveCalls);
@@ -208,6 +214,14 @@ public final class Shard implements Views.Observer {
     return sampler;
   }
 
+  OpenBatches openBatches() {
+    return openBatches;
+  }
+
+  public Doorstep doorstep() {
+    return doorstep;
+  }
+
   public Mover mover() {
     return mover;
   }
@@ -266,6 +280,7 @@ public final class Shard implements Views.Observer {
 
   @Override
   public void reloading() {
+    doorstep.restart();
     recall.restart();
   }
 
@@ -285,6 +300,7 @@ public final class Shard implements Views.Observer {
   private void leaderChanged() {
     if (led == leads()) return;
     led = !led;
+    doorstep.restart();
     sampler.leaderChanged();
     if (led) {
       views.promoted();

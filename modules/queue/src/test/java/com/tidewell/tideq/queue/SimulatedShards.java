@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import java.util.ArrayList;
+import java.util.function.Predicate;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
@@ -115,6 +117,15 @@ public final class SimulatedShards {
 
   /** A batch with more moves is refused as too large for its target's log. */
   public int largestBatch = Integer.MAX_VALUE;
+
+  /** Calls that the network holds up. Their callers give up. */
+  public Predicate<Call<?>> holdsUp = _ -> false;
+
+  /** Calls whose replies the network holds up, while their callers wait. */
+  public Predicate<Call<?>> holdsUpReplyTo = _ -> false;
+
+  /** Each lets one of those go on. */
+  public final List<Runnable> heldUp = new ArrayList<>();
 
   /** How long a call to another shard is under way. */
   public long courierDelayMillis;
@@ -350,6 +361,18 @@ public final class SimulatedShards {
   }
 
   private void carry(Part part, Call<?> call, Consumer<Reply> done) {
+    if (holdsUp.test(call)) {
+      heldUp.add(() -> carryNow(part, call, _ -> {}));
+      simulation.afterMillis(
+          Engine.Courier.LIFE_MILLIS, () -> done.accept(new Reply.Refused(Refusal.UNAVAILABLE)));
+    } else if (holdsUpReplyTo.test(call)) {
+      carryNow(part, call, reply -> heldUp.add(() -> done.accept(reply)));
+    } else {
+      carryNow(part, call, done);
+    }
+  }
+
+  private void carryNow(Part part, Call<?> call, Consumer<Reply> done) {
     int moves =
         switch (call) {
           case Call.Move move -> move.messages().size();
@@ -366,6 +389,10 @@ public final class SimulatedShards {
       return;
     }
     var unavailable = new Reply.Refused(Refusal.UNAVAILABLE);
+    // A confirmation comes from the source.
+    boolean losesReply =
+        (courierLosesReplies && !(call instanceof Call.ConfirmMoves))
+            || (losesRepliesToMoves && moves > 0);
     Runnable deliver =
         () ->
             route(
@@ -374,7 +401,7 @@ public final class SimulatedShards {
                 call,
                 reply ->
                     done.accept(
-                        courierLosesReplies || (losesRepliesToMoves && moves > 0)
+                        losesReply
                             ? unavailable
                             : reply));
     if (courierIsCut) done.accept(moves > 0 ? Engine.Courier.UNSENT : unavailable);

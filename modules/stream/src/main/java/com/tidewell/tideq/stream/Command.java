@@ -15,6 +15,7 @@ public sealed interface Command extends Encodable
     permits Append,
         Command.AppendOnce,
         Command.AppendToInbox,
+        Command.FenceInbox,
         Command.Forget,
         Command.Mark,
         Command.FormerMark,
@@ -54,7 +55,10 @@ public sealed interface Command extends Encodable
     WAKE_ONE,
     KEEP_TIME,
     /** From format 8, for every append under a doubtful ID. See {@code SendKeys}. */
-    DOUBTFUL_APPEND;
+    DOUBTFUL_APPEND,
+    /** From format 8, as is the next. */
+    FENCE_INBOX,
+    FENCED_APPEND_TO_INBOX;
 
     private static final Kind[] ALL = values();
   }
@@ -84,12 +88,23 @@ public sealed interface Command extends Encodable
 
   /** See {@link Inbox#append}. */
   record AppendToInbox(
-      Inbox.Channel channel, long losses, long number, boolean inOrder, Bytes memo, Content content)
+      Inbox.Channel channel, long losses, long fences, long number, boolean inOrder, Bytes memo, Content content)
       implements Command {
     @Override
     public void encode(Encoder out) {
-      out.choice(Kind.APPEND_TO_INBOX).value(channel).number(losses).number(number);
-      out.bool(inOrder).bytes(memo).value(content);
+      boolean isFenced = fences != Inbox.ANY_FENCES;
+      out.choice(isFenced ? Kind.FENCED_APPEND_TO_INBOX : Kind.APPEND_TO_INBOX);
+      out.value(channel).number(losses);
+      if (isFenced) out.number(fences);
+      out.number(number).bool(inOrder).bytes(memo).value(content);
+    }
+  }
+
+  /** See {@link Inbox#fence}. */
+  record FenceInbox() implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.FENCE_INBOX);
     }
   }
 
@@ -240,10 +255,12 @@ public sealed interface Command extends Encodable
       case APPEND, DOUBTFUL_APPEND, DOUBTFUL_RETRY_APPEND, PROBE, FORMER_APPEND, FORMER_PROBE ->
           reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
-      case APPEND_TO_INBOX ->
+      case FENCE_INBOX -> new FenceInbox();
+      case APPEND_TO_INBOX, FENCED_APPEND_TO_INBOX ->
           new AppendToInbox(
               Inbox.Channel.decode(in),
               in.number(),
+              kind == Kind.FENCED_APPEND_TO_INBOX ? in.number() : Inbox.ANY_FENCES,
               in.number(),
               in.bool(),
               in.bytes(),

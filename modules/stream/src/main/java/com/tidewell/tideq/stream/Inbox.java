@@ -19,6 +19,9 @@ public interface Inbox {
   /** The most rows that one {@link #forget} removes. */
   int MOST_FORGOTTEN = 1024;
 
+  /** In place of a count of {@link #fences}: no fence refuses the append. */
+  long ANY_FENCES = -1;
+
   /** The way from one of a group's sources to one subject here. They sort in this order. */
   record Channel(int group, long source, long subject) implements Encodable {
     public static final Channel FIRST = new Channel(0, 0, 0);
@@ -48,10 +51,13 @@ public interface Inbox {
    *
    * @param losses how many the sender has accepted. A floor from before its last one does not
    *     count, so a sender whose numbers have fallen loses nothing.
+   * @param fences new numbers are refused as STALE_VERSION unless this is still the count of {@link
+   *     #fences}
    */
   void append(
       Channel channel,
       long losses,
+      long fences,
       List<Stream.Numbered> messages,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done);
@@ -65,6 +71,11 @@ public interface Inbox {
       List<Stream.Numbered> messages,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done);
+
+  /** Shuts out the appends that name an earlier count of {@link #fences}. It needs version 8. */
+  void fence(Consumer<StreamOutcome> done);
+
+  long fences();
 
   @Nullable Row find(Channel channel, long number);
 

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Inbox} as it lies in the replicated table. None of it is kept in memory. */
+/** The {@link Inbox} as it lies in the replicated table. No channel or row is kept in memory. */
 final class InboxRows {
   /** A channel's floor, and the highest number that it has taken. */
   private record Bounds(long losses, long floor, long highest) {
@@ -20,9 +20,24 @@ final class InboxRows {
   }
 
   private final Pages table;
+  private long fences;
 
   InboxRows(Pages table) {
     this.table = table;
+    var row = table.get(RowKind.INBOX_FENCES.key());
+    fences = row == null ? 0 : new Decoder(row).number();
+  }
+
+  long fences() {
+    return fences;
+  }
+
+  void fence() {
+    table.put(RowKind.INBOX_FENCES.key(), new Encoder(10).number(++fences).toBytes());
+  }
+
+  boolean shutsOut(long countedFences) {
+    return countedFences != Inbox.ANY_FENCES && countedFences != fences;
   }
 
   /** A busy channel's bounds are among the unsaved changes, so a new number reads no database. */

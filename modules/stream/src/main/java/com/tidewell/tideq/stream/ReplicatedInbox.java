@@ -11,6 +11,7 @@ record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implement
   public void append(
       Channel channel,
       long losses,
+      long fences,
       List<Stream.Numbered> messages,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done) {
@@ -18,7 +19,7 @@ record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implement
         channel.subject(),
         messages,
         (each, content) ->
-            new Command.AppendToInbox(channel, losses, each.number(), false, each.memo(), content),
+            new Command.AppendToInbox(channel, losses, fences, each.number(), false, each.memo(), content),
         deadlineMillis,
         done);
   }
@@ -33,9 +34,19 @@ record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implement
         channel.subject(),
         messages,
         (each, content) ->
-            new Command.AppendToInbox(channel, 0, each.number(), true, each.memo(), content),
+            new Command.AppendToInbox(channel, 0, ANY_FENCES, each.number(), true, each.memo(), content),
         deadlineMillis,
         done);
+  }
+
+  @Override
+  public void fence(Consumer<StreamOutcome> done) {
+    stream.submit(new Command.FenceInbox(), Replica.NO_DEADLINE, done);
+  }
+
+  @Override
+  public long fences() {
+    return context.state().inbox().fences();
   }
 
   @Override

@@ -13,6 +13,7 @@ public enum RowKind {
   DEDUP_BOUNDS('B'),
   DEDUP_ENTRIES('D'),
   EPOCH('E'),
+  INBOX_FENCES('F'),
   LABELS('G'),
   INDEX_PAGE('I'),
   SUBJECT('J'),

@@ -127,6 +127,10 @@ final class StreamState {
       case Command.AppendOnce append -> appendOnce(append, timeMillis, address, length);
       case Command.AppendToInbox append ->
           appendToInbox(append, logIndex, timeMillis, address, length);
+      case Command.FenceInbox _ -> {
+        inbox.fence();
+        yield new Done(0, false);
+      }
       case Command.Forget forget -> {
         inbox.forget(forget);
         yield new Done(0, false);
@@ -268,6 +272,7 @@ final class StreamState {
     var earlier = inbox.find(channel, append.number());
     if (earlier != null) return new Done(earlier.sequence(), true);
     if (inbox.isForgotten(channel, append.losses(), append.number())) return new Done(0, true);
+    if (inbox.shutsOut(append.fences())) return Refused.STALE_VERSION;
     var subject = index.subject(channel.subject());
     if (subject.sealed) return Refused.SEALED;
     var content = append.content();

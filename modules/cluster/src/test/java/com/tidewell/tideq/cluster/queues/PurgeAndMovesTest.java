@@ -1,5 +1,10 @@
 package com.tidewell.tideq.cluster.queues;
 
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.simkit.SimProcess;
+import java.util.Arrays;
+import java.util.List;
+import com.tidewell.tideq.base.ClusterVersion;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static com.tidewell.tideq.cluster.TestCluster.shardOf;
@@ -19,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A dead letter is on its way to another shard, and cannot get there, when its source is purged.
  */
 class PurgeAndMovesTest {
+  private int version = ClusterVersion.CURRENT;
   private TestCluster cluster;
   private Queue source;
   private Queue dead;
@@ -29,7 +35,7 @@ class PurgeAndMovesTest {
   private int via;
 
   private void createQueues(long seed, int... starvedPorts) {
-    cluster = new TestCluster(seed, 5, 5);
+    cluster = TestCluster.onVersion(version, seed, 5, 5);
     for (int port : starvedPorts) cluster.running().forEach(id -> cluster.starvePort(id, port));
     var queues = cluster.queueOnEachShard(1);
     cluster.simulation.runFor(15_000);
@@ -111,15 +117,17 @@ class PurgeAndMovesTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void heldBackMoveThatTheNextLeaderMakesIsThereWhenThePurgeIsAnswered(long seed) {
+  void heldBackMoveThatTheNextLeaderMayMakeIsThereWhenThePurgeIsAnsweredOrNever(long seed) {
     createQueues(seed);
     int target = cluster.leader(shardOf(dead));
     holdBackTheSecondOfTwoMoves();
 
     purge();
 
-    assertThat(cluster.finish(cluster.call(target, dead, new Call.Count())).visible()).isEqualTo(2);
-    assertThat(cluster.drain(target, dead)).containsExactly("in time", "held back");
+    long counted = cluster.finish(cluster.call(target, dead, new Call.Count())).visible();
+    assertThat(counted).isBetween(1L, 2L);
+    assertThat(cluster.drain(target, dead))
+        .isEqualTo(List.of("in time", "held back").subList(0, (int) counted));
     cluster.simulation.runFor(20_000);
     assertThat(cluster.drain(target, dead)).isEmpty();
   }
@@ -139,5 +147,50 @@ class PurgeAndMovesTest {
     var counted = cluster.call(target, dead, new Call.Count());
     cluster.simulation.runFor(20_000);
     assertThat(counted.join().visible()).isEqualTo(cluster.drain(target, dead).size());
+  }
+
+  /** The target's log time stands still in the pause, so the attempt's deadline does not pass. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void moveThatOutlastsAPauseOfItsTargetDoesNotArriveOnceThatHasDeniedIt(long seed) {
+    createQueues(seed, Ports.PULSE);
+    int target = pair[0];
+    var paused = pauseTheTargetBehindAMove();
+
+    purge();
+    paused.forEach(SimProcess::resume);
+
+    assertThat(cluster.drain(target, dead)).containsExactly("in time");
+    cluster.simulation.runFor(20_000);
+    assertThat(cluster.drain(target, dead)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.V6, ClusterVersion.V7})
+  void beforeFinalizingAPurgeIsNotAnsweredWhileItsMoveMayYetArrive(int earlierVersion) {
+    version = earlierVersion;
+    createQueues(1, Ports.PULSE);
+    var paused = pauseTheTargetBehindAMove();
+    var purge = new Call.Purge(cluster.sendOf("").messages().getFirst().key());
+
+    assertThat(cluster.refusal(cluster.call(via, source, purge))).isEqualTo(Refusal.UNAVAILABLE);
+
+    paused.forEach(SimProcess::resume);
+    cluster.network.heal();
+    cluster.finish(cluster.call(via, source, purge));
+    assertThat(cluster.drain(via, dead)).containsExactly("in time", "held back");
+  }
+
+  private List<SimProcess> pauseTheTargetBehindAMove() {
+    if (cluster.leader(shardOf(dead)) != pair[0]) cluster.passLead(shardOf(dead), pair[0]);
+    beginAMove("in time");
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.RELAY));
+    for (int host : cluster.hosts(shardOf(dead))) {
+      if (host != via) cluster.network.delay(via, host, 5_000);
+    }
+    var paused = Arrays.stream(pair).mapToObj(cluster::process).toList();
+    paused.forEach(SimProcess::pause);
+    beginAMove("held back");
+    return paused;
   }
 }

@@ -132,7 +132,7 @@ public final class Management {
     var marked =
         exchange.ifDone(
             last -> finishPurge(exchange, last, new Reply.Purged(Standing.OWN, key.attempt())));
-    exchange.enterWithoutExpiry(_ ->
+    Runnable mark = () ->
         stores.stream()
             .mark(
                 exchange.subject(),
@@ -145,7 +145,11 @@ public final class Management {
                 outcome -> {
                   if (outcome == StreamOutcome.Refused.LOCKED_OUT) finishEarlier(exchange, key);
                   else marked.accept(outcome);
-                }));
+                });
+    exchange.enterWithoutExpiry(view -> {
+      if (view.takesMoves()) shard.doorstep().clear(view.subject(), exchange.ifSure(mark));
+      else mark.run();
+    });
   }
 
   /** A refusal says that the earlier purge has had its effect, and that may have been cut off. */

@@ -261,7 +261,7 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
     if (consistencyTries > 0) {
       var view = shard().views().get(subject);
       if (view != null && view.takesMoves())
-        shard().stores().settleStream(subject, asBarrierListener());
+        shard().doorstep().settle(subject, asBarrierListener());
       shard().stores().stream().replica().barrier(asBarrierListener());
     }
     shard().stores().state().replica().barrier(asBarrierListener());
@@ -277,7 +277,7 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
     boolean both = consistencyTriesLeft > 0;
     if (barrierFailed) {
       retry();
-    } else if (both && !shard().stores().areConsistent()) {
+    } else if (both && (!shard().stores().areConsistent() || mayStillGetOldMoves())) {
       if (consistencyTriesLeft > 1) passBarriers(consistencyTriesLeft - 1);
       else retry();
     } else {
@@ -288,6 +288,13 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
         shard().retention().enforce(view, ifSure(this::afterExpiry));
       else goOn(view, both);
     }
+  }
+
+  /** A barrier can outlast its replica's term. */
+  private boolean mayStillGetOldMoves() {
+    if (shard().doorstep().isFenced() || !shard().leads()) return false;
+    var view = shard().views().ifLoaded(subject);
+    return view != null && view.takesMoves();
   }
 
   private void afterExpiry() {

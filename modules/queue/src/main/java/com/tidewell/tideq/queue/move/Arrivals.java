@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.move;
 
+import java.util.function.LongConsumer;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Part;
@@ -42,21 +43,30 @@ public final class Arrivals {
       exchange.retry();
       return;
     }
-    Runnable append = () -> append(exchange, call);
     var none = Collections.nCopies(call.messages().size(), Arrival.ABSENT);
-    Runnable expect =
-        () ->
-            shard
-                .strandedLeases()
-                .expect(exchange.subject(), call.messages(), exchange.ifSure(append));
     onceReady(
         exchange,
         call.owner(),
-        () -> prepare(exchange, call, expect),
+        () -> prepare(exchange, call, () -> confirm(exchange, call)),
         () -> answer(exchange, call, none));
   }
 
-  private void append(ShardExchange exchange, Call.Move call) {
+  /** A topic gives up no copy that may yet arrive. */
+  private void confirm(ShardExchange exchange, Call.Move call) {
+    LongConsumer append = fences -> append(exchange, call, fences);
+    if (call.inOrder() || !Doorstep.isKept(stores))
+      expect(exchange, call, () -> append.accept(Inbox.ANY_FENCES));
+    else
+      shard
+          .doorstep()
+          .confirm(exchange, call, visit -> expect(exchange, call, () -> visit.enter(append)));
+  }
+
+  private void expect(ShardExchange exchange, Call.Move call, Runnable append) {
+    shard.strandedLeases().expect(exchange.subject(), call.messages(), exchange.ifSure(append));
+  }
+
+  private void append(ShardExchange exchange, Call.Move call, long fences) {
     var channel = channel(call.source(), exchange);
     var messages = numbered(call.messages());
     long deadlineMillis = exchange.streamDeadlineMillis();
@@ -65,7 +75,7 @@ public final class Arrivals {
       stream.inbox().appendInOrder(channel, messages, deadlineMillis, done);
     } else {
       shard.inboxSweeper().notice();
-      stream.inbox().append(channel, call.losses(), messages, deadlineMillis, done);
+      stream.inbox().append(channel, call.losses(), fences, messages, deadlineMillis, done);
     }
   }
 

@@ -32,6 +32,7 @@ public final class MoveCalls {
   private final Engine.Courier courier;
   private final Engine.Names names;
   private final MoveMemory memory;
+  private final OpenBatches batches;
 
   public MoveCalls(
       int shard, Stores stores, Engine.Courier courier, Engine.Names names, MoveMemory memory) {
@@ -40,6 +41,11 @@ public final class MoveCalls {
     this.courier = courier;
     this.names = names;
     this.memory = memory;
+    batches = new OpenBatches(stores);
+  }
+
+  public OpenBatches batches() {
+    return batches;
   }
 
   /** Sends a move for each body. See {@link Call.Move} for the losses. */
@@ -99,10 +105,12 @@ public final class MoveCalls {
   }
 
   public void call(Part target, Call<?> call, Consumer<Reply> done) {
+    Runnable close = call instanceof Call.Move batch ? batches.open(batch, target) : () -> {};
     courier.call(
         target,
         call,
         reply -> {
+          close.run();
           memory.noteCall(
               target.shard(), !reply.equals(UNAVAILABLE) && !reply.equals(Engine.Courier.UNSENT));
           done.accept(reply);

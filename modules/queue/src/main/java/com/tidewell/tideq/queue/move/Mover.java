@@ -47,17 +47,15 @@ import org.jspecify.annotations.Nullable;
  * what the other has lost.
  *
  * <p>This class ends the state <i>moving</i>. Moves go to each target in the order in which they
- * began. One that cannot be made is given up only once no earlier attempt can still arrive.
+ * began. One that cannot be made is given up, and its target's {@link Doorstep} then keeps out
+ * the attempts that are still on their way.
  */
 public final class Mover {
   private static final long RETRY_MILLIS = 1000;
   private static final long RESUME_POLL_MILLIS = 20;
 
-  /** A batch leaves within this of a quorum's word that its sender leads, or not at all. */
+  /** An unguarded batch leaves within this of a quorum's word that its sender leads, or never. */
   private static final long CONFIRMED_MILLIS = 1_000;
-
-  /** No attempt arrives later than this after its batch was read, whichever leader made it. */
-  private static final long QUIET_MILLIS = CONFIRMED_MILLIS + Engine.Courier.LIFE_MILLIS + 500;
 
   private record Way(long subject, Part target) {}
 
@@ -69,10 +67,6 @@ public final class Mover {
     final long beganMillis;
     final BatchLimit limit = new BatchLimit();
 
-    /** When an attempt last left, or may have left another leader before {@link #term}. */
-    long triedMillis;
-
-    long term;
     boolean failing;
 
     /** An earlier leader may have sent a batch, and this one has had no answer to any. */
@@ -186,28 +180,30 @@ public final class Mover {
 
   private void step(Lane lane) {
     lane.memory.set(0);
-    var waiting = waiting(lane);
-    if (waiting.isEmpty()) {
+    if (waiting(lane).isEmpty()) {
       lanes.remove(new Way(lane.subject, lane.target));
       return;
     }
-    if (lane.term != term()) {
-      lane.term = term();
-      lane.triedMillis = stores.loop().nowMillis();
-    }
-    var purged =
-        lane.failing && lane.purgedThrough > 0
-            ? batch(lane, Iterables.filter(waiting, sequence -> sequence <= lane.purgedThrough))
-            : List.<Move>of();
-    long untilQuietMillis = lane.triedMillis + QUIET_MILLIS - stores.loop().nowMillis();
+    var purged = lane.failing && lane.purgedThrough > 0 ? toGiveUp(lane) : List.<Move>of();
     if (purged.isEmpty()) {
       seekMemory(lane, nextBatch(lane));
-    } else if (untilQuietMillis > 0) {
-      stores.loop().schedule(untilQuietMillis, () -> step(lane));
     } else {
       purged.forEach(move -> move.record().finish(stores.stateMillis()));
       write(lane, purged, List.of(), purged, null);
     }
+  }
+
+  /** An unguarded move that may have been sent can arrive at any time, so it has to be made. */
+  private List<Move> toGiveUp(Lane lane) {
+    var purged = Iterables.filter(waiting(lane), sequence -> sequence <= lane.purgedThrough);
+    return batch(lane, purged).stream()
+        .filter(move -> isGuarded(move) || move.record().revision() > lane.sentThrough)
+        .toList();
+  }
+
+  /** Whether its target takes it only once this shard's leader has confirmed it. */
+  private boolean isGuarded(Move move) {
+    return Doorstep.isKept(stores) && !move.record().isFormerMove();
   }
 
   private @Nullable QueueView view(Lane lane) {
@@ -325,7 +321,7 @@ public final class Mover {
 
   /**
    * The first move cannot be sent, but an earlier attempt may have been. If the target has taken
-   * it, it has arrived. If not, it is given up once every such attempt is past its deadline.
+   * it, it has arrived. If not, it is given up once even an unguarded attempt is past its deadline.
    */
   private void askTarget(Lane lane, List<Move> moves, Runnable giveUp) {
     long term = term();
@@ -363,7 +359,11 @@ public final class Mover {
 
   /** A deposed leader would send what its successor has given up. */
   private void whileLeading(Lane lane, List<Move> moves, Runnable send) {
-    long askedMillis = stores.loop().nowMillis();
+    if (isGuarded(moves.getFirst())) {
+      if (isUnchanged(lane, moves.getFirst())) send.run();
+      else retryLater(lane);
+      return;
+    }
     var clock = stores.loop().clusterClock();
     long momentMillis = clock.nowMillis();
     stores
@@ -373,7 +373,6 @@ public final class Mover {
           if (passed
               && !clock.isOlderThan(momentMillis, CONFIRMED_MILLIS)
               && isUnchanged(lane, moves.getFirst())) {
-            lane.triedMillis = askedMillis;
             send.run();
           } else {
             retryLater(lane);

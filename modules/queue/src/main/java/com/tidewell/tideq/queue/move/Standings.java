@@ -55,16 +55,17 @@ public final class Standings {
   }
 
   /**
-   * For a move that may never have come it is a write, since a barrier would not wait for an
-   * attempt that is still uncommitted.
+   * A move that may never have come is absent only once no attempt at it is under way here. The
+   * write dates that answer.
    */
   public void find(ShardExchange exchange, Call.FindMoves call) {
     Runnable judge = () -> judge(exchange, call);
+    long subject = exchange.subject();
+    Runnable write =
+        () -> stream.fence(subject, LookUps.BELOW_EVERY_FENCE, exchange.ifDone(_ -> judge.run()));
     if (call.moves().stream().allMatch(move -> move.sequence() != 0))
       stream.replica().barrier(exchange.ifSure(judge));
-    else
-      stream.fence(
-          exchange.subject(), LookUps.BELOW_EVERY_FENCE, exchange.ifDone(_ -> judge.run()));
+    else shard.doorstep().clear(subject, exchange.ifSure(write));
   }
 
   public void list(ShardExchange exchange, Call.ListMoves call) {

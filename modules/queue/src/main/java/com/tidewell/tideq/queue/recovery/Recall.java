@@ -88,6 +88,7 @@ public final class Recall {
 
   private static boolean isOfMoves(CallKind kind) {
     return kind.isMove()
+        || kind == CallKind.CONFIRM_MOVES
         || kind == CallKind.FIND_MOVES
         || kind == CallKind.LIST_MOVES
         || kind == CallKind.CHECK_LEVEL
