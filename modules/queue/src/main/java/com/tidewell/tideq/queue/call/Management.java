@@ -180,12 +180,11 @@ public final class Management {
    */
   private void awaitMoves(ShardExchange exchange, long last, Reply reply, int pollsLeft) {
     var view = shard.leads() ? shard.views().get(exchange.subject()) : null;
-    if (view != null && view.nextDeparture(1) > last) {
+    if (view != null && shard.mover().purged(view, last)) {
       exchange.answer(reply);
     } else if (view == null || pollsLeft == 0) {
       exchange.retry();
     } else {
-      shard.mover().purged(view, last);
       stores
           .loop()
           .schedule(MOVES_POLL_MILLIS, () -> awaitMoves(exchange, last, reply, pollsLeft - 1));

@@ -135,14 +135,32 @@ public final class Mover {
     }
   }
 
-  /** Those moves are still made if their target answers, and else are given up. */
-  public void purged(QueueView view, long last) {
+  /**
+   * Those moves are still made if their target answers, and else are given up. Returns whether the
+   * purge has none left to wait for.
+   */
+  public boolean purged(QueueView view, long last) {
     var departures = view.departures();
-    if (departures == null) return;
+    if (departures == null || view.nextDeparture(1) > last) return true;
+    boolean isOver = true;
     for (var target : departures.targets()) {
       var lane = laneTo(view, target);
       lane.purgedThrough = Math.max(lane.purgedThrough, last);
+      isOver = isOver && Iterables.isEmpty(lane.failing ? takenByPurge(lane) : purgedOf(lane));
     }
+    return isOver;
+  }
+
+  private Iterable<Long> purgedOf(Lane lane) {
+    return Iterables.filter(waiting(lane), sequence -> sequence <= lane.purgedThrough);
+  }
+
+  /** A redrive by ID is acknowledged as it begins, so its message has left before the purge. */
+  private Iterable<Long> takenByPurge(Lane lane) {
+    var record = new MessageRecord();
+    return Iterables.filter(
+        purgedOf(lane),
+        sequence -> stores.read(lane.subject, sequence, record) && !record.isRedrivenById());
   }
 
   /** The messages that are still moving, and that their targets may have taken. */
@@ -195,8 +213,7 @@ public final class Mover {
 
   /** An unguarded move that may have been sent can arrive at any time, so it has to be made. */
   private List<Move> toGiveUp(Lane lane) {
-    var purged = Iterables.filter(waiting(lane), sequence -> sequence <= lane.purgedThrough);
-    return batch(lane, purged).stream()
+    return batch(lane, takenByPurge(lane)).stream()
         .filter(move -> isGuarded(move) || move.record().revision() > lane.sentThrough)
         .toList();
   }

@@ -415,6 +415,10 @@ public final class MessageRecord implements Encodable {
     return cause != Cause.DEAD_LETTER;
   }
 
+  public boolean isRedrivenById() {
+    return cause == Cause.BY_ID;
+  }
+
   public boolean isOfTask() {
     return cause == Cause.TASK;
   }

@@ -82,6 +82,26 @@ class RemovalTest {
     assertThat(queue.drain()).containsExactly("straight");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAcknowledgedRedriveOutlastsAPurgeOfItsSource(boolean isTargetFull) {
+    queue.send("junk", "rescued", "more junk");
+    var troubled = isTargetFull ? shards.fullShards : shards.silentShards;
+    troubled.add(1);
+    assertThat(outcome(Call.Remove.redriving(read(1), other.part))).isEqualTo(Outcome.DONE);
+
+    queue.purge();
+    assertThat(queue.tally()).isEqualTo(Tally.EMPTY);
+    shards.restartAll();
+    queue.purge();
+    shards.simulation.runFor(600_000);
+    troubled.clear();
+    shards.simulation.runFor(10_000);
+
+    assertThat(other.drain()).containsExactly("rescued");
+    assertThat(queue.drain()).isEmpty();
+  }
+
   @Test
   void aRedriveThatComesBackFailsNoTask() {
     queue.send(numbered("m", 30));
