@@ -2,7 +2,7 @@
 
 **Decision.** Moves are numbered by the source and taken once by the target. A move that cannot be made is given up only after every
 attempt at it is past its deadline: a purge then takes it, and one without a body goes back into its queue.
-Since version 7 a move is [named by its message](moves-across-losses.md), and its number need not rise.
+Since version 7 a move is [named by its message](moves-across-losses.md), and its number need not rise. Since version 8 [its source confirms it](confirming-moves.md), and a purge relies on no deadline.
 
 ## The problem
 
