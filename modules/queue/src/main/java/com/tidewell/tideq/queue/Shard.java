@@ -1,7 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.queue.move.OpenBatches;
-import com.tidewell.tideq.queue.move.Doorstep;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.queue.call.MemoryAdmission;
@@ -13,10 +11,12 @@ import com.tidewell.tideq.queue.lease.WaitingRooms;
 import com.tidewell.tideq.queue.metrics.Sampler;
 import com.tidewell.tideq.queue.move.DeadLetters;
 import com.tidewell.tideq.queue.move.Departed;
+import com.tidewell.tideq.queue.move.Doorstep;
 import com.tidewell.tideq.queue.move.InboxSweeper;
 import com.tidewell.tideq.queue.move.MoveCalls;
 import com.tidewell.tideq.queue.move.MoveMemory;
 import com.tidewell.tideq.queue.move.Mover;
+import com.tidewell.tideq.queue.move.OpenBatches;
 import com.tidewell.tideq.queue.move.Settler;
 import com.tidewell.tideq.queue.recovery.Recall;
 import com.tidewell.tideq.queue.recovery.StrandedLeases;

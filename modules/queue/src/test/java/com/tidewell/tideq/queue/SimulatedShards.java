@@ -1,7 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
@@ -23,6 +21,7 @@ import com.tidewell.tideq.stream.ReplicatedStream;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Two shards on three simulated nodes, and a router that repeats a call until it is answered. */
@@ -399,11 +399,7 @@ public final class SimulatedShards {
                 part,
                 Engine.ANY_VERSION,
                 call,
-                reply ->
-                    done.accept(
-                        losesReply
-                            ? unavailable
-                            : reply));
+                reply -> done.accept(losesReply ? unavailable : reply));
     if (courierIsCut) done.accept(moves > 0 ? Engine.Courier.UNSENT : unavailable);
     else if (silentShards.contains(part.shard()))
       simulation.afterMillis(Engine.Courier.LIFE_MILLIS, () -> done.accept(unavailable));

@@ -88,7 +88,13 @@ public sealed interface Command extends Encodable
 
   /** See {@link Inbox#append}. */
   record AppendToInbox(
-      Inbox.Channel channel, long losses, long fences, long number, boolean inOrder, Bytes memo, Content content)
+      Inbox.Channel channel,
+      long losses,
+      long fences,
+      long number,
+      boolean inOrder,
+      Bytes memo,
+      Content content)
       implements Command {
     @Override
     public void encode(Encoder out) {

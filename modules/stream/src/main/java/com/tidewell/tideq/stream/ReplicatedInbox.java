@@ -19,7 +19,8 @@ record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implement
         channel.subject(),
         messages,
         (each, content) ->
-            new Command.AppendToInbox(channel, losses, fences, each.number(), false, each.memo(), content),
+            new Command.AppendToInbox(
+                channel, losses, fences, each.number(), false, each.memo(), content),
         deadlineMillis,
         done);
   }
@@ -34,7 +35,8 @@ record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implement
         channel.subject(),
         messages,
         (each, content) ->
-            new Command.AppendToInbox(channel, 0, ANY_FENCES, each.number(), true, each.memo(), content),
+            new Command.AppendToInbox(
+                channel, 0, ANY_FENCES, each.number(), true, each.memo(), content),
         deadlineMillis,
         done);
   }

@@ -41,7 +41,13 @@ class CodecTest {
             new Command.Mark(a, b, key, null, true, a),
             new Command.Mark(a, b, key, new Stream.Key(c, a, key.attempt()), false, a),
             new Command.AppendToInbox(
-                new Inbox.Channel(c, a, b), b, Inbox.ANY_FENCES, a, true, Bytes.utf8("memo"), content),
+                new Inbox.Channel(c, a, b),
+                b,
+                Inbox.ANY_FENCES,
+                a,
+                true,
+                Bytes.utf8("memo"),
+                content),
             new Command.AppendToInbox(
                 new Inbox.Channel(c, a, b), b, 3, a, false, Bytes.utf8("memo"), content),
             new Command.FenceInbox(),

@@ -70,7 +70,9 @@ class InboxTest {
     return cluster.call(
         cluster.leader(),
         (stream, done) ->
-            stream.inbox().append(channel, losses, Inbox.ANY_FENCES, messages, Replica.NO_DEADLINE, done));
+            stream
+                .inbox()
+                .append(channel, losses, Inbox.ANY_FENCES, messages, Replica.NO_DEADLINE, done));
   }
 
   private void forget(long losses, long first, long last) {

@@ -1,10 +1,5 @@
 package com.tidewell.tideq.cluster.queues;
 
-import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.simkit.SimProcess;
-import java.util.Arrays;
-import java.util.List;
-import com.tidewell.tideq.base.ClusterVersion;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static com.tidewell.tideq.cluster.TestCluster.shardOf;
@@ -13,10 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.SimProcess;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

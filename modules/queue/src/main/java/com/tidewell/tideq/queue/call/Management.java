@@ -132,20 +132,21 @@ public final class Management {
     var marked =
         exchange.ifDone(
             last -> finishPurge(exchange, last, new Reply.Purged(Standing.OWN, key.attempt())));
-    Runnable mark = () ->
-        stores.stream()
-            .mark(
-                exchange.subject(),
-                exchange.version(),
-                key,
-                LookUps.streamKeyIfAny(call.byName()),
-                call.mayBegin(),
-                exchange.arrivedMillis(),
-                exchange.streamDeadlineMillis(),
-                outcome -> {
-                  if (outcome == StreamOutcome.Refused.LOCKED_OUT) finishEarlier(exchange, key);
-                  else marked.accept(outcome);
-                });
+    Runnable mark =
+        () ->
+            stores.stream()
+                .mark(
+                    exchange.subject(),
+                    exchange.version(),
+                    key,
+                    LookUps.streamKeyIfAny(call.byName()),
+                    call.mayBegin(),
+                    exchange.arrivedMillis(),
+                    exchange.streamDeadlineMillis(),
+                    outcome -> {
+                      if (outcome == StreamOutcome.Refused.LOCKED_OUT) finishEarlier(exchange, key);
+                      else marked.accept(outcome);
+                    });
     exchange.enterWithoutExpiry(view -> {
       if (view.takesMoves()) shard.doorstep().clear(view.subject(), exchange.ifSure(mark));
       else mark.run();

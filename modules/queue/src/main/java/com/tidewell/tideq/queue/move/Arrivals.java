@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.move;
 
-import java.util.function.LongConsumer;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Part;
@@ -17,6 +16,7 @@ import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,10 +51,10 @@ public final class Arrivals {
         () -> answer(exchange, call, none));
   }
 
-  /** A topic gives up no copy that may yet arrive. */
+  /** A topic gives up no copy that may yet arrive, and a deleted queue takes nothing. */
   private void confirm(ShardExchange exchange, Call.Move call) {
     LongConsumer append = fences -> append(exchange, call, fences);
-    if (call.inOrder() || !Doorstep.isKept(stores))
+    if (call.inOrder() || stream.isSealed(exchange.subject()) || !Doorstep.isKept(stores))
       expect(exchange, call, () -> append.accept(Inbox.ANY_FENCES));
     else
       shard

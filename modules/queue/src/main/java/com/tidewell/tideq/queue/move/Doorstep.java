@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue.move;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
@@ -11,8 +13,6 @@ import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.call.ShardExchange;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.stream.StreamOutcome;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -111,8 +111,7 @@ public final class Doorstep {
   public void clear(long subject, Consumer<Boolean> done) {
     var leaders = fence;
     var both =
-        new Gather<Boolean>(
-            2, sure -> done.accept(!sure.contains(false) && leaders.isCurrent()));
+        new Gather<Boolean>(2, sure -> done.accept(!sure.contains(false) && leaders.isCurrent()));
     stores.state().replica().barrier(both.slot(0));
     settle(subject, both.slot(1));
   }

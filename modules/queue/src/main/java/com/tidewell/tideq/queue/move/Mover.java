@@ -47,8 +47,8 @@ import org.jspecify.annotations.Nullable;
  * what the other has lost.
  *
  * <p>This class ends the state <i>moving</i>. Moves go to each target in the order in which they
- * began. One that cannot be made is given up, and its target's {@link Doorstep} then keeps out
- * the attempts that are still on their way.
+ * began. One that cannot be made is given up, and its target's {@link Doorstep} then keeps out the
+ * attempts that are still on their way.
  */
 public final class Mover {
   private static final long RETRY_MILLIS = 1000;

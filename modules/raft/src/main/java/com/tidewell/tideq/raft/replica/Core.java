@@ -1,8 +1,8 @@
 package com.tidewell.tideq.raft.replica;
 
-import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Prefetchable;
+import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.raft.Terms;
 import com.tidewell.tideq.raft.Upcoming;
