@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public record BackupPage(
     long revision, List<SavedTenant> tenants, List<SavedQueue> queues, @Nullable Place place)
     implements Encodable {
+  public static final int LAST_STAGE = 2;
+
   private static final int FORMAT = 1;
 
   public BackupPage(long revision, List<SavedTenant> tenants, List<SavedQueue> queues) {
@@ -41,6 +44,12 @@ public record BackupPage(
 
   /** It has the name of its tenant too, since an account's number can pass to another. */
   public record SavedQueue(String tenant, Queue queue) implements Encodable {
+    /** Dead-letter queues come back before their sources, and all queues before the topics. */
+    public int stage() {
+      if (Topics.isTopic(queue.name())) return LAST_STAGE;
+      return queue.settings().rules().deadLetter() == null ? 0 : 1;
+    }
+
     @Override
     public void encode(Encoder out) {
       out.text(tenant).value(queue);
@@ -59,6 +68,12 @@ public record BackupPage(
         tenants.stream().filter(saved -> saved.tenant.name().equals(tenant)).toList(),
         queues.stream().filter(saved -> saved.tenant.equals(tenant)).toList(),
         place);
+  }
+
+  /** What that {@linkplain SavedQueue#stage stage} restores. The tenants are in the first. */
+  public BackupPage inStage(int stage) {
+    var due = queues.stream().filter(saved -> saved.stage() == stage).toList();
+    return new BackupPage(revision, stage == 0 ? tenants : List.of(), due, place);
   }
 
   public BackupPage at(Place where) {

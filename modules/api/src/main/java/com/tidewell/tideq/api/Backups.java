@@ -46,6 +46,9 @@ public interface Backups {
   /** Tenants come before queues. It works from this node's copy if the catalog has no majority. */
   CompletableFuture<Saved> save(Cursor after);
 
-  /** Restore the pages in their order. A rehearsal changes nothing. */
+  /**
+   * Restore the pages in their order, {@linkplain BackupPage#inStage stage by stage}. A rehearsal
+   * changes nothing.
+   */
   CompletableFuture<List<Outcome>> restore(BackupPage page, boolean rehearsal);
 }

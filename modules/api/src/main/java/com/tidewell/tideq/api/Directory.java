@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Prefetchable;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -52,6 +53,18 @@ public interface Directory {
   default CompletableFuture<Queue> queueToTakeFrom(long account, String name) {
     return queue(account, name);
   }
+
+  /**
+   * The queue as the catalog's majority has it, if there is one. It asks no shard, so this is no
+   * route.
+   */
+  default CompletableFuture<Optional<Queue>> entry(long account, String name) {
+    return list(account, name, "", 1)
+        .thenApply(first -> first.stream().filter(queue -> queue.name().equals(name)).findAny());
+  }
+
+  /** Completes once no publish can be addressed under an earlier policy or delay of the queue's. */
+  CompletableFuture<Queue> whenTopicsFollow(Queue queue);
 
   /** The queue that has this subject, as far as this node's copy knows. */
   @Nullable Queue queueOf(long subject);

@@ -16,6 +16,7 @@ import com.tidewell.tideq.cluster.control.SetAsideWatch;
 import com.tidewell.tideq.cluster.directory.LaneDirectory;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.directory.TenantIndex;
+import com.tidewell.tideq.cluster.directory.TopicMender;
 import com.tidewell.tideq.cluster.hosting.Historian;
 import com.tidewell.tideq.cluster.hosting.Holdings;
 import com.tidewell.tideq.cluster.hosting.Hosting;
@@ -121,7 +122,6 @@ public final class Node {
     var holdings = new Holdings(home, catalog, index, storage);
     var hosts = new ArrayList<LaneHost>();
     var routers = new ArrayList<Router>();
-    var directories = new ArrayList<LaneDirectory>();
     for (int lane = 0; lane < loops.size(); lane++) {
       var loop = loops.get(lane);
       var transport = new ShardTransport(lane, loop, peers.get(lane), flow, spareBytes);
@@ -131,9 +131,14 @@ public final class Node {
       hosts.add(
           new LaneHost(
               transport, router, raft, catalog, index, sizes, holdings, spec.matchers().get()));
+    }
+    var mender = new TopicMender(home, catalog, index, routers.getFirst());
+    var directories = new ArrayList<LaneDirectory>();
+    for (var loop : loops) {
+      var router = routers.get(directories.size());
       var lobby = new Lobby(loop, lobbyBytes, inLobbies);
       directories.add(
-          new LaneDirectory(loop, catalog, index, tenantIndex, router, lobby, holdings));
+          new LaneDirectory(loop, catalog, index, tenantIndex, router, mender, lobby, holdings));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
     var control =

@@ -105,6 +105,11 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public CompletableFuture<Queue> whenTopicsFollow(Queue queue) {
+    return CompletableFuture.completedFuture(queue);
+  }
+
+  @Override
   public Directory pinning(long bytes) {
     pinnedBytes = bytes;
     return this;

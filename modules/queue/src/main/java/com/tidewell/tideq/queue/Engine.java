@@ -63,6 +63,12 @@ public interface Engine {
     Part successorOf(Part part, String name, long neighbour);
 
     /**
+     * Asks the catalog's majority where that subject's dead letters go now. It gives {@link
+     * Part#NOWHERE} if no queue has the name, or null if the catalog is silent.
+     */
+    void findDeadLetterTarget(long subject, Consumer<@Nullable Part> done);
+
+    /**
      * Whether an earlier release has closed the subject, and a {@link FormerCopy} of it or of one
      * of its heirs is to come.
      */

@@ -66,6 +66,11 @@ public final class SimulatedShards {
         }
 
         @Override
+        public void findDeadLetterTarget(long subject, Consumer<@Nullable Part> done) {
+          done.accept(Part.NOWHERE);
+        }
+
+        @Override
         public boolean awaitsCopy(int shard, long subject) {
           return false;
         }

@@ -5,14 +5,17 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A queue that is to get a copy of a {@link Publication}.
  *
  * @param account the queue's. Its shard takes the copy for no other account's.
  * @param raw whether the copy is the message alone, and not a notification about it
+ * @param fallback gets the copy instead, if the queue is deleted before it has taken it
  */
-public record Addressee(Part part, long account, int delaySeconds, boolean raw)
+public record Addressee(
+    Part part, long account, int delaySeconds, boolean raw, @Nullable Addressee fallback)
     implements Encodable {
   public static final int BYTES = 25;
 
@@ -20,10 +23,19 @@ public record Addressee(Part part, long account, int delaySeconds, boolean raw)
   public static final Comparator<Addressee> ORDER =
       Comparator.comparingLong(each -> each.part.subject());
 
+  public Addressee(Part part, long account, int delaySeconds, boolean raw) {
+    this(part, account, delaySeconds, raw, null);
+  }
+
   public static Addressee of(QueueLink queue, boolean raw) {
     return new Addressee(queue.part(), queue.account(), queue.delaySeconds(), raw);
   }
 
+  public Addressee withFallback(@Nullable Addressee other) {
+    return new Addressee(part, account, delaySeconds, raw, other);
+  }
+
+  /** Without its fallback, which a publication lists apart. */
   @Override
   public void encode(Encoder out) {
     out.fixed64(part.subject()).fixed32(part.shard());

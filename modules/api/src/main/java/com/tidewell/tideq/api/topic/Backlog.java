@@ -17,6 +17,15 @@ public record Backlog(Part queue, long messages, long oldestAgeMillis, Obstacle 
     FULL
   }
 
+  /** With more for the same queue. */
+  public Backlog plus(Backlog other) {
+    return new Backlog(
+        queue,
+        messages + other.messages,
+        Math.max(oldestAgeMillis, other.oldestAgeMillis),
+        obstacle == Obstacle.NONE ? other.obstacle : obstacle);
+  }
+
   @Override
   public void encode(Encoder out) {
     out.value(queue).number(messages).number(oldestAgeMillis).choice(obstacle);

@@ -9,6 +9,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,18 +17,26 @@ import org.jspecify.annotations.Nullable;
  * to know no subscription, filter or key.
  *
  * <pre>
- * | group 8 | count 4 | {@link Addressee}s, by subject | the gateway's payload |
+ * | group 8 | count 4 | {@link Addressee}s, by subject | their fallbacks | the gateway's payload |
  * </pre>
+ *
+ * <p>The fallbacks are there only if the count's top bit is set, which needs version 8.
  */
 public record Publication(Bytes body) {
   private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int HAS_FALLBACKS = Integer.MIN_VALUE;
+  private static final Addressee NOBODY = new Addressee(Part.NOWHERE, 0, 0, false);
   private static final int MARKS_PER_QUEUE = 3;
   private static final int TAG_BITS = Long.bitCount(SentTag.GROUP_MASK);
 
   /** Writes all but the payload. The group is as for {@link SentTag#of}. */
   public static void begin(Encoder out, long group, List<Addressee> sorted) {
-    out.fixed64(group).fixed32(sorted.size());
+    boolean hasFallbacks = false;
+    for (int i = 0; i < sorted.size(); i++) hasFallbacks |= sorted.get(i).fallback() != null;
+    out.fixed64(group).fixed32(sorted.size() | (hasFallbacks ? HAS_FALLBACKS : 0));
     for (int i = 0; i < sorted.size(); i++) sorted.get(i).encode(out);
+    for (int i = 0; hasFallbacks && i < sorted.size(); i++)
+      Objects.requireNonNullElse(sorted.get(i).fallback(), NOBODY).encode(out);
   }
 
   /**
@@ -50,21 +59,24 @@ public record Publication(Bytes body) {
   }
 
   public int count() {
-    return from(Long.BYTES).fixed32();
+    return from(Long.BYTES).fixed32() & ~HAS_FALLBACKS;
+  }
+
+  private boolean hasFallbacks() {
+    return (from(Long.BYTES).fixed32() & HAS_FALLBACKS) != 0;
   }
 
   public Addressee addressee(int index) {
-    return Addressee.decode(from(offsetOf(index)));
+    var addressee = Addressee.decode(from(offsetOf(index)));
+    var fallback = hasFallbacks() ? Addressee.decode(from(offsetOf(count() + index))) : NOBODY;
+    return fallback.equals(NOBODY) ? addressee : addressee.withFallback(fallback);
   }
 
   /**
-   * What that queue is sent, or null if it is no addressee. Its number is its sequence number,
-   * which rises even through a loss.
+   * What that queue is sent. Its number is its sequence number, which rises even through a loss.
    */
-  public Call.@Nullable Moved copyFor(Part queue, long topicSubject, long sequence, long serial) {
-    var addressee = find(queue.subject());
-    if (addressee == null) return null;
-    int start = offsetOf(count());
+  public Call.Moved copyFor(Addressee addressee, long topicSubject, long sequence, long serial) {
+    int start = offsetOf(hasFallbacks() ? 2 * count() : count());
     var payload = body.slice(start, body.length() - start);
     return new Call.Moved(
         sequence,
@@ -72,7 +84,7 @@ public record Publication(Bytes body) {
         addressee.raw() ? payload : Payloads.notification(topicSubject, serial, payload));
   }
 
-  private @Nullable Addressee find(long subject) {
+  public @Nullable Addressee find(long subject) {
     for (int low = 0, high = count() - 1; low <= high; ) {
       int middle = (low + high) >>> 1;
       long found = from(offsetOf(middle)).fixed64();

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a topic's entry records of a queue that it delivers to.
  *
- * <p>Invariant: a creation, change or deletion of a queue is acknowledged only once every topic's
- * link to it is current, and that topic's shard refuses older routes. So a node whose copy of the
- * catalog lags can address no later publish to the name's former queue, or under its former policy.
+ * <p>Invariant: no client learns of a queue's creation, deletion, or new policy or delay, until
+ * every topic's link to it is current, and that topic's shard refuses older routes. So a node whose
+ * copy of the catalog lags can address no later publish to the name's former queue, or under its
+ * former policy.
  *
  * @param part {@link Part#NOWHERE} while no queue has the name
  * @param version the queue's, when the link was made

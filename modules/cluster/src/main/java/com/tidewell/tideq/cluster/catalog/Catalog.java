@@ -262,6 +262,15 @@ public final class Catalog {
   }
 
   /**
+   * Goes on, perhaps inside this call, once the tables and their listeners have every write up to
+   * that revision. An entry can show before an older one, while a page or a reload is applied.
+   */
+  public void awaitWholeCopy(Job<?> job, long revision, Runnable next) {
+    if (copy().wholeThrough() >= revision) next.run();
+    else await(job, () -> copy().wholeThrough() >= revision, next);
+  }
+
+  /**
    * Makes the edits atomically, if none of their keys has changed since {@code asOf}, and goes on
    * once the tables show the outcome. It gives the write's revision, or 0 if a key had changed,
    * which an earlier attempt at this very write may have done. It refuses the job as CATALOG_FULL

@@ -77,6 +77,11 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
         : new Call.Configure(owner, queue.settings().rules(), phase == Phase.HELD);
   }
 
+  /** True of every creation that is pending, and false once a client has changed the queue. */
+  public boolean mayBeNew() {
+    return phase == Phase.CONFIGURING && queue.createdSeconds() == queue.modifiedSeconds();
+  }
+
   /** Whether the queue has changed since that part was made. */
   public boolean isNewerThan(Part part) {
     return queue.version() > revisionOf(part.subject());

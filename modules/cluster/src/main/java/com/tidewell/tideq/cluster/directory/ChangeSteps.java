@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -19,16 +20,17 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries changes of queues through, from one loop. Every change has the same three steps:
+ * Carries changes of queues through, from one loop. Every change has the same four steps:
  *
  * <ol>
  *   <li>The catalog entry is written as pending. From here on the change will happen.
  *   <li>The queue's shards commit it, and refuse older routes.
+ *   <li>Its topics' links to it {@linkplain LinkSteps come into force}.
  *   <li>The entry is settled or removed, and the caller is answered.
  * </ol>
  *
- * <p>Anyone who meets a pending entry may do the last two, any number of times. A newer change may
- * overwrite a pending one, because it is made from that one's settings.
+ * <p>Anyone who meets a pending entry may do the last three, any number of times. A newer change
+ * may overwrite a pending one, because it is made from that one's settings.
  */
 public final class ChangeSteps {
   /** How many other queues one call changes at a time. */
@@ -37,12 +39,14 @@ public final class ChangeSteps {
   private final Catalog catalog;
   private final Table<QueueName, QueueEntry> queues;
   private final Routes routes;
+  private final LinkSteps links;
   private final Turns turns;
 
   /** For the queues that a call changes on the way to its own change. */
   private final Turns sideTurns;
 
-  ChangeSteps(Loop loop, Catalog catalog, Routes routes, Lobby lobby) {
+  ChangeSteps(Loop loop, Catalog catalog, Routes routes, LinkSteps links, Lobby lobby) {
+    this.links = links;
     this.catalog = catalog;
     this.queues = catalog.tables().queues;
     this.routes = routes;
@@ -106,17 +110,29 @@ public final class ChangeSteps {
       routes.awaitEndOfHold(job, entry, again);
       return;
     }
-    routes.enact(
-        job,
-        entry,
-        () -> {
-          var edit =
-              entry.phase() == QueueEntry.Phase.DELETING
-                  ? queues.remove(name)
-                  : queues.put(name, new QueueEntry(QueueEntry.Phase.SETTLED, queue));
-          catalog.write(job, queue.version(), List.of(edit), _ -> next.run());
-        },
-        again);
+    Runnable link = () -> links.awaitLinksTo(job, name, () -> settle(job, entry, next));
+    links.checkLinksOf(
+        job, entry, () -> routes.enact(job, entry, link, again), _ -> next.run(), again);
+  }
+
+  private void settle(Job<?> job, QueueEntry entry, Runnable next) {
+    var queue = entry.queue();
+    var name = QueueName.of(queue);
+    var edit =
+        entry.phase() == QueueEntry.Phase.DELETING
+            ? queues.remove(name)
+            : queues.put(name, new QueueEntry(QueueEntry.Phase.SETTLED, queue));
+    catalog.write(job, queue.version(), List.of(edit), _ -> next.run());
+  }
+
+  /** Goes on once a client's change may give the queue those settings, or hold it. */
+  void beforeOverwriting(Job<?> job, Queue queue, QueueSettings settings, Runnable next) {
+    if (links.existTo(QueueName.of(queue))) {
+      turns.stepAsideSoon(job);
+      links.prepare(job, queue, settings, next);
+    } else {
+      next.run();
+    }
   }
 
   void begin(
@@ -128,6 +144,14 @@ public final class ChangeSteps {
       LongConsumer next) {
     var name = QueueName.of(queue);
     var edits = List.of(queues.put(name, QueueEntry.begin(phase, queue)));
-    attempt.write(job, asOf, edits, phase == QueueEntry.Phase.DELETING ? queue : null, next);
+    Runnable write =
+        () ->
+            attempt.write(
+                job, asOf, edits, phase == QueueEntry.Phase.DELETING ? queue : null, next);
+    var former = queues.get(name);
+    // The new version would not know that the links to a pending one are not yet in force.
+    if (phase == QueueEntry.Phase.CONFIGURING && former != null && former.phase() == phase)
+      links.awaitLinksTo(job, name, write);
+    else write.run();
   }
 }

@@ -45,13 +45,17 @@ final class DeadLetterLinks {
     return sourcesOf(target).stream().filter(source -> redirected(source) != null).toList();
   }
 
+  @Nullable Queue targetOf(Queue source) {
+    return live(new QueueName(source.account(), source.settings().deadLetterQueue()));
+  }
+
   /** The source as it should be, or null if it is right, or if it or its target is gone. */
   @Nullable Queue redirected(QueueName name) {
     var source = live(name);
     if (source == null) return null;
     var settings = source.settings();
     var rule = settings.rules().deadLetter();
-    var target = live(new QueueName(name.account(), settings.deadLetterQueue()));
+    var target = targetOf(source);
     if (rule == null || target == null || target.parts().contains(rule.target())) return null;
     var mended = new Rules.DeadLetter(target.parts().getFirst(), rule.maxReceiveCount());
     return source.withSettings(

@@ -5,6 +5,7 @@ import static com.tidewell.tideq.stream.Stream.DEDUP_WINDOW_MILLIS;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -33,6 +34,8 @@ final class Housekeeping {
   private final TenantIndex tenants;
   private final QueueChanges changes;
   private final Routes routes;
+  private final LinkSteps links;
+  private final SourceMender sources;
   private final Holds holds;
   private final Queues calls;
 
@@ -48,6 +51,8 @@ final class Housekeeping {
       TenantIndex tenants,
       QueueChanges changes,
       Routes routes,
+      LinkSteps links,
+      SourceMender sources,
       Holds holds,
       Queues calls) {
     this.home = home;
@@ -56,6 +61,8 @@ final class Housekeeping {
     this.tenants = tenants;
     this.changes = changes;
     this.routes = routes;
+    this.links = links;
+    this.sources = sources;
     this.holds = holds;
     this.calls = calls;
   }
@@ -111,11 +118,14 @@ final class Housekeeping {
 
   /** Those whose dead-letter queue has a new subject, and topics whose queues have changed. */
   private Stream<PeriodicTask.Task<QueueName>> misdirectedSources() {
-    return queues
-        .misdirected()
-        .map(source ->
-            new PeriodicTask.Task<>(
-                source, true, job -> changes.redirect(job, source, () -> job.succeed(source))));
+    return Stream.concat(
+            queues.deadLetterLinks().misdirected().stream(), queues.topicLinks().misdirected())
+        .map(source -> new PeriodicTask.Task<>(source, true, job -> mend(job, source)));
+  }
+
+  private void mend(Job<QueueName> job, QueueName source) {
+    if (Topics.isTopic(source.name())) links.awaitRound(job, source, _ -> job.succeed(source));
+    else sources.mend(job, source, () -> job.succeed(source));
   }
 
   /** A deletion that has begun is a change like any other. */

@@ -152,10 +152,7 @@ final class LaneBackups implements Backups {
                   loop, creation -> changes.create(creation, name, detached(queue.settings())))
               .whenComplete((_, failure) -> {
                 if (failure instanceof RuntimeException refused) job.fail(refused);
-                else
-                  job.resume(() ->
-                      changes.redirect(
-                          job, name, () -> job.succeed(new Verdict(Result.RESTORED, ""))));
+                else job.succeed(new Verdict(Result.RESTORED, ""));
               });
     }
   }

@@ -31,6 +31,9 @@ public final class LaneDirectory {
   private final FormerQueues former;
   private final SendTraces sends;
   private final ChangeSteps steps;
+  private final RouteFinder finder;
+  private final LinkSteps links;
+  private final SourceMender sources;
   private final Holds holds;
   private final QueueChanges changes;
   private final QueueCalls calls;
@@ -42,6 +45,7 @@ public final class LaneDirectory {
       QueueIndex index,
       TenantIndex tenantIndex,
       Router router,
+      TopicMender mender,
       Lobby lobby,
       DiskRoom disks) {
     this.tenantIndex = tenantIndex;
@@ -52,7 +56,10 @@ public final class LaneDirectory {
     routes = new Routes(loop, catalog, router, lobby);
     former = new FormerQueues(router);
     sends = new SendTraces(loop, router, catalog.version());
-    steps = new ChangeSteps(loop, catalog, routes, lobby);
+    links = new LinkSteps(catalog, index, routes, mender, lobby);
+    finder = new RouteFinder(catalog, routes, links);
+    steps = new ChangeSteps(loop, catalog, routes, links, lobby);
+    sources = new SourceMender(loop, catalog, index, routes, steps);
     holds = new Holds(loop, catalog, routes, steps);
     changes =
         new QueueChanges(
@@ -61,6 +68,8 @@ public final class LaneDirectory {
             tenantIndex,
             index,
             steps,
+            links,
+            sources,
             holds,
             new ShardPicker(loop, router, index, catalog.topology()),
             disks);
@@ -71,7 +80,7 @@ public final class LaneDirectory {
   }
 
   public Directory directory() {
-    return new QueueDirectory(loop, catalog, index, routes, former, sends, calls, 0);
+    return new QueueDirectory(loop, catalog, index, finder, links, former, sends, calls, 0);
   }
 
   public Queues queues() {
@@ -92,7 +101,9 @@ public final class LaneDirectory {
 
   /** Call it once a node, on the home loop. */
   public void startPeriodicTasks() {
-    new Housekeeping(loop, catalog, index, tenantIndex, changes, routes, holds, queues).start();
+    new Housekeeping(
+            loop, catalog, index, tenantIndex, changes, routes, links, sources, holds, queues)
+        .start();
     new NoteMeter(loop, catalog).start();
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }

@@ -7,7 +7,6 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
-import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Invariant;
@@ -42,6 +41,8 @@ final class QueueChanges {
   private final DiskRoom disks;
   private final RecentCalls recent;
   private final ChangeSteps steps;
+  private final LinkSteps links;
+  private final SourceMender sources;
   private final Holds holds;
 
   QueueChanges(
@@ -50,6 +51,8 @@ final class QueueChanges {
       TenantIndex tenants,
       QueueIndex index,
       ChangeSteps steps,
+      LinkSteps links,
+      SourceMender sources,
       Holds holds,
       ShardPicker picker,
       DiskRoom disks) {
@@ -60,6 +63,8 @@ final class QueueChanges {
     this.catalog = catalog;
     this.queues = catalog.tables().queues;
     this.steps = steps;
+    this.links = links;
+    this.sources = sources;
     this.holds = holds;
     this.picker = picker;
     recent = new RecentCalls(loop, catalog);
@@ -180,30 +185,19 @@ final class QueueChanges {
     disks.admitsQueue(account, shard, fits -> job.resume(fits ? next : refuse));
   }
 
-  /** Ends a creation, once the queues that name this one for their dead letters point at it. */
+  /** Ends a creation. A restored queue knows its own dead-letter queue only by name. */
   private void link(Job<Queue> job, Queue queue) {
     steps.stepAsideSoon(job);
-    ChangeSteps.forEach(
-        job,
-        index.deadLetterLinks().misdirectedTo(QueueName.of(queue)),
-        (source, next) -> redirect(job, source, next),
-        () -> linkTopics(job, queue));
+    sources.mendAround(job, QueueName.of(queue), () -> answer(job, queue));
   }
 
-  /**
-   * Ends a creation or a change, as {@code QueueLink} demands. A topic looks at its own links,
-   * since a queue may have changed just as it was subscribed.
-   */
-  private void linkTopics(Job<Queue> job, Queue queue) {
-    linkTopics(job, QueueName.of(queue), queue);
+  private void answer(Job<Queue> job, Queue queue) {
+    answer(job, QueueName.of(queue), queue);
   }
 
-  private <T> void linkTopics(Job<T> job, QueueName name, T result) {
-    ChangeSteps.forEach(
-        job,
-        Topics.isTopic(name.name()) ? List.of(name) : index.topicLinks().topicsOf(name),
-        (topic, next) -> redirect(job, topic, () -> steps.finish(job, queues.get(topic), next)),
-        () -> job.succeed(result));
+  /** A node of version 7 settles an entry before it mends the links to it. */
+  private <T> void answer(Job<T> job, QueueName name, T result) {
+    links.awaitLinksTo(job, name, () -> job.succeed(result));
   }
 
   /** Creations that race each other can pass the quota, since no counter is contended for. */
@@ -224,7 +218,7 @@ final class QueueChanges {
     }
     var old = entry.queue();
     if (attempt.hasSucceeded()) {
-      steps.finish(job, entry, () -> linkTopics(job, old));
+      steps.finish(job, entry, () -> answer(job, old));
       return;
     }
     QueueSettings settings;
@@ -232,12 +226,12 @@ final class QueueChanges {
       settings = change.apply(old.settings());
     } catch (RuntimeException refused) {
       if (refused instanceof AlreadySoException && attempt.mayHaveSucceeded())
-        steps.finish(job, entry, () -> linkTopics(job, old));
+        steps.finish(job, entry, () -> answer(job, old));
       else job.fail(refused);
       return;
     }
     if (attempt.isLate() && settings.equals(old.settings())) {
-      steps.finish(job, entry, () -> linkTopics(job, old));
+      steps.finish(job, entry, () -> answer(job, old));
       return;
     }
     // With no ID a retry is a new call, but for the one change that destroys messages.
@@ -257,9 +251,13 @@ final class QueueChanges {
                 old.parts(),
                 settings.width(),
                 parts -> replace(job, asOf, changed.widenedTo(parts), attempt, again));
-    if (destroys) holds.whileHeld(job, asOf, entry, attempt, write, again);
-    else if (entry.phase() == QueueEntry.Phase.HELD) steps.finish(job, entry, again);
-    else write.run();
+    Runnable begin =
+        () -> {
+          if (destroys) holds.whileHeld(job, asOf, entry, attempt, write, again);
+          else if (entry.phase() == QueueEntry.Phase.HELD) steps.finish(job, entry, again);
+          else write.run();
+        };
+    steps.beforeOverwriting(job, old, settings, begin);
   }
 
   /** Adds parts unasked, so the queue's settings and its time of change stay as they are. */
@@ -311,7 +309,7 @@ final class QueueChanges {
         revision -> {
           var now = queues.get(name);
           if (revision != 0) {
-            steps.finish(job, now, () -> linkTopics(job, QueueEntry.at(revision, queue)));
+            steps.finish(job, now, () -> answer(job, QueueEntry.at(revision, queue)));
           } else if (attempt.call() == null
               && now != null
               && now.phase() != QueueEntry.Phase.DELETING
@@ -319,39 +317,11 @@ final class QueueChanges {
               && now.queue().settings().equals(queue.settings())) {
             // A write whose answer was lost conflicts with itself, and must not be made twice. A
             // noted one is known by its note.
-            steps.finish(job, now, () -> linkTopics(job, now.queue()));
+            steps.finish(job, now, () -> answer(job, now.queue()));
           } else {
             ifRaced.run();
           }
         });
-  }
-
-  /** Points the source at the queue that has its dead-letter queue's name now, if need be. */
-  void redirect(Job<?> job, QueueName source, Runnable next) {
-    if (index.redirected(source) == null) {
-      next.run();
-      return;
-    }
-    steps.inSideTurn(
-        job,
-        source,
-        turn -> beginRedirection(turn, source),
-        () -> steps.finish(job, queues.get(source), () -> redirect(job, source, next)));
-  }
-
-  /** Its turn ends with the write, so that a source whose shard is down holds up no other. */
-  private void beginRedirection(Job<Boolean> turn, QueueName source) {
-    long asOf = catalog.revision();
-    var queue = index.redirected(source);
-    if (queue == null) turn.succeed(true);
-    else
-      steps.begin(
-          turn,
-          asOf,
-          QueueEntry.Phase.CONFIGURING,
-          queue,
-          recent.unnoted(),
-          _ -> turn.succeed(true));
   }
 
   void delete(Job<Boolean> job, QueueName name) {
@@ -387,7 +357,12 @@ final class QueueChanges {
               steps.begin(
                   job, asOf, QueueEntry.Phase.DELETING, entry.queue(), attempt, _ -> again.run());
       if (isRemoved(name.account())) write.run();
-      else holds.whileHeld(job, asOf, entry, attempt, write, again);
+      else
+        steps.beforeOverwriting(
+            job,
+            entry.queue(),
+            entry.queue().settings(),
+            () -> holds.whileHeld(job, asOf, entry, attempt, write, again));
     }
   }
 
@@ -399,8 +374,7 @@ final class QueueChanges {
   private void endDeletion(Job<Boolean> job, QueueName name, boolean found) {
     var entry = queues.get(name);
     if (!found) job.refuse(Refusal.NO_SUCH_QUEUE);
-    else if (entry == null || entry.phase() != QueueEntry.Phase.DELETING)
-      linkTopics(job, name, true);
+    else if (entry == null || entry.phase() != QueueEntry.Phase.DELETING) answer(job, name, true);
     else steps.finish(job, entry, () -> endDeletion(job, name, true));
   }
 

@@ -28,7 +28,8 @@ record QueueDirectory(
     Loop loop,
     Catalog catalog,
     QueueIndex index,
-    Routes routes,
+    RouteFinder routes,
+    LinkSteps links,
     FormerQueues former,
     SendTraces sends,
     QueueCalls calls,
@@ -36,7 +37,7 @@ record QueueDirectory(
     implements Directory {
   @Override
   public Directory pinning(long bytes) {
-    return new QueueDirectory(loop, catalog, index, routes, former, sends, calls, bytes);
+    return new QueueDirectory(loop, catalog, index, routes, links, former, sends, calls, bytes);
   }
 
   @Override
@@ -68,6 +69,13 @@ record QueueDirectory(
     var known = routes.known(key);
     if (known != null) return CompletableFuture.completedFuture(known);
     return start(job -> routes.find(job, key, mayAdd));
+  }
+
+  @Override
+  public CompletableFuture<Queue> whenTopicsFollow(Queue queue) {
+    var name = QueueName.of(queue);
+    if (!links.existTo(name)) return CompletableFuture.completedFuture(queue);
+    return start(job -> links.awaitLinksTo(job, name, () -> job.succeed(queue)));
   }
 
   @Override
@@ -198,6 +206,7 @@ record QueueDirectory(
                 && entry.queue().name().startsWith(prefix)
                 && Topics.isTopic(entry.queue().name()) == Topics.isTopic(prefix))
         .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
+        .filter(entry -> !index.topicLinks().isStillClosed(entry))
         .map(QueueEntry::queue);
   }
 

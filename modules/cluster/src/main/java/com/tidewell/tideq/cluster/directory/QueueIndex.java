@@ -2,7 +2,6 @@ package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
@@ -15,7 +14,6 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is worked out from the copy's queues, once for the whole node. Any thread may read it. */
@@ -62,6 +60,13 @@ public final class QueueIndex {
     return queue == null ? List.of() : deadLetterLinks.sourcesOf(QueueName.of(queue));
   }
 
+  /** A part of the queue that has the name of that subject's dead-letter queue, or NOWHERE. */
+  public Part deadLetterTargetOf(long subject) {
+    var source = bySubject.get(subject);
+    var target = source == null ? null : deadLetterLinks.targetOf(source);
+    return target == null ? Part.NOWHERE : target.parts().getFirst();
+  }
+
   /** The queues whose shards have their latest change. */
   RouteTable settled() {
     return settled;
@@ -81,18 +86,6 @@ public final class QueueIndex {
 
   TopicLinks topicLinks() {
     return topicLinks;
-  }
-
-  /** The queues and topics whose entries say of another queue what is no longer so. */
-  Stream<QueueName> misdirected() {
-    return Stream.concat(deadLetterLinks.misdirected().stream(), topicLinks.misdirected().stream());
-  }
-
-  /** Such an entry as it should be, or null if it is right. */
-  @Nullable Queue redirected(QueueName name) {
-    return Topics.isTopic(name.name())
-        ? topicLinks.redirected(name)
-        : deadLetterLinks.redirected(name);
   }
 
   /** Those with former widths. */

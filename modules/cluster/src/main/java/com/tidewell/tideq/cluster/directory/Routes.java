@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
@@ -14,17 +15,19 @@ import com.tidewell.tideq.cluster.catalog.Table;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
+import com.tidewell.tideq.queue.Engine;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives routes that their shards know of, from one loop, and mends those that they refuse. */
+/** Tells shards of their routes, from one loop, and mends those that they refuse. */
 final class Routes {
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
   private static final int REMEMBERED_VERSIONS = 1024;
@@ -61,42 +64,24 @@ final class Routes {
     this.router = router;
   }
 
-  /** The route, if it can be used without asking anyone. */
-  @Nullable Queue known(QueueName name) {
-    var entry = queues.get(name);
-    if (entry == null) return null;
-    return switch (entry.phase()) {
-      case SETTLED -> entry.queue();
-      case CONFIGURING -> enacted.contains(entry.queue().version()) ? entry.queue() : null;
-      case DELETING, HELD -> null;
-    };
-  }
-
-  /**
-   * Finds the route, or has a quorum confirm that there is none.
-   *
-   * @param mayAdd whether the call may add messages, and so must wait for the end of a hold
-   */
-  void find(Job<Queue> job, QueueName name, boolean mayAdd) {
-    find(job, name, mayAdd, /* current= */ false);
-  }
-
-  /** The copy is current if it has been brought up to date since the call began. */
-  private void find(Job<Queue> job, QueueName name, boolean mayAdd, boolean current) {
-    var entry = queues.get(name);
-    Runnable again = () -> find(job, name, mayAdd, current);
-    if (mayAdd && entry != null && entry.phase() == QueueEntry.Phase.HELD) {
-      awaitEndOfHold(job, entry, again);
-    } else if (entry != null && entry.phase() != QueueEntry.Phase.DELETING) {
-      enact(job, entry, () -> job.succeed(entry.queue()), again);
-    } else if (!current) {
-      catalog.syncUnless(
-          job, () -> isLive(queues.get(name)), synced -> find(job, name, mayAdd, synced));
-    } else if (entry == null) {
-      job.refuse(Refusal.NO_SUCH_QUEUE);
-    } else {
-      enact(job, entry, () -> job.refuse(Refusal.NO_SUCH_QUEUE), again);
-    }
+  /** Goes on once each of those parts' shards has answered a call, whatever it has said. */
+  void awaitShards(Job<?> job, List<Part> parts, Runnable next) {
+    var byShard = new TreeMap<Integer, Part>();
+    parts.forEach(part -> byShard.putIfAbsent(part.shard(), part));
+    Gather.<Part, Reply>all(
+        byShard.values(),
+        (part, done) ->
+            router.call(
+                part,
+                Engine.ANY_VERSION,
+                new Call.Check(),
+                Job.PATIENCE_MILLIS,
+                reply -> job.resume(() -> done.accept(reply))),
+        replies -> {
+          if (replies.contains(new Reply.Refused(Refusal.UNAVAILABLE)))
+            job.refuse(Refusal.UNAVAILABLE);
+          else next.run();
+        });
   }
 
   /** It waits for the shards first, or one that is down would look like a silent catalog. */

@@ -22,19 +22,64 @@ import org.jspecify.annotations.Nullable;
 final class TopicLinks {
   private static final QueueName FIRST = new QueueName(0, "");
 
+  /** How far a link has followed its queue. */
+  enum Standing {
+    OUTDATED,
+    /** It is current, but the topic's shard may still take routes with the one before. */
+    WRITTEN,
+    IN_FORCE
+  }
+
   private record Link(QueueName queue, QueueName topic) {}
 
   private final Table<QueueName, QueueEntry> entries;
   private final NavigableSet<Link> links =
       new ConcurrentSkipListSet<>(Comparator.comparing(Link::queue).thenComparing(Link::topic));
-  private final Set<QueueName> misdirected = new ConcurrentSkipListSet<>();
+  private final NavigableSet<Link> outdated =
+      new ConcurrentSkipListSet<>(Comparator.comparing(Link::topic).thenComparing(Link::queue));
 
   TopicLinks(Table<QueueName, QueueEntry> entries) {
     this.entries = entries;
   }
 
-  Set<QueueName> misdirected() {
-    return misdirected;
+  Stream<QueueName> misdirected() {
+    return outdated.stream().map(Link::topic).distinct();
+  }
+
+  /**
+   * A link that was made for an earlier version of the queue came into force before that version
+   * was settled or overwritten, whatever is pending in the topic now.
+   */
+  Standing standing(QueueEntry topic, QueueName name) {
+    var link = linkIn(topic, name);
+    if (link == null) return Standing.IN_FORCE;
+    var queue = entries.get(name);
+    if (isOutdated(link)) return Standing.OUTDATED;
+    if (topic.phase() == QueueEntry.Phase.SETTLED || queue == null) return Standing.IN_FORCE;
+    return switch (queue.phase()) {
+      case SETTLED, HELD -> Standing.IN_FORCE;
+      case DELETING -> Standing.WRITTEN;
+      case CONFIGURING ->
+          link.version() < queue.queue().version() ? Standing.IN_FORCE : Standing.WRITTEN;
+    };
+  }
+
+  /** Whether it is a new queue that a publish could still pass by. */
+  boolean isStillClosed(QueueEntry entry) {
+    var name = QueueName.of(entry.queue());
+    return entry.mayBeNew()
+        && topicsAfter(name, FIRST)
+            .flatMap(topic -> Stream.ofNullable(entries.get(topic)))
+            .anyMatch(topic -> standing(topic, name) != Standing.IN_FORCE);
+  }
+
+  /** Whether one of the topic's links was already out of date as that version was written. */
+  boolean hasMissedAChange(QueueName topic, long version) {
+    return outdatedIn(topic)
+        .anyMatch(link -> {
+          var queue = entries.get(link.queue);
+          return queue == null || queue.queue().version() < version;
+        });
   }
 
   List<QueueName> topicsOf(QueueName queue) {
@@ -62,17 +107,16 @@ final class TopicLinks {
 
   void changed(QueueName name, @Nullable QueueEntry before, @Nullable QueueEntry after) {
     if (!Topics.isTopic(name.name())) {
-      for (var topic : topicsOf(name)) {
-        if (misdirected.contains(topic) || hasOutdatedLink(topic, name)) judge(topic);
-      }
+      topicsOf(name).forEach(topic -> judge(new Link(name, topic)));
       return;
     }
     var former = linksOf(name, before);
     for (var link : linksOf(name, after)) {
       if (!former.remove(link)) links.add(link);
+      judge(link);
     }
     former.forEach(links::remove);
-    judge(name);
+    former.forEach(outdated::remove);
   }
 
   private Stream<QueueName> topicsAfter(QueueName queue, QueueName first) {
@@ -81,16 +125,20 @@ final class TopicLinks {
         .map(Link::topic);
   }
 
-  private void judge(QueueName topic) {
-    if (redirected(topic) == null) misdirected.remove(topic);
-    else misdirected.add(topic);
+  private Stream<Link> outdatedIn(QueueName topic) {
+    return outdated.tailSet(new Link(FIRST, topic)).stream()
+        .takeWhile(link -> link.topic.equals(topic));
   }
 
-  private boolean hasOutdatedLink(QueueName topicName, QueueName queue) {
-    var topic = live(topicName);
-    var link =
-        topic == null ? null : QueueLink.find(topic.settings(), queue.account(), queue.name());
-    return link != null && isOutdated(link);
+  private void judge(Link between) {
+    var link = linkIn(entries.get(between.topic), between.queue);
+    if (link != null && isOutdated(link)) outdated.add(between);
+    else outdated.remove(between);
+  }
+
+  private static @Nullable QueueLink linkIn(@Nullable QueueEntry topic, QueueName queue) {
+    if (topic == null || topic.phase() == QueueEntry.Phase.DELETING) return null;
+    return QueueLink.find(topic.queue().settings(), queue.account(), queue.name());
   }
 
   private boolean isOutdated(QueueLink link) {

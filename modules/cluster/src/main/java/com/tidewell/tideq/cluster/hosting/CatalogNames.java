@@ -2,22 +2,33 @@ package com.tidewell.tideq.cluster.hosting;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.topic.QueueLink;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Tells an engine where a queue has gone that was made again, or was salvaged after a loss. */
-record CatalogNames(Tables tables, Topology topology, QueueIndex index, LongSupplier revision)
+record CatalogNames(Loop loop, Catalog catalog, Tables tables, Topology topology, QueueIndex index)
     implements Engine.Names {
+  /** A receive waits meanwhile, which may have other messages to take. */
+  private static final long ASKING_MILLIS = 500;
+
+  CatalogNames(Loop loop, Catalog catalog, QueueIndex index) {
+    this(loop, catalog, catalog.tables(), catalog.topology(), index);
+  }
+
   @Override
   public int shards() {
     return topology.shards();
@@ -25,7 +36,7 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index, LongSupp
 
   @Override
   public boolean isGone(long subject) {
-    return QueueEntry.revisionOf(subject) <= revision.getAsLong()
+    return QueueEntry.revisionOf(subject) <= catalog.revision()
         && index.withSubject(subject) == null;
   }
 
@@ -61,6 +72,16 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index, LongSupp
     var entry = tables.queues.get(new QueueName(index.accountOf(neighbour), name));
     // A copy that lags may have the part's predecessor.
     return entry != null && entry.isNewerThan(part) ? entry.queue().parts().getFirst() : part;
+  }
+
+  @Override
+  public void findDeadLetterTarget(long subject, Consumer<@Nullable Part> done) {
+    var _ =
+        Job.<Part>start(
+                loop,
+                ASKING_MILLIS,
+                job -> catalog.sync(job, () -> job.succeed(index.deadLetterTargetOf(subject))))
+            .whenComplete((target, _) -> loop.execute(() -> done.accept(target)));
   }
 
   @Override

@@ -163,7 +163,7 @@ public final class LaneHost {
             stream,
             state,
             router.courier(),
-            new CatalogNames(catalog.tables(), catalog.topology(), index, catalog::revision),
+            new CatalogNames(loop, catalog, index),
             sizes.engine(),
             workspace);
     var door =

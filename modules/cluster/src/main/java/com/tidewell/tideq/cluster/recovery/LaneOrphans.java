@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,7 +158,10 @@ public final class LaneOrphans implements Orphans {
     } else if (wish.defaults.apply(name).rules().fifo() != orphan.rules().fifo()) {
       job.reject("A name must end in .fifo if the orphan is a FIFO queue, and only then.");
     } else {
-      return queueOf(orphan, account, name, wish.defaults.apply(name));
+      // It may have had any narrower width within the last dedup window.
+      var widths = IntStream.range(1, orphan.parts().size()).boxed().toList();
+      return queueOf(orphan, account, name, wish.defaults.apply(name))
+          .withParts(orphan.parts(), widths);
     }
     return null;
   }

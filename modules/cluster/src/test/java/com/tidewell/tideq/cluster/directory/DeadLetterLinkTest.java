@@ -6,13 +6,13 @@ import static com.tidewell.tideq.cluster.TestCluster.shardOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
-import com.tidewell.tideq.simkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class DeadLetterLinkTest {
@@ -48,8 +48,6 @@ class DeadLetterLinkTest {
   }
 
   @Test
-  @KnownBug(
-      "A wide queue stops wholly if its dead-letter queue is created again while one of its shards is down")
   void wideSourceWithAPartDownKeepsItsOtherAndIsMendedLater() {
     createSource();
     Queue wide =
@@ -67,6 +65,39 @@ class DeadLetterLinkTest {
     cluster.simulation.runFor(30_000);
     assertThat(cluster.lookUp(2, "jobs").settings().rules().deadLetter())
         .isEqualTo(new Rules.DeadLetter(cluster.lookUp(2, "dead").parts().getFirst(), 1));
+  }
+
+  @Test
+  void sourceThatCannotBeMendedHoldsUpNoCreationAndStillUsesTheNewQueue() {
+    createSource();
+    Queue wide =
+        cluster.on(1, node -> node.directory().update(ACCOUNT, "jobs", old -> old.withWidth(2)));
+    int down = wide.parts().getLast().shard();
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "dead"));
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(down)));
+
+    var second = cluster.create(2, "dead");
+    exhaustAMessage();
+
+    assertThat(cluster.drain(3, second)).containsExactly("poison");
+  }
+
+  @Test
+  void withNoDeadLetterQueueAndNoCatalogOnlyExhaustedMessagesWait() {
+    createSource();
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "dead"));
+    exhaustAMessage();
+    var source = cluster.lookUp(2, "jobs");
+    int other = cluster.leader(Admin.CATALOG) % 3 + 1;
+    if (cluster.leader(shardOf(source)) != other) cluster.passLead(shardOf(source), other);
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.CATALOG));
+
+    cluster.send(2, source, "sound");
+    assertThat(cluster.drain(2, source)).containsExactly("sound");
+
+    cluster.feedAll();
+    cluster.simulation.runFor(5_000);
+    assertThat(cluster.drain(2, source)).containsExactly("poison");
   }
 
   @Test

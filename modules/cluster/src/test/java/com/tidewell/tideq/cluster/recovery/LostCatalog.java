@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * one tenant's creations in its log. The others create queues for another tenant, which no
  * surviving copy hears of, and lose their disks.
  */
-final class LostCatalog {
+public final class LostCatalog {
   static final long STRANGER = ACCOUNT + 1;
   static final int SOUND_SHARD = 1;
   private static final int CREATIONS = 12;
@@ -28,11 +28,11 @@ final class LostCatalog {
   final List<String> unanswered = new ArrayList<>();
 
   /** On the sound shard. Each holds one message, which is its name. */
-  final List<Queue> forgotten = new ArrayList<>();
+  public final List<Queue> forgotten = new ArrayList<>();
 
   private final List<Integer> lost;
 
-  LostCatalog(TestCluster cluster) {
+  public LostCatalog(TestCluster cluster) {
     this.cluster = cluster;
     assertThat(cluster.hosts(SOUND_SHARD)).containsExactly(4, 5, 6);
     cluster.create(1, "first");
@@ -66,7 +66,7 @@ final class LostCatalog {
   }
 
   /** Of the catalog, and then of the shard that was on the same nodes. */
-  void acceptTheLosses() {
+  public void acceptTheLosses() {
     for (int shard : List.of(Admin.CATALOG, 0))
       cluster.on(4, node -> node.admin().acceptLoss(shard, Set.of()));
     cluster.simulation.runFor(20_000);

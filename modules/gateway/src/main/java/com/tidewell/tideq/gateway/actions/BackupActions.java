@@ -52,15 +52,23 @@ final class BackupActions {
           "The backup is damaged, or was taken from a cluster with another secret. For another cluster's, give --founding with its founding.yaml.");
     }
     var place = page.place();
+    var wanted = page.of(Objects.requireNonNullElse(params.optionalText("tenant"), ""));
+    int stage = params.integer("stage", 0, BackupPage.LAST_STAGE, BackupPage.LAST_STAGE);
+    var later =
+        wanted.queues().stream()
+            .mapToInt(BackupPage.SavedQueue::stage)
+            .filter(each -> each > stage)
+            .min();
     return backups(exchange)
         .restore(
-            page.of(Objects.requireNonNullElse(params.optionalText("tenant"), "")),
+            params.has("stage") ? wanted.inStage(stage) : wanted,
             params.integer("rehearse", 0, 1, 0) == 1)
         .thenApply(outcomes ->
             out -> {
               out.structures(
                   "outcomes", "outcome", outcomes.stream().map(BackupActions::outcome).toList());
               out.number("entries", page.tenants().size() + page.queues().size());
+              later.ifPresent(next -> out.number("nextStage", next));
               if (place != null) {
                 out.text("after", place.start());
                 out.text("next", place.end());

@@ -40,7 +40,7 @@ final class OrphanActions {
             params.text("id"),
             params.optionalText("tenant"),
             name,
-            chosen -> SettingsEditor.defaults(QueueName.isFifo(chosen)))
+            chosen -> SettingsEditor.forOrphan(QueueName.isFifo(chosen)))
         .thenApply(queue ->
             out -> {
               out.text("accountId", QueueName.accountId(queue.account()));

@@ -61,7 +61,7 @@ final class Publish extends Send {
   private List<Addressee> address(SendEntry entry, Payload payload, QueueRoute route) {
     var audience = Audience.of(route.queue(), exchange().context().backend().directory());
     try {
-      var addressees = audience.addresseesOf(payload);
+      var addressees = audience.addresseesOf(payload, exchange().context().backend().version());
       if (Notification.fits(payload) || addressees.stream().allMatch(Addressee::raw))
         return addressees;
       return bar(entry, "As a notification in JSON it would be longer than 1048576 bytes.");

@@ -33,12 +33,18 @@ final class SettingsActions {
           QueueAttributes.needCounts(names)
               ? WideCalls.count(exchange.shards(), queue)
               : exchange.shards().confirmed(queue, Reply.Counts.NONE);
-      return counts.thenApply(total -> {
-        var attributes =
-            QueueAttributes.select(
-                names, queue, exchange.region(), total, exchange.context().backend().version());
-        return out -> out.textMap(MapShape.ATTRIBUTES, attributes);
-      });
+      var inForce =
+          QueueAttributes.concernTopics(names)
+              ? exchange.directory().whenTopicsFollow(queue)
+              : completedFuture(queue);
+      return counts.thenCombine(
+          inForce,
+          (total, _) -> {
+            var attributes =
+                QueueAttributes.select(
+                    names, queue, exchange.region(), total, exchange.context().backend().version());
+            return out -> out.textMap(MapShape.ATTRIBUTES, attributes);
+          });
     };
   }
 
@@ -112,8 +118,13 @@ final class SettingsActions {
       Exchange exchange, QueueName source, Map<String, String> attributes) {
     var policy = RedrivePolicy.in(attributes, source);
     if (policy == null) return completedFuture(Optional.empty());
-    return Routes.other(exchange, policy.target(), RedrivePolicy.noSuchTarget())
-        .thenApply(target -> Optional.of(policy.rule(source, target)));
+    exchange.checkPrefix(policy.target());
+    // Its shard may be down, and that is no concern of this queue's.
+    return exchange
+        .directory()
+        .entry(source.account(), policy.target().name())
+        .thenApply(target ->
+            Optional.of(policy.rule(source, target.orElseThrow(RedrivePolicy::noSuchTarget))));
   }
 
   /** The details keep a change that has no ID from locking out different ones. */

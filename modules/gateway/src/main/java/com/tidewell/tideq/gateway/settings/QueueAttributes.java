@@ -48,6 +48,13 @@ public final class QueueAttributes {
     return names.contains(ALL) || names.stream().anyMatch(COUNTS::containsKey);
   }
 
+  /** Whether they tell what becomes of a publish to one of the queue's topics. */
+  public static boolean concernTopics(List<String> names) {
+    return names.contains(ALL)
+        || names.contains(Policy.ATTRIBUTE)
+        || names.contains("DelaySeconds");
+  }
+
   /** Those that are named and that the queue has. */
   public static SortedMap<String, String> select(
       List<String> names, Queue queue, String region, Reply.Counts counts, ClusterVersion version) {

@@ -84,6 +84,12 @@ public final class SettingsEditor {
     return this;
   }
 
+  /** The defaults, for a queue whose dedup keys may have been made under either scope. */
+  public static QueueSettings forOrphan(boolean fifo) {
+    var defaults = defaults(fifo);
+    return fifo ? defaults.with(draft -> draft.documents.put(SCOPE_CHANGED, "true")) : defaults;
+  }
+
   /** For attributes that are set on a queue which may hold messages. */
   public SettingsEditor replacing(QueueSettings current) {
     if (typeWasNamed && !fifo) throw onlyForFifo(FIFO);

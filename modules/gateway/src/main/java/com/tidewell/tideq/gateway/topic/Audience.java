@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.QueueLink;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.policy.AccessRequest;
 import com.tidewell.tideq.gateway.settings.Permission;
@@ -13,14 +14,17 @@ import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Who gets what is published under one version of a topic. Any thread may use it. */
 public final class Audience {
   private static final int CACHED_BYTES = 16 << 20;
-  private static final int LISTENER_BYTES = 256;
+  private static final int LISTENER_BYTES = 320;
   private static final int BYTES_PER_FILTER_CHARACTER = 40;
 
   /** By the identity of the topic's entry, so that it goes with that version. */
@@ -67,13 +71,27 @@ public final class Audience {
   private Audience(Queue topic, Directory directory) {
     revision = directory.revision();
     filters = new TopicFilters(topic.account());
+    // Many subscriptions may share a dead-letter queue, whose policy is then judged once.
+    var deadLetterLinks = new HashMap<QueueName, Optional<QueueLink>>();
     Subscriptions.in(topic.settings())
         .forEach(each -> {
           var own = openLink(topic, each.queue(), directory);
-          var link = own != null ? own : openLink(topic, each.deadLetterQueue(), directory);
+          var spare =
+              Optional.ofNullable(each.deadLetterQueue())
+                  .flatMap(name ->
+                      deadLetterLinks.computeIfAbsent(
+                          name, _ -> Optional.ofNullable(openLink(topic, name, directory))))
+                  .orElse(null);
+          var link = own != null ? own : spare;
           if (link == null) return;
+          var addressee = Addressee.of(link, each.isRaw());
           listeners.add(
-              new Listener(Addressee.of(link, each.isRaw()), own == null, filters.add(each)));
+              new Listener(
+                  own == null || spare == null
+                      ? addressee
+                      : addressee.withFallback(Addressee.of(spare, each.isRaw())),
+                  own == null,
+                  filters.add(each)));
           heapBytes += LISTENER_BYTES + BYTES_PER_FILTER_CHARACTER * each.filterLength();
         });
     listeners.sort(
@@ -82,13 +100,20 @@ public final class Audience {
   }
 
   /** In order, and each queue once. Throws {@code FilterException} if that takes too long. */
-  public List<Addressee> addresseesOf(Payload message) {
+  public List<Addressee> addresseesOf(Payload message, ClusterVersion version) {
     var addressees = new ArrayList<Addressee>();
     var filtered = new FilteredMessage(message, filters);
     for (var listener : listeners) {
       if (listener.filter != null && !filtered.passes(listener.filter)) continue;
       if (addressees.isEmpty() || !addressees.getLast().part().equals(listener.addressee.part()))
         addressees.add(listener.addressee);
+    }
+    for (int i = 0; i < addressees.size(); i++) {
+      var fallback = addressees.get(i).fallback();
+      if (fallback != null
+          && (!version.atLeast(ClusterVersion.V8)
+              || Collections.binarySearch(addressees, fallback, Addressee.ORDER) >= 0))
+        addressees.set(i, addressees.get(i).withFallback(null));
     }
     return addressees;
   }

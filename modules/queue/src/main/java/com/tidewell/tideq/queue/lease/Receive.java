@@ -6,7 +6,6 @@ import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.ReceiveFrame;
 import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Invariant;
@@ -57,6 +56,12 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   private boolean searching;
   private long lastMoved;
 
+  /** Whether its pick has stopped at a message that needs the catalog's word on its target. */
+  private boolean mustAsk;
+
+  /** That word, which counts for one pick. */
+  private @Nullable Part confirmedTarget;
+
   public Receive read(CallHead head, Decoder call, long nowMillis) {
     visibilitySeconds = ReceiveFrame.visibilitySeconds(call);
     max = head.count();
@@ -69,6 +74,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     waitUntilMillis = nowMillis + head.waitMillis();
     searching = false;
     lastMoved = 0;
+    confirmedTarget = null;
     return this;
   }
 
@@ -171,7 +177,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
 
   /**
    * Returns whether it has found messages. It has then left its waiting room, and may have ended.
-   * If their claims fail, it comes back by itself.
+   * If their claims fail, or it must first ask about them, it comes back by itself.
    */
   boolean tryToClaim(QueueView view) {
     view.catchUpWithTime();
@@ -180,10 +186,14 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     var delivery = shard().workspace().deliveries.take().begin(this, view);
     if (replay) findReplays(view, delivery);
     searching = false;
+    mustAsk = false;
     if (delivery.size() == 0) pick(view, delivery);
+    confirmedTarget = null;
     if (delivery.size() == 0) {
+      boolean asks = mustAsk;
+      if (asks) askForTarget();
       delivery.end();
-      return false;
+      return asks;
     }
     shard().waitingRooms().leave(this);
     delivery.claim();
@@ -256,7 +266,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
       for (int i = 0; i < picked.size(); i++) consider(view, picked.getLong(i), delivery);
       if (mayMove) moveExhausted(view);
       else putOffExhausted(view);
-      if (picked.isEmpty() || delivery.size() > 0) {
+      if (picked.isEmpty() || mustAsk || delivery.size() > 0) {
         searching = picked.isEmpty() && view.hasMoreToSearch();
         return;
       }
@@ -273,9 +283,13 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
       return;
     }
     var deadLetter = view.deadLetter();
-    if (deadLetter != null && isExhausted(claim.record, deadLetter)) {
+    boolean isExhausted =
+        deadLetter != null && claim.record.receives() >= deadLetter.maxReceiveCount();
+    if (isExhausted && mayTake(target(view), claim.record)) {
       shard().workspace().exhausted.add(claim);
-    } else if (delivery.mayAdd(claim)) {
+    } else if (isExhausted && confirmedTarget == null) {
+      withhold(view, claim, delivery);
+    } else if (!mustAsk && delivery.mayAdd(claim)) {
       delivery.add(claim);
     } else {
       view.offer(sequence);
@@ -283,10 +297,41 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     }
   }
 
-  private static boolean isExhausted(MessageRecord record, Rules.DeadLetter deadLetter) {
-    return record.receives() >= deadLetter.maxReceiveCount()
-        && !deadLetter.target().equals(Part.NOWHERE)
-        && record.refusedBy() != deadLetter.target().subject();
+  private Part target(QueueView view) {
+    if (confirmedTarget != null) return confirmedTarget;
+    return Invariant.present(view.deadLetter(), "a dead-letter rule").target();
+  }
+
+  private static boolean mayTake(Part target, MessageRecord record) {
+    return !target.equals(Part.NOWHERE) && record.refusedBy() != target.subject();
+  }
+
+  /**
+   * The rule's target has gone, but a queue may have taken its name with no word to this shard. So
+   * the message is delivered again only once the catalog has said that none has.
+   */
+  private void withhold(QueueView view, Claim claim, Delivery delivery) {
+    if (shard().deadLetters().mayAskForTarget()) {
+      mustAsk = delivery.size() == 0;
+      view.offer(claim.sequence());
+    } else {
+      shard().deadLetters().putOff(view, claim.sequence());
+    }
+    shard().workspace().claims.giveBack(claim);
+  }
+
+  private void askForTarget() {
+    shard().waitingRooms().leave(this);
+    hold();
+    shard()
+        .deadLetters()
+        .askForTarget(
+            subject(),
+            target -> {
+              confirmedTarget = target;
+              if (isOpen()) enter();
+              release();
+            });
   }
 
   /** The moves outlive this call. They keep the candidates, which never go back to their pool. */
@@ -295,7 +340,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     if (exhausted.isEmpty()) return;
 
     lastMoved = exhausted.getLast().sequence();
-    shard().deadLetters().send(view, List.copyOf(exhausted));
+    shard().deadLetters().send(view, List.copyOf(exhausted), target(view));
     exhausted.clear();
   }
 

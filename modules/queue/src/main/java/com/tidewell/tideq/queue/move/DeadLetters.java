@@ -1,7 +1,6 @@
 package com.tidewell.tideq.queue.move;
 
 import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.store.Tag;
@@ -10,23 +9,44 @@ import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.WriteListener;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Begins the moves of messages that have used up their receives. The {@link Mover} ends them. */
 public final class DeadLetters {
   /** How long a message that cannot be read is left out, so that it holds up no others. */
   private static final long ASIDE_MILLIS = 1000;
 
+  /** For so long after the catalog has been silent, no receive waits for it. */
+  private static final long UNASKED_MILLIS = 2_000;
+
   private final Shard shard;
   private final Stores stores;
+  private long asksAgainMillis = Long.MIN_VALUE;
 
   public DeadLetters(Shard shard) {
     this.shard = shard;
     this.stores = shard.stores();
   }
 
+  public boolean mayAskForTarget() {
+    return stores.loop().nowMillis() >= asksAgainMillis;
+  }
+
+  /** As {@code Engine.Names.findDeadLetterTarget}. It answers in a task of its own. */
+  public void askForTarget(long subject, Consumer<@Nullable Part> done) {
+    shard
+        .names()
+        .findDeadLetterTarget(
+            subject,
+            target -> {
+              if (target == null) asksAgainMillis = stores.loop().nowMillis() + UNASKED_MILLIS;
+              stores.loop().execute(() -> done.accept(target));
+            });
+  }
+
   /** Takes them in the order of a pick, in which a FIFO group's messages are neighbours. */
-  public void send(QueueView view, List<Candidate> exhausted) {
-    var target = Invariant.present(view.deadLetter(), "a dead-letter rule").target();
+  public void send(QueueView view, List<Candidate> exhausted, Part target) {
     exhausted.forEach(candidate -> view.reserve(candidate.sequence()));
     int from = 0;
     for (int next = 1; next <= exhausted.size(); next++) {
@@ -76,6 +96,12 @@ public final class DeadLetters {
           WriteListener.of(_ -> shard.unreserve(view, candidate.sequence())));
     }
     stores.state().endTogether();
+  }
+
+  /** Leaves it out of receives for a while. */
+  public void putOff(QueueView view, long sequence) {
+    view.reserve(sequence);
+    stores.loop().schedule(ASIDE_MILLIS, () -> shard.unreserve(view, sequence));
   }
 
   private void setAside(QueueView view, List<Candidate> run) {

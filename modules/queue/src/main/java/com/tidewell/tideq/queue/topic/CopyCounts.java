@@ -5,7 +5,7 @@ public final class CopyCounts {
   /**
    * The counts at one moment.
    *
-   * @param dropped since their queue had been deleted
+   * @param dropped since their queue had been deleted, and they had no fallback
    * @param repeated after their queue's shard had lost data
    */
   public record Totals(long delivered, long dropped, long repeated) {}

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue.topic;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.base.Bytes;
@@ -8,9 +10,9 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.move.BatchLimit;
 import com.tidewell.tideq.queue.move.MoveMemory;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: <b>each copy of a message up to {@code sorted} is settled or expired, or lies ahead
  * of its queue's cursor.</b> That holds for every saved record too, so any leader can go on from
  * any of them, or from the floor alone. A queue keeps the highest number that it has taken, so what
- * is sent again is not stored again.
+ * is sent again is not stored again. A deleted queue keeps that number too, so every leader finds
+ * the same copies refused, and hands those to a {@linkplain Way detour}.
  */
 public final class Fanout {
   private static final long TICK_MILLIS = 1_000;
@@ -42,7 +45,7 @@ public final class Fanout {
   private final Topic topic;
   private final Runnable ended;
   private final MoveMemory.Hold memory;
-  private final Long2ObjectMap<Lane> lanes = new Long2ObjectLinkedOpenHashMap<>();
+  private final Map<Way, Lane> lanes = new LinkedHashMap<>();
   private long sorted;
   private boolean sorting;
   private boolean saving;
@@ -56,8 +59,8 @@ public final class Fanout {
     var saved = new Decoder(topic.progress());
     if (saved.remaining() > 0) {
       sorted = saved.number();
-      for (var cursor : saved.list(Cursor::decode))
-        lanes.put(cursor.queue.subject(), new Lane(topic, cursor));
+      for (var cursor : saved.list(Cursor::decode)) open(cursor.queue, cursor);
+      while (saved.remaining() > 0) open(Part.decode(saved), Cursor.decode(saved));
     }
     lanes.values().forEach(Lane::wake);
     topic.loop().schedule(TICK_MILLIS, this::tick);
@@ -77,10 +80,11 @@ public final class Fanout {
   }
 
   public List<Backlog> backlogs() {
-    return lanes.values().stream()
-        .filter(lane -> lane.cursor.hasWaiting())
-        .map(Lane::backlog)
-        .toList();
+    var byQueue = new LinkedHashMap<Part, Backlog>();
+    for (var lane : lanes.values()) {
+      if (lane.cursor.hasWaiting()) byQueue.merge(lane.cursor.queue, lane.backlog(), Backlog::plus);
+    }
+    return List.copyOf(byQueue.values());
   }
 
   private long last() {
@@ -114,9 +118,8 @@ public final class Fanout {
       if (lanes.size() >= MOST_LANES) return;
       var publication = item.publication();
       for (int i = 0, count = publication.count(); i < count; i++) {
-        var lane = laneTo(publication.addressee(i));
-        lane.cursor.add(item.sequence());
-        lane.wake();
+        var addressee = publication.addressee(i);
+        add(addressee.part(), addressee, item.sequence());
       }
       sorted = item.sequence();
     }
@@ -124,12 +127,21 @@ public final class Fanout {
     if (sorted > before && sorted < last()) wake();
   }
 
-  private Lane laneTo(Addressee addressee) {
-    var lane = lanes.get(addressee.part().subject());
-    if (lane == null) {
-      lane = new Lane(topic, new Cursor(addressee.part(), addressee.account()));
-      lanes.put(addressee.part().subject(), lane);
-    }
+  /** A lane that has gone back to an older cursor diverts the same copies again. */
+  private void add(Part addressee, Addressee taker, long sequence) {
+    var lane = lanes.get(new Way(addressee, taker.part()));
+    if (lane == null) lane = open(addressee, new Cursor(taker.part(), taker.account()));
+    if (lane.way.isDetour() && sequence <= lane.cursor.last()) return;
+    lane.cursor.add(sequence);
+    lane.wake();
+  }
+
+  @CanIgnoreReturnValue
+  private Lane open(Part addressee, Cursor cursor) {
+    var way = new Way(addressee, cursor.queue);
+    var lane =
+        new Lane(topic, way, cursor, (fallback, sequence) -> add(addressee, fallback, sequence));
+    lanes.put(way, lane);
     return lane;
   }
 
@@ -147,6 +159,16 @@ public final class Fanout {
     topic.loop().schedule(TICK_MILLIS, this::tick);
   }
 
+  /** The detours follow the list, each after its addressee. Only version 8 makes any. */
+  private Bytes progress() {
+    var direct = lanes.values().stream().filter(lane -> !lane.way.isDetour());
+    var out = new Encoder(64).number(sorted).list(direct.map(lane -> lane.cursor).toList());
+    for (var lane : lanes.values()) {
+      if (lane.way.isDetour()) out.value(lane.way.addressee()).value(lane.cursor);
+    }
+    return out.toBytes();
+  }
+
   /** Where there is no cursor, the floor says it all. */
   private void save() {
     if (saving) return;
@@ -155,7 +177,7 @@ public final class Fanout {
     var both = new Gather<Boolean>(2, _ -> saving = false);
     var saved = both.slot(0);
     var raised = both.slot(1);
-    var progress = new Encoder(64).number(sorted).list(cursors).toBytes();
+    var progress = progress();
     if (cursors.isEmpty() || progress.equals(topic.progress())) saved.accept(true);
     else topic.saveProgress(progress, () -> saved.accept(true));
     long floor = cursors.stream().mapToLong(Cursor::settled).min().orElse(sorted);

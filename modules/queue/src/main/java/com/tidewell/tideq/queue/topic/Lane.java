@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.api.topic.Backlog.Obstacle;
 import com.tidewell.tideq.api.topic.Publication;
@@ -13,6 +14,7 @@ import com.tidewell.tideq.queue.move.MoveMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,8 +35,13 @@ final class Lane {
    */
   private static final long SETTLE_ANYWAY_MILLIS = 150_000;
 
+  final Way way;
   final Cursor cursor;
   private final Topic topic;
+
+  /** Takes the fallback and the number of a copy that this lane's queue will never take. */
+  private final ObjLongConsumer<Addressee> divert;
+
   private final MoveMemory.Hold memory;
   private final BatchLimit limit = new BatchLimit();
   private Obstacle obstacle = Obstacle.NONE;
@@ -48,7 +55,9 @@ final class Lane {
   private long awaitedSinceMillis;
   private boolean asking;
 
-  Lane(Topic topic, Cursor cursor) {
+  Lane(Topic topic, Way way, Cursor cursor, ObjLongConsumer<Addressee> divert) {
+    this.way = way;
+    this.divert = divert;
     this.topic = topic;
     this.cursor = cursor;
     memory = topic.memory().newHold();
@@ -114,7 +123,7 @@ final class Lane {
   }
 
   private Stretch nextStretch() {
-    long marks = Publication.marksOf(cursor.queue);
+    long marks = Publication.marksOf(way.addressee());
     return new Stretch(topic, cursor.sent(), cursor.last(), marks, limit.messages());
   }
 
@@ -131,13 +140,16 @@ final class Lane {
   private void send(Stretch.Read read) {
     long subject = topic.part().subject();
     var copies = new ArrayList<Call.Moved>(read.items().size());
+    var takers = new ArrayList<Addressee>(read.items().size());
     for (var item : read.items()) {
+      var taker = way.takerOf(item.publication());
+      if (taker == null) continue;
       long serial = topic.stream().serial(subject, item.sequence());
-      var copy = item.publication().copyFor(cursor.queue, subject, item.sequence(), serial);
-      if (copy != null) copies.add(copy);
+      copies.add(item.publication().copyFor(taker, subject, item.sequence(), serial));
+      takers.add(taker);
     }
     if (!copies.isEmpty()) {
-      send(copies, read.through());
+      send(copies, takers, read.through());
     } else if (read.through() > cursor.sent()) {
       cursor.pass(read.through(), 0, 0);
       memory.set(0);
@@ -147,33 +159,44 @@ final class Lane {
     }
   }
 
-  private void send(List<Call.Moved> copies, long through) {
+  private void send(List<Call.Moved> copies, List<Addressee> takers, long through) {
     long after = cursor.sent();
-    int count = copies.size();
+    long[] numbers = copies.stream().mapToLong(Call.Moved::number).toArray();
 
     // The subscription lets the topic act for the queue's account.
     var owner = new Owner(topic.owner().id(), cursor.account, topic.owner().name());
     call(
-        new Call.Move(owner, topic.part(), 0, cursor.lossesAllowed(), /* inOrder= */ true, copies),
+        new Call.Move(
+            owner,
+            way.sourceFor(topic.part()),
+            0,
+            cursor.lossesAllowed(),
+            /* inOrder= */ true,
+            copies),
         reply -> {
-          limit.learn(count, reply);
+          limit.learn(numbers.length, reply);
           if (!(reply instanceof Reply.Moves taken)) {
             pause(obstacleIn(reply));
             return;
           }
-          if (cursor.sent() >= after) noteTaken(taken, through);
+          if (cursor.sent() >= after) noteTaken(taken, takers, numbers, through);
           obstacle = Obstacle.NONE;
           pauseMillis = FIRST_PAUSE_MILLIS;
           goOn();
         });
   }
 
-  private void noteTaken(Reply.Moves taken, long through) {
+  private void noteTaken(Reply.Moves taken, List<Addressee> takers, long[] numbers, long through) {
     var arrivals = taken.arrivals();
     int absent = 0;
-    for (var arrival : arrivals) absent += arrival.isAbsent() ? 1 : 0;
+    for (int i = 0; i < arrivals.size(); i++) {
+      if (!arrivals.get(i).isAbsent()) continue;
+      absent++;
+      var fallback = takers.get(i).fallback();
+      if (fallback == null) topic.counts().dropped++;
+      else divert.accept(fallback, numbers[i]);
+    }
     topic.counts().delivered += arrivals.size() - absent;
-    topic.counts().dropped += absent;
     cursor.pass(through, arrivals.size(), taken.appliedIndex());
     // The queue has been deleted, and its earlier copies with it.
     if (absent > 0) cursor.settle(through, 0);

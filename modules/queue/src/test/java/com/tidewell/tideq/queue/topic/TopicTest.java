@@ -134,6 +134,49 @@ class TopicTest {
   }
 
   @Test
+  void onlyCopiesThatADeletedQueueNeverTookGoToTheirFallbackThoughThatHasHadLaterOnes() {
+    var addressees = List.of(addressee(far).withFallback(addressee(near)));
+    shards.losesRepliesToMoves = true;
+    publish(List.of("taken"), addressees);
+    shards.simulation.runFor(1_000);
+    assertThat(far.tally().visible()).isEqualTo(1);
+    shards.silentShards.add(1);
+    shards.losesRepliesToMoves = false;
+    publish(numbered("waiting ", 300), addressees);
+    publish(List.of("later"), near);
+    shards.simulation.runFor(5_000);
+    assertThat(near.drain()).containsExactly("later");
+
+    far.call(new Call.Drop());
+    shards.silentShards.clear();
+    shards.simulation.runFor(20_000);
+
+    assertThat(near.drain()).isEqualTo(numbered("waiting ", 300));
+    assertThat(topic.heldBytes()).isZero();
+  }
+
+  @Test
+  void aDetourOutlastsRestartsAndLostAnswers() {
+    near.call(new Call.Drop());
+    shards.silentShards.add(1);
+    publish(numbered("invoice ", 20), List.of(addressee(near).withFallback(addressee(far))));
+    shards.simulation.runFor(5_000);
+    shards.restartAll();
+    shards.simulation.runFor(10_000);
+    assertWaiting(20, Backlog.Obstacle.UNAVAILABLE);
+
+    shards.losesRepliesToMoves = true;
+    shards.silentShards.clear();
+    shards.simulation.runFor(10_000);
+    shards.failOver(0);
+    shards.losesRepliesToMoves = false;
+    shards.simulation.runFor(20_000);
+
+    assertThat(far.drain()).isEqualTo(numbered("invoice ", 20));
+    assertThat(topic.heldBytes()).isZero();
+  }
+
+  @Test
   void aDeletedTopicStillDeliversWhatItHasAcknowledged() {
     shards.silentShards.add(1);
     publish(List.of("invoice"), far);
@@ -169,8 +212,14 @@ class TopicTest {
   }
 
   private void publish(List<String> bodies, TestQueue... queues) {
-    var addressees =
-        Arrays.stream(queues).map(queue -> new Addressee(queue.part, ACCOUNT, 0, true)).toList();
+    publish(bodies, Arrays.stream(queues).map(TopicTest::addressee).toList());
+  }
+
+  private static Addressee addressee(TestQueue queue) {
+    return new Addressee(queue.part, ACCOUNT, 0, true);
+  }
+
+  private void publish(List<String> bodies, List<Addressee> addressees) {
     topic.sendAll(
         bodies.stream()
             .map(body -> {

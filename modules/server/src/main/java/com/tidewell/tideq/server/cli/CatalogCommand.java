@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
@@ -111,21 +112,28 @@ final class CatalogCommand extends Subcommand {
   private RestoreReport run(
       Backup backup, Map<String, Object> options, boolean rehearsal, Output output) {
     var answers = new ArrayList<JsonNode>();
+    int pages = backup.pages.size();
+    // A topic that came back before a later page's queue would take publishes for nobody.
+    int[] nextStages = new int[pages];
     try (var client = connect()) {
-      int done = 0;
-      for (String page : backup.pages) {
-        var request = new HashMap<>(options);
-        request.put("page", page);
-        request.put("rehearse", rehearsal ? 1 : 0);
-        answers.add(call(client, "RestoreCatalog", request));
-        if (++done % PAGES_A_NOTE == 0)
-          output.note(
-              "%s %d of %d pages."
-                  .formatted(rehearsal ? "Checked" : "Restored", done, backup.pages.size()));
+      for (int stage = 0; stage <= BackupPage.LAST_STAGE; stage++) {
+        for (int page = 0; page < pages; page++) {
+          if (nextStages[page] != stage) continue;
+          var request = new HashMap<>(options);
+          request.put("page", backup.pages.get(page));
+          request.put("rehearse", rehearsal ? 1 : 0);
+          if (!rehearsal) request.put("stage", stage);
+          answers.add(call(client, "RestoreCatalog", request));
+          nextStages[page] = answers.getLast().path("nextStage").asInt(0);
+          if ((page + 1) % PAGES_A_NOTE == 0)
+            output.note(
+                "%s %d of %d pages."
+                    .formatted(rehearsal ? "Checked" : "Restored", page + 1, pages));
+        }
       }
     }
     UserException.require(
-        isWhole(backup, answers),
+        isWhole(backup, answers.subList(0, pages)),
         "the backup is damaged, since pages are missing or out of order.");
     var outcomes = new ArrayList<JsonNode>();
     answers.forEach(answer -> answer.path("outcomes").forEach(outcomes::add));

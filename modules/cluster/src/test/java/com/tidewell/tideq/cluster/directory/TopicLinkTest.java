@@ -1,0 +1,120 @@
+package com.tidewell.tideq.cluster.directory;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
+import static com.tidewell.tideq.cluster.TestCluster.shardOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.topic.QueueLink;
+import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the changes of subscribed queues need of their topic, and what they cost it. */
+class TopicLinkTest {
+  private static final String TOPIC = LinkedQueues.TOPIC;
+
+  private final TestCluster cluster = new TestCluster(62, 3, 4);
+
+  @Test
+  void aTopicsStuckChangeHoldsUpNoChangeThatLeavesItsLinkAlone() {
+    subscribeToATopicThatGoesDown();
+    assertThat(cluster.refusal(change(1, TOPIC, draft -> draft.tags.put("a", "b"))))
+        .isEqualTo(Refusal.UNAVAILABLE);
+
+    cluster.create(2, "billing");
+    cluster.finish(change(2, "billing", draft -> draft.visibilitySeconds = 60));
+
+    assertThat(cluster.lookUp(2, "billing").settings().visibilitySeconds()).isEqualTo(60);
+  }
+
+  @Test
+  void aNewDelayThatCannotReachTheTopicIsNotBegunAndTheQueueServes() {
+    subscribeToATopicThatGoesDown();
+
+    assertThat(cluster.refusal(change(1, "billing", draft -> draft.delaySeconds = 9)))
+        .isEqualTo(Refusal.UNAVAILABLE);
+
+    var tagged = cluster.finish(change(2, "billing", draft -> draft.tags.put("a", "b")));
+    assertThat(tagged.settings().delaySeconds()).isZero();
+    cluster.send(2, tagged, "invoice");
+  }
+
+  @Test
+  void aNewQueueIsNeitherListedNorOpenUntilItsTopicKnowsOfIt() {
+    var topic = createTopic(List.of(cluster.create(1, "billing")));
+    cluster.on(1, node -> node.directory().delete(ACCOUNT, "billing"));
+    stop(topic);
+
+    assertThat(cluster.refusal(1, node -> node.directory().create(ACCOUNT, "billing", SETTINGS)))
+        .isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(2, node -> node.directory().queue(ACCOUNT, "billing")))
+        .isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(listed()).isEmpty();
+
+    cluster.feedAll();
+    cluster.simulation.runFor(15_000);
+    assertThat(listed()).containsExactly(cluster.lookUp(2, "billing"));
+  }
+
+  @Test
+  void changesOfManyQueuesShareTheWritesOfTheirTopic() {
+    var queues = IntStream.range(0, 120).mapToObj(i -> cluster.create(1, "q" + i)).toList();
+    createTopic(queues);
+    var catalog = cluster.node(cluster.leader(Admin.CATALOG)).replicas().get(Groups.CATALOG);
+    long before = catalog.appliedIndex();
+
+    var changes =
+        IntStream.range(0, 120)
+            .mapToObj(i -> change(1 + i % 3, "q" + i, draft -> draft.delaySeconds = 9))
+            .toList();
+    changes.forEach(cluster::finish);
+
+    long topicWrites = catalog.appliedIndex() - before - 2L * queues.size();
+    assertThat(topicWrites).isLessThan(queues.size() / 4);
+    assertThat(QueueLink.in(cluster.lookUp(1, TOPIC).settings()))
+        .allMatch(link -> link.delaySeconds() == 9);
+  }
+
+  private void subscribeToATopicThatGoesDown() {
+    var queue = cluster.create(1, "billing");
+    var topic = createTopic(List.of(queue));
+    assertThat(shardOf(topic)).isNotEqualTo(shardOf(queue));
+    stop(topic);
+  }
+
+  @CanIgnoreReturnValue
+  private Queue createTopic(List<Queue> queues) {
+    return cluster.on(
+        1, node -> node.directory().create(ACCOUNT, TOPIC, LinkedQueues.topicOf(queues)));
+  }
+
+  private List<Queue> listed() {
+    return cluster.on(2, node -> node.directory().list(ACCOUNT, "", "", 10));
+  }
+
+  private void stop(Queue topic) {
+    int shard = shardOf(topic);
+    if (cluster.leader(shard) != 3) cluster.passLead(shard, 3);
+    for (int id : cluster.running()) {
+      cluster.starvePort(id, Ports.shard(shard));
+      cluster.starve(id, Groups.stream(shard));
+    }
+  }
+
+  private CompletableFuture<Queue> change(
+      int via, String name, Consumer<QueueSettings.Draft> edit) {
+    return cluster.begin(
+        via, node -> node.directory().update(ACCOUNT, name, old -> old.with(edit)));
+  }
+}

@@ -1,0 +1,42 @@
+package com.tidewell.tideq.queue.topic;
+
+import com.google.common.hash.Hashing;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.topic.Addressee;
+import com.tidewell.tideq.api.topic.Publication;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which copies a {@link Lane} carries: those that are addressed to one queue, and go to that queue
+ * or, by a detour, to their fallback.
+ */
+record Way(Part addressee, Part target) {
+  /** Above every subject. */
+  private static final long DETOUR_BIT = 1L << 62;
+
+  boolean isDetour() {
+    return !addressee.equals(target);
+  }
+
+  /** Null unless the publication has a copy that goes this way. */
+  @Nullable Addressee takerOf(Publication publication) {
+    var found = publication.find(addressee.subject());
+    var taker = found != null && isDetour() ? found.fallback() : found;
+    return taker != null && taker.part().equals(target) ? taker : null;
+  }
+
+  /**
+   * The source as which the target knows this way. A target keeps only the highest number from
+   * each, and a detour's are older than what the topic has sent it by other ways.
+   */
+  Part sourceFor(Part topic) {
+    if (!isDetour()) return topic;
+    var hash =
+        Hashing.farmHashFingerprint64()
+            .newHasher()
+            .putLong(topic.subject())
+            .putLong(addressee.subject())
+            .hash();
+    return new Part(topic.shard(), DETOUR_BIT | (hash.asLong() >>> 2));
+  }
+}
