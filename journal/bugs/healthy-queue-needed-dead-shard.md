@@ -12,4 +12,4 @@
 
 **Cost.** The third takes a second longer than usual.
 
-**Test.** `TopicLinkTest.aTopicsStuckChangeHoldsUpNoChangeThatLeavesItsLinkAlone` and `DeadLetterLinkTest.sourceThatCannotBeMendedHoldsUpNoCreationAndStillUsesTheNewQueue`.
+**Test.** `DocumentsTest.aSourceIsDeclaredWhileItsTargetsShardIsDown`, `TopicLinkTest.aTopicsStuckChangeHoldsUpNoChangeThatLeavesItsLinkAlone` and `DeadLetterLinkTest.sourceThatCannotBeMendedHoldsUpNoCreationAndStillUsesTheNewQueue`.

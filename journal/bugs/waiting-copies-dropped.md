@@ -13,4 +13,4 @@ Sending by the fallback's own lane fails too: its inbox keeps one highest number
 
 **Cost.** 25 more bytes for each addressee, in a publication with any fallback. Two deleted queues with one fallback give it a copy each.
 
-**Test.** `TopicTest.onlyCopiesThatADeletedQueueNeverTookGoToTheirFallbackThoughThatHasHadLaterOnes` and `aDetourOutlastsRestartsAndLostAnswers`.
+**Test.** `SharedTopicsTest.whatWaitsForAQueueThatIsDeletedGoesToTheDeadLetterQueue`, `TopicTest.onlyCopiesThatADeletedQueueNeverTookGoToTheirFallbackThoughThatHasHadLaterOnes` and `aDetourOutlastsRestartsAndLostAnswers`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +83,39 @@ class SharedTopicsTest {
     owner.createQueue("billing");
     ownersApp.subscribe(topic, "billing");
     String arn = ownersApp.subscribe(topic, partner.arn("inbox"));
+    var published = publishUntilThePartnerIsFull(cluster, arn);
+
+    DevCluster.await(
+        "the other queue has all", () -> owner.counts("billing").getFirst() == published.size());
+    assertThat(partner.counts("inbox").getFirst()).isLessThan(published.size());
+    partner.sqs().deleteQueue(r -> r.queueUrl("hoard"));
+    ownersApp.awaitDeliveries(topic);
+
+    assertThat(partnersApp.drain("inbox")).isEqualTo(published);
+  }
+
+  @Test
+  void whatWaitsForAQueueThatIsDeletedGoesToTheDeadLetterQueue(DevCluster cluster)
+      throws Exception {
+    admit(topic);
+    owner.createQueue("failed");
+    String arn =
+        ownersApp.subscribe(
+            topic,
+            partner.arn("inbox"),
+            "RedrivePolicy",
+            "{\"deadLetterTargetArn\":\"" + owner.arn("failed") + "\"}");
+    var _ = publishUntilThePartnerIsFull(cluster, arn);
+    ownersApp.publish(topic, "waiting");
+
+    partner.sqs().deleteQueue(r -> r.queueUrl("inbox"));
+    ownersApp.awaitDeliveries(topic);
+
+    assertThat(ownersApp.drain("failed")).contains("waiting").doesNotHaveDuplicates();
+  }
+
+  private List<String> publishUntilThePartnerIsFull(DevCluster cluster, String arn)
+      throws Exception {
     var _ = cluster.tideq("quota", "set", partner.name(), "--stored-mb", "1");
     byte[] noise = new byte[300_000];
     new Random(1).nextBytes(noise);
@@ -100,14 +134,7 @@ class SharedTopicsTest {
           ownersApp.publish(topic, published.getLast());
           return "full".equals(ownersApp.subscription(arn).get("Obstacle"));
         });
-
-    DevCluster.await(
-        "the other queue has all", () -> owner.counts("billing").getFirst() == published.size());
-    assertThat(partner.counts("inbox").getFirst()).isLessThan(published.size());
-    partner.sqs().deleteQueue(r -> r.queueUrl("hoard"));
-    ownersApp.awaitDeliveries(topic);
-
-    assertThat(partnersApp.drain("inbox")).isEqualTo(published);
+    return published;
   }
 
   private void letThePartner(String action) {

@@ -2,6 +2,10 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.gateway.settings.QueueAttributes;
+import com.tidewell.tideq.gateway.settings.SettingsEditor;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +45,22 @@ class DocumentsTest {
     var answer = node.call("GetQueueAttributes", "{'QueueUrl':'jobs','AttributeNames':['All']}");
 
     assertThat(answer.body()).contains(":dead").doesNotContain("ap-south-1");
+  }
+
+  @Test
+  void aSourceIsDeclaredWhileItsTargetsShardIsDown() {
+    node.shards.holding = true;
+
+    assertThat(create("RedrivePolicy", REDRIVE, "us-east-1").code()).isEmpty();
+  }
+
+  @Test
+  void aFifoOrphansKeysAreSoughtUnderBothScopes() {
+    var orphan =
+        new Queue(
+            1, 1, "orders.fifo", 1, List.of(), List.of(), SettingsEditor.forOrphan(true), 100, 100);
+
+    assertThat(QueueAttributes.mayHoldKeysOfOtherScope(orphan, 399)).isTrue();
   }
 
   private Answer create(String attribute, String document, String region) {

@@ -281,7 +281,9 @@ public final class Catalog {
   public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
     home.execute(() -> {
       if (!lobby.admit(job)) return;
-      var command = new Command.Write(asOf, edits, budget.allowanceBesideNotes());
+      var command =
+          new Command.Write(
+              asOf, edits, budget.allowanceBesideNotes(), version.atLeast(ClusterVersion.V8));
       new Submission(job, deadline -> new Question.Write(command, deadline), next).begin();
     });
   }

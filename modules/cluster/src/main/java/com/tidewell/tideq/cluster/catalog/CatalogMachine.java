@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -204,9 +205,29 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
         return new Answer.Confirmed(revision, Answer.Outcome.OVER_BUDGET);
       }
       if (fenced) return new Answer.Confirmed(revision, Answer.Outcome.FENCED);
+      if (write.heedsQuotas() && passesQuota(growth) && createsAQueue(write)) {
+        commit(List.of(new Edit(fence, Bytes.EMPTY)));
+        return new Answer.Confirmed(revision, Answer.Outcome.FENCED);
+      }
     }
     commit(write.edits());
     return outcome(true);
+  }
+
+  private boolean passesQuota(Ledger.Charge growth) {
+    if (growth.entries() <= 0 || growth.owner() == Ledger.OPERATORS) return false;
+    var tenant = find(tables.accounts.remove(growth.owner()).key());
+    if (tenant == null || tenant.isRemoval()) return false;
+    int quota = Tenant.decode(new Decoder(tenant.value())).quotas().queues();
+    return ledger.entriesOf(growth.owner()) + growth.entries() > quota;
+  }
+
+  /** An orphan's deletion adds an entry too. */
+  private boolean createsAQueue(Command.Write write) {
+    return write.edits().stream()
+        .filter(edit -> tables.queues.holdsKey(edit.key()) && edit.value().length() > 0)
+        .map(edit -> QueueEntry.decode(new Decoder(edit.value()), revision))
+        .anyMatch(entry -> entry.phase() != QueueEntry.Phase.DELETING);
   }
 
   /** For each owner that the write would make hold more. */

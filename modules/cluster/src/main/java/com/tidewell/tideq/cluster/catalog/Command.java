@@ -13,14 +13,21 @@ sealed interface Command extends Encodable {
    * Makes all the edits at one revision, if none of their keys has changed since {@code asOf}. That
    * makes it safe to repeat, however late: even a key that came and went in between has changed. A
    * write that makes its owner hold more must also fit the allowance.
+   *
+   * @param heedsQuotas whether it must keep to each tenant's quota of queues. It needs version 8.
    */
-  record Write(long asOf, List<Edit> edits, Allowance allowance) implements Command {
+  record Write(long asOf, List<Edit> edits, Allowance allowance, boolean heedsQuotas)
+      implements Command {
+    Write(long asOf, List<Edit> edits, Allowance allowance) {
+      this(asOf, edits, allowance, false);
+    }
+
     void encodeFields(Encoder out) {
       out.number(asOf).list(edits).value(allowance);
     }
 
-    static Write decode(Decoder in) {
-      return new Write(in.number(), in.list(Edit::decode), Allowance.decode(in));
+    static Write decode(Decoder in, boolean heedsQuotas) {
+      return new Write(in.number(), in.list(Edit::decode), Allowance.decode(in), heedsQuotas);
     }
   }
 
@@ -77,7 +84,7 @@ sealed interface Command extends Encodable {
   @Override
   default void encode(Encoder out) {
     switch (this) {
-      case Write write -> write.encodeFields(out.u8(8));
+      case Write write -> write.encodeFields(out.u8(write.heedsQuotas ? 9 : 8));
       case Restore restore ->
           out.u8(2).number(restore.losses).bytes(restore.afterKey).list(restore.entries);
       case Survived survived -> survived.encodeFields(out.u8(20));
@@ -94,7 +101,8 @@ sealed interface Command extends Encodable {
       case 2 -> new Restore(in.number(), in.bytes(), in.list(CatalogEntry::decode));
       case 3 -> new Reopen(in.number(), in.number());
       case 4 -> new Leap(in.number());
-      case 8 -> Write.decode(in);
+      case 8 -> Write.decode(in, false);
+      case 9 -> Write.decode(in, true);
       case 20 -> Survived.decode(in);
       case 21 -> new Resume(in.number(), in.number(), in.number());
       default -> throw new MalformedException("unknown catalog command");

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ledger {
   /** No account has this number. */
-  private static final long OPERATORS = -1;
+  static final long OPERATORS = -1;
 
   /** So much is theirs even in a catalog that is over its limit, where keys must still rotate. */
   private static final int OPERATORS_DIVISOR = 16;
@@ -67,6 +67,10 @@ final class Ledger {
     total = total.plus(charge);
     if (byOwner.merge(charge.owner, charge, Charge::plus).entries == 0)
       byOwner.remove(charge.owner);
+  }
+
+  long entriesOf(long owner) {
+    return byOwner.getOrDefault(owner, Charge.none(owner)).entries;
   }
 
   long usedBytes(Allowance allowance) {

@@ -47,7 +47,9 @@ sealed interface Question extends Encodable {
   default void encode(Encoder out) {
     switch (this) {
       case Barrier _ -> out.u8(1);
-      case Write write -> write.command.encodeFields(out.u8(2).value(write.deadline));
+      case Write write ->
+          write.command.encodeFields(
+              out.u8(write.command.heedsQuotas() ? 9 : 2).value(write.deadline));
       case Poll poll -> out.u8(3).number(poll.since).number(poll.reloadAt).bool(poll.park);
       case Leap leap -> out.u8(5).number(leap.command.backupRevision()).value(leap.deadline);
       case OfMember asked -> out.u8(20).number(asked.listedAt).value(asked.question);
@@ -56,11 +58,12 @@ sealed interface Question extends Encodable {
   }
 
   static Question decode(Decoder in) {
-    return switch (in.u8()) {
+    int kind = in.u8();
+    return switch (kind) {
       case 1 -> new Barrier();
-      case 2 -> {
+      case 2, 9 -> {
         var deadline = LogTime.decode(in);
-        yield new Write(Command.Write.decode(in), deadline);
+        yield new Write(Command.Write.decode(in, kind == 9), deadline);
       }
       case 5 -> new Leap(new Command.Leap(in.number()), LogTime.decode(in));
       case 3 -> new Poll(in.number(), in.number(), in.bool());

@@ -66,7 +66,6 @@ public final class LaneDirectory {
             loop,
             catalog,
             tenantIndex,
-            index,
             steps,
             links,
             sources,

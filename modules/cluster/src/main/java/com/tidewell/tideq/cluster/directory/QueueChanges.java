@@ -36,7 +36,6 @@ final class QueueChanges {
   private final Catalog catalog;
   private final Table<QueueName, QueueEntry> queues;
   private final TenantIndex tenants;
-  private final QueueIndex index;
   private final ShardPicker picker;
   private final DiskRoom disks;
   private final RecentCalls recent;
@@ -49,7 +48,6 @@ final class QueueChanges {
       Loop loop,
       Catalog catalog,
       TenantIndex tenants,
-      QueueIndex index,
       ChangeSteps steps,
       LinkSteps links,
       SourceMender sources,
@@ -57,7 +55,6 @@ final class QueueChanges {
       ShardPicker picker,
       DiskRoom disks) {
     this.disks = disks;
-    this.index = index;
     this.tenants = tenants;
     this.loop = loop;
     this.catalog = catalog;
@@ -200,7 +197,9 @@ final class QueueChanges {
     links.awaitLinksTo(job, name, () -> job.succeed(result));
   }
 
-  /** Creations that race each other can pass the quota, since no counter is contended for. */
+  /**
+   * The catalog turns back a write that loses a race for the last place, and it is judged again.
+   */
   private boolean hasRoomForQueue(long account) {
     var tenant = catalog.tables().accounts.get(account);
     return tenant == null

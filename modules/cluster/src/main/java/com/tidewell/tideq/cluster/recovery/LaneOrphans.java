@@ -155,6 +155,8 @@ public final class LaneOrphans implements Orphans {
       job.reject("The orphan's name is not known. Give it one.");
     } else if (tables.queues.get(new QueueName(account, name)) != null) {
       job.reject("The tenant %s has a queue %s. Give the orphan another name.", tenant, name);
+    } else if (isAtItsQuota(account)) {
+      job.reject("The tenant %s has reached its quota of queues. Raise that first.", tenant);
     } else if (wish.defaults.apply(name).rules().fifo() != orphan.rules().fifo()) {
       job.reject("A name must end in .fifo if the orphan is a FIFO queue, and only then.");
     } else {
@@ -164,6 +166,11 @@ public final class LaneOrphans implements Orphans {
           .withParts(orphan.parts(), widths);
     }
     return null;
+  }
+
+  private boolean isAtItsQuota(long account) {
+    var tenant = tables.accounts.get(account);
+    return tenant != null && tables.queuesOf(account, "").size() >= tenant.quotas().queues();
   }
 
   @Override

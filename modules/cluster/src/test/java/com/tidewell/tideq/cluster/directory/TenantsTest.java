@@ -15,6 +15,7 @@ import com.tidewell.tideq.cluster.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +80,26 @@ class TenantsTest {
     cluster.on(3, node -> node.tenants().create(ACME, key("anew")));
 
     assertThat(describe()).isEqualTo(new Tenants.Details(ACME, 0, List.of(key("anew"))));
+  }
+
+  @Test
+  void creationsSideBySideStopAtTheQuota() {
+    set(new Quotas(1, 1, 3, 0));
+
+    var creations =
+        IntStream.range(0, 30)
+            .mapToObj(i ->
+                cluster.begin(
+                    1 + i % 5, node -> node.directory().create(ACCOUNT, "q" + i, SETTINGS)))
+            .toList();
+    cluster.simulation.runFor(5_000);
+
+    assertThat(describe().queues()).isEqualTo(3);
+    assertThat(creations)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .map(cluster::refusal)
+        .hasSize(27)
+        .containsOnly(Refusal.TOO_MANY_QUEUES);
   }
 
   @Test

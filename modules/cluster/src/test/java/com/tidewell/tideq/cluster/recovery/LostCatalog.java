@@ -12,6 +12,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +34,11 @@ public final class LostCatalog {
   private final List<Integer> lost;
 
   public LostCatalog(TestCluster cluster) {
+    this(cluster, _ -> {});
+  }
+
+  /** The task makes further changes that will be lost, through the node that it is given. */
+  LostCatalog(TestCluster cluster, IntConsumer alsoForgotten) {
     this.cluster = cluster;
     assertThat(cluster.hosts(SOUND_SHARD)).containsExactly(4, 5, 6);
     cluster.create(1, "first");
@@ -58,6 +64,7 @@ public final class LostCatalog {
       if (TestCluster.shardOf(queue) == SOUND_SHARD) forgotten.add(queue);
     }
     assertThat(forgotten).isNotEmpty();
+    alsoForgotten.accept(lost.getFirst());
     lost.forEach(cluster::wipe);
     cluster.simulation.runFor(100);
     cluster.feedAll();

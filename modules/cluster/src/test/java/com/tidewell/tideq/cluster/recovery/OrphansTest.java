@@ -10,6 +10,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Quotas;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.Scope;
@@ -70,6 +71,16 @@ class OrphansTest {
     assertThat(list().total()).isEqualTo(before - 1);
     cluster.eventually(5_000, () -> countInStatus() == before - 1);
     assertThatThrownBy(this::delete).hasMessageContaining("no orphan");
+  }
+
+  @Test
+  void aTenantAtItsQuotaGetsNoneBackButOneCanBeDeleted() {
+    cluster.on(1, node -> node.tenants().update("acme", old -> old.with(new Quotas(1, 1, 1, 0))));
+
+    assertThatThrownBy(() -> restore(4, null, null)).hasMessageContaining("quota of queues");
+    delete();
+
+    assertThat(onTheSoundShard()).hasSize(loss.forgotten.size() - 1);
   }
 
   @Test
