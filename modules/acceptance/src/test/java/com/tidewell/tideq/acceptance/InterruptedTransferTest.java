@@ -184,6 +184,53 @@ class InterruptedTransferTest {
   }
 
   @Test
+  void deadLettersThatNoNoteAccountsForAreNamedIfTheyAreTheSources() throws Exception {
+    String url = queueWithOneReceive();
+    try (var link = new LossyLink(tenant.endpoints().getFirst())) {
+      environment.put("TIDEQ_ENDPOINT", link.endpoint());
+      link.losesAnswerAt = "job 35";
+      var killed = start("export", "jobs.fifo", "--to", file);
+      DevCluster.await("an answer is lost", () -> link.lost.get() > 0);
+      killed.destroyForcibly().waitFor();
+      DevCluster.await(
+          "they are dead letters",
+          () -> tenant.receive(url).isEmpty() && tenant.counts("dead.fifo").getFirst() == 10);
+      tenant
+          .sqs()
+          .sendMessage(r ->
+              r.queueUrl("dead.fifo")
+                  .messageBody("other")
+                  .messageGroupId("h")
+                  .messageDeduplicationId("1"));
+
+      link.losesAnswerAt = "";
+      assertThat(named(tideq("export", "jobs.fifo", "--to", file))).hasSize(10);
+      tideq("export", "jobs.fifo", "--to", file).succeeds();
+    }
+    assertThat(Files.readAllLines(file)).hasSize(20);
+  }
+
+  @Test
+  void linesOfOneIdAndBodyInTwoGroupsAreTwoMessages() throws Exception {
+    String url = tenant.createQueue("jobs.fifo");
+    String line = "{\"MessageId\":\"1\"," + lineOf("ping").substring(1);
+    Files.write(file, List.of(line, line.replace("\"g\"", "\"h\""), line));
+
+    tideq("import", "jobs.fifo", "--from", file).succeeds();
+
+    assertThat(drain(url)).containsExactly("ping", "ping");
+  }
+
+  @Test
+  void attributesOfAnotherShapeAreRefusedAndNotDropped() throws Exception {
+    tenant.createQueue("jobs");
+    Files.writeString(file, "{\"Body\":\"a\",\"MessageAttributes\":[{\"Name\":\"depot\"}]}");
+
+    assertThat(tideq("import", "jobs", "--from", file).fails())
+        .contains("line 1", "MessageAttributes");
+  }
+
+  @Test
   void aSendThatAQueueWithNoDedupIdsDidNotConfirmIsNamedAndNotRepeated() throws Exception {
     String url = tenant.createQueue("jobs");
     String id = tenant.send(url, "job");

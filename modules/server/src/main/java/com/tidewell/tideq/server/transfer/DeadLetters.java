@@ -62,6 +62,20 @@ final class DeadLetters implements AutoCloseable {
     }
   }
 
+  /** In Tideq, those behind the first few that came from the source. Other queues may share it. */
+  List<Note> ownAfter(long earlier) {
+    String arn = source.setting("QueueArn", "");
+    return queue
+        .list()
+        .skip(earlier)
+        .filter(listed -> listed.path("ReceiveCount").asInt() > 0)
+        .map(listed -> queue.peek(listed.path("MessageId").asString()))
+        .filter(
+            message -> message.at("/Attributes/DeadLetterQueueSourceArn").asString("").equals(arn))
+        .map(message -> Note.unsent(Parcel.fromQueue(message)))
+        .toList();
+  }
+
   /** Moves what unfinished receives have used up. No receive may be made meanwhile. */
   void rescue() throws IOException {
     var waiting = Stopwatch.createStarted();

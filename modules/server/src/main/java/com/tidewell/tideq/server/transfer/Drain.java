@@ -201,6 +201,12 @@ public final class Drain {
     mayHaveLostReceive = false;
     long gained =
         header.deadLetters == DeadLetters.UNKNOWN ? 0 : deadLetters.count() - header.deadLetters;
+    if (gained > 0 && from.isTideq()) {
+      giveUp(
+          deadLetters.ownAfter(header.deadLetters),
+          "became dead letters meanwhile, perhaps by a receive whose answer was lost");
+      return;
+    }
     UserException.require(
         gained <= 0,
         "the source is empty, but the newest %d in %s came there during this transfer, and were not copied. A receive whose answer was lost may have been their last. Redrive them, and run this again."

@@ -12,6 +12,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -69,7 +70,15 @@ final class MessageLines implements Closeable {
     if (line == null) return null;
     String label = "line " + count + " of " + file;
     var message = parse(line);
-    if (message == null) throw new UserException(label + " is not a JSON object with a Body.");
+    if (message == null)
+      throw new UserException(
+          label
+              + " is not a JSON object with a Body. Each line needs one, in UTF-8, with no array, commas or comments around it.");
+    for (String member : List.of("Attributes", "MessageAttributes")) {
+      var value = message.path(member);
+      if (!value.isObject() && !(value.isEmpty() && value.asString("").isEmpty()))
+        throw new UserException(label + " has " + member + " that are not a JSON object.");
+    }
     String id = message.path("MessageId").asString("");
     if (id.isEmpty()) id = nameOf(line);
     else if (namesByContent)
