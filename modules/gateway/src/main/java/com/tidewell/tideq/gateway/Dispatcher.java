@@ -235,7 +235,7 @@ final class Dispatcher implements HttpService {
     } catch (SqsException refusal) {
       if (refusal.error() != SqsError.ACCESS_DENIED
           || caller.isActive()
-          || !Invocation.mayBeUnmarkedRepeat(call.headers())
+          || Invocation.isRetry(call.headers())
           || !backend.tenants().wasSuspendedLately(caller.account())) throw refusal;
     }
   }

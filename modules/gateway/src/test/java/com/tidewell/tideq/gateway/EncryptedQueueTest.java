@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Payloads;
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.encryption.MasterKey;
 import java.util.List;
@@ -102,6 +103,39 @@ class EncryptedQueueTest {
     assertThat(bodies(receive("jobs"))).containsExactly("b");
     assertThat(node.shards.callsOf(Call.Receive.class).getLast().visibilitySeconds()).isPositive();
     assertThat(handedBack()).containsExactly("2: 0", "1: " + Call.Change.UNREADABLE);
+    assertThat(node.shards.callsOf(Call.ChangeVisibility.class).getFirst().stamp())
+        .isEqualTo(AttemptStamp.OF_ITS_RECEIVE);
+  }
+
+  @Test
+  void withATimeoutOfZeroNoOtherReceiveCanMakeADeadLetterOfAChangedMessage() {
+    create("dead", "");
+    String policy =
+        "{\\'deadLetterTargetArn\\':\\'arn:aws:sqs:x:111122223333:dead\\',\\'maxReceiveCount\\':1}";
+    assertThat(create("jobs", "'VisibilityTimeout':'0','RedrivePolicy':'" + policy + "'").status())
+        .isEqualTo(200);
+    send("jobs", "a");
+    tamperWith(0);
+
+    assertThat(receive("jobs").code()).isEqualTo("KMS.InvalidStateException");
+
+    assertThat(node.shards.callsOf(Call.Receive.class))
+        .allMatch(call -> call.visibilitySeconds() > 0);
+    assertThat(handedBack()).containsExactly("1: " + Call.Change.UNREADABLE);
+  }
+
+  @Test
+  void aWorkerThatWasToldOfUnreadableMessagesGetsThoseBehindThemNext() {
+    create("jobs", "");
+    for (int i = 0; i < 200; i++) {
+      send("jobs", "changed-" + i);
+      tamperWith(i);
+    }
+    send("jobs", "sound");
+    var _ = receive("jobs");
+
+    assertThat(bodies(receive("jobs"))).containsExactly("sound");
+    assertThat(handedBack()).hasSize(200).doesNotHaveDuplicates();
   }
 
   private void tamperWith(int index) {

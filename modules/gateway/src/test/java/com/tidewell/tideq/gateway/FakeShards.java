@@ -13,6 +13,7 @@ import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import java.util.ArrayList;
@@ -63,6 +64,9 @@ final class FakeShards implements Queues {
   /** How much memory the latest call was said to pin. */
   long pinnedBytes;
 
+  /** The latest receive at each part. */
+  final Map<Part, Call.Receive> receivesAt = new HashMap<>();
+
   private final FakeCatalog catalog;
   private final Map<Part, List<Message>> stored = new HashMap<>();
   private final Map<DedupKey, Long> sequences = new HashMap<>();
@@ -104,6 +108,9 @@ final class FakeShards implements Queues {
   public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
     if (failure != null) throw failure;
     if (!catalog.confirms(queue)) return failedFuture(new RefusedException(Refusal.STALE_ROUTE));
+    if (call instanceof Call.FindClaim late && wasRetried(late, part))
+      return failedFuture(new RefusedException(Refusal.OVERTAKEN));
+    if (call instanceof Call.Receive receive) receivesAt.put(part, receive);
     calls.add(call);
     var reply = new CompletableFuture<Reply>();
     if (call instanceof Call.Receive receive && receive.isWatch()) {
@@ -122,6 +129,13 @@ final class FakeShards implements Queues {
     this.arrivedMillis = arrivedMillis;
     this.pinnedBytes = pinnedBytes;
     return call(queue, part, call);
+  }
+
+  private boolean wasRetried(Call.FindClaim late, Part part) {
+    var last = receivesAt.get(part);
+    return last != null
+        && last.attempt() == late.attempt()
+        && AttemptStamp.precedes(late.stamp(), last.stamp());
   }
 
   private static Reply.Messages fitted(Allowance allowance, List<Message> picked) {

@@ -276,6 +276,27 @@ class RetriesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DeleteQueue", "SetQueueAttributes", "suspension"})
+  void aDedupIdIsTraceEnoughWithNoInvocationId(String event) {
+    String send = SEND.replace("}", ",'MessageDeduplicationId':'hello'}");
+    assertThat(node.call("SendMessage", send).status()).isEqualTo(200);
+    node.catalog.formerSends = node.shards.sentKeys();
+    String deny =
+        "{'Statement':[{'Effect':'Deny','Principal':'*','Action':'sqs:SendMessage'}]}"
+            .replace("'", "\\'");
+    if (event.equals("suspension")) suspend();
+    else
+      assertThat(
+              node.call(event, "{'QueueUrl':'jobs','Attributes':{'Policy':'" + deny + "'}}")
+                  .status())
+          .isEqualTo(200);
+
+    assertThat(node.call("SendMessage", send).status()).isEqualTo(503);
+    assertThat(node.call("SendMessage", send.replace("hello", "new")).status()).isBetween(400, 403);
+    assertThat(node.call("SendMessage", SEND).status()).isBetween(400, 403);
+  }
+
   @Test
   void withNoIdItIsANewCallAndIsToldSo() {
     String send = node.request("SendMessage", SEND);

@@ -6,6 +6,7 @@ import com.tidewell.tideq.queue.call.MemoryAdmission;
 import com.tidewell.tideq.queue.cleanup.Retention;
 import com.tidewell.tideq.queue.cleanup.Sweeper;
 import com.tidewell.tideq.queue.lease.BodyBudget;
+import com.tidewell.tideq.queue.lease.Deliveries;
 import com.tidewell.tideq.queue.lease.Offers;
 import com.tidewell.tideq.queue.lease.WaitingRooms;
 import com.tidewell.tideq.queue.metrics.Sampler;
@@ -40,6 +41,7 @@ public final class Shard implements Views.Observer {
   private final Retention retention;
   private final BodyBudget bodyBytes;
   private final Offers offers;
+  private final Deliveries deliveries = new Deliveries();
   private final MemoryAdmission admission;
   private final WaitingRooms waitingRooms;
   private final Workspace workspace;
@@ -164,6 +166,10 @@ public final class Shard implements Views.Observer {
 
   public Retention retention() {
     return retention;
+  }
+
+  public Deliveries deliveries() {
+    return deliveries;
   }
 
   public Offers offers() {

@@ -10,6 +10,9 @@ public final class AttemptStamp {
 
   private static final long NUMBER_MASK = 0x7F;
 
+  /** Of the change by which a receive sets its own timeout. Its retry still gets the messages. */
+  public static final long OF_ITS_RECEIVE = ~NUMBER_MASK;
+
   private AttemptStamp() {}
 
   public static long of(long callHash, int number) {

@@ -266,7 +266,6 @@ class LateChangeTest {
   }
 
   @Test
-  @KnownBug("With no invocation ID, a late extension can hide a message that was released")
   void extensionWithNoIdThatTheNetworkHeldDoesNotUndoARelease() {
     var receipt = receiveOne();
     var _ = change(receipt, 600, AttemptStamp.anonymous(2 << 10));

@@ -10,7 +10,6 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.cluster.TestCluster;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -175,8 +174,7 @@ class RetriedReceiveTest {
   }
 
   @Test
-  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
-  void lateAttemptClaimsNothingFromAPartThatWasAddedSince() {
+  void aFormerPartTellsOfARetryFromBeforeAWidening() {
     start(2);
     cluster.finish(numbered(7, 2));
     queue =
@@ -185,15 +183,10 @@ class RetriedReceiveTest {
             node ->
                 node.directory()
                     .update(TestCluster.ACCOUNT, queue.name(), old -> old.withWidth(2)));
-    var added = queue.parts().getLast();
-    cluster.on(1, node -> node.queues().call(queue, added, cluster.sendOf("job")));
 
-    var late = new Call.Receive(1, 600, 0, 7, false);
-    cluster.simulation.runUntil(
-        cluster.begin(1, node -> node.queues().call(queue, added, late))::isDone);
-
-    assertThat(cluster.on(1, node -> node.queues().call(queue, added, new Call.Count())).visible())
-        .isOne();
+    assertThat(cluster.refusal(cluster.call(1, queue, new Call.FindClaim(7, 1))))
+        .isEqualTo(Refusal.OVERTAKEN);
+    assertThat(cluster.finish(cluster.call(1, queue, new Call.FindClaim(8, 1))).has(0)).isFalse();
   }
 
   @Test

@@ -61,7 +61,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
    * Whether an attempt that it may repeat, unmarked, took effect before its queue or its grant
    * went.
    */
-  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name, boolean isGone) {
+  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name) {
     return CompletableFuture.completedFuture(false);
   }
 
@@ -279,7 +279,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
       if (failure == null || !Refusals.deniesTheQueue(failure)) end(failure, true);
       else
         CompletableFuture.completedFuture(name)
-            .thenCompose(_ -> mayRepeatASuccess(name, Refusals.isNotFound(failure)))
+            .thenCompose(_ -> mayRepeatASuccess(name))
             .whenComplete((met, unknown) -> {
               if (unknown == null && met) exchange().attempts().markInDoubt();
               end(unknown == null ? failure : unknown, true);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.ReceiveFrame;
@@ -22,12 +23,17 @@ import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** ReceiveMessage. It keeps its wait and its attempt ID if its route turns out stale. */
 final class Receive extends MessageAction {
   private static final int QUEUES_OWN = -1;
   private static final int PROVISIONAL_SECONDS = 5;
+
+  /** Soon after this, the first unreadable messages are visible again. */
+  private static final long PASSING_MILLIS = 4_000;
 
   /** On a node that is stopping. Its worker is soon sent to another. */
   private static final long LAST_WAIT_MILLIS = 500;
@@ -92,9 +98,11 @@ final class Receive extends MessageAction {
   void run(QueueRoute route) {
     var exchange = exchange();
     checkKey(route);
-    // Until a key has been chosen there is only the first, which every node has.
+    // Until a key has been chosen, only a message that was changed on disk can be unreadable.
     isProvisional =
-        askedSeconds() == 0 && !exchange.context().backend().tenants().masterKeysInUse().isEmpty();
+        askedSeconds() == 0
+            && (route.queue().settings().rules().deadLetter() != null
+                || !exchange.context().backend().tenants().masterKeysInUse().isEmpty());
     if (!triedBefore) cameDuringStop = exchange.isNodeStopping();
     exchange.noteWait(wholeWaitMillis());
     var call = exchange.invocation();
@@ -110,8 +118,11 @@ final class Receive extends MessageAction {
     needsEveryPart = isNamed() || call.isRetry() || triedBefore;
     triedBefore = true;
     boolean hasOrder = isNamed() ? AttemptStamp.hasId(stamp) : call.unique();
-    if (hasOrder && route.followsADeletion(exchange.context().backend().directory()))
-      askUnlessOvertaken();
+    boolean followsADeletion = hasOrder && route.followsADeletion(exchange.backend().directory());
+    // A replay asks every part, and so meets the notes of the former ones.
+    boolean followsAWidening = hasOrder && !replay && route.wasWidened();
+    if (followsADeletion || followsAWidening)
+      askUnlessOvertaken(followsADeletion, followsAWidening);
     else ask();
   }
 
@@ -139,7 +150,7 @@ final class Receive extends MessageAction {
   }
 
   @Override
-  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name, boolean isGone) {
+  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name) {
     var exchange = exchange();
     boolean isNamed = hasAttemptId && QueueName.isFifo(name.name());
     if (exchange.mayHaveActed() || !(isNamed || exchange.invocation().unique()))
@@ -155,13 +166,19 @@ final class Receive extends MessageAction {
     }
   }
 
-  /** If its retry went to the name's former queue, only that one's shard knows. */
-  private void askUnlessOvertaken() {
+  /** A part that is newer than its retry has no note of that. Only the former parts know. */
+  private void askUnlessOvertaken(boolean followsADeletion, boolean followsAWidening) {
     var queue = route().queue();
+    var inFormerQueue =
+        followsADeletion
+            ? exchange()
+                .directory()
+                .wasRetriedOnFormer(queue.account(), queue.name(), this::attemptIn, stamp)
+            : completedFuture(false);
+    var inFormerPart =
+        followsAWidening ? wide().wasRetriedBeforeWidening() : completedFuture(false);
     after(
-        exchange()
-            .directory()
-            .wasRetriedOnFormer(queue.account(), queue.name(), this::attemptIn, stamp),
+        inFormerQueue.thenCombine(inFormerPart, Boolean::logicalOr),
         overtaken -> {
           if (overtaken) throw new RefusedException(Refusal.OVERTAKEN, /* inDoubt= */ false);
           exchange().checkStanding();
@@ -211,7 +228,7 @@ final class Receive extends MessageAction {
       show(askFurther(found.neededBytes()));
       return false;
     }
-    if (isProvisional) {
+    if (isProvisional || (found.count() > 0 && expectsUnreadable())) {
       var part = route.queue().parts().get(firstPart());
       var claimed = (Reply.Messages) Reply.decode(reply);
       show(completedFuture(new WideReceive.Found(part, claimed)));
@@ -233,16 +250,9 @@ final class Receive extends MessageAction {
     int shown = 0;
     out.beginList("Messages");
     while (message.next()) {
-      // It may be of the same group, and must not overtake.
-      if (unreadable != null && route().isFifo()) {
-        unreadable.add(message, Call.Change.UNSEEN);
-        continue;
-      }
-      try {
-        workspace.messageWriter.open(message);
-      } catch (SqsException reason) {
-        if (unreadable == null) unreadable = new Unreadable(reason);
-        unreadable.add(message, Call.Change.UNREADABLE);
+      var failed = tryToOpen(message, unreadable);
+      if (failed != null) {
+        unreadable = failed;
         continue;
       }
       shown++;
@@ -257,7 +267,7 @@ final class Receive extends MessageAction {
     }
     out.endList();
     if (unreadable == null) return;
-    unreadable.handBack(exchange(), route(), subject);
+    var _ = unreadable.handBack(exchange(), route(), subject);
     if (shown == 0) throw unreadable.reason();
   }
 
@@ -335,6 +345,7 @@ final class Receive extends MessageAction {
   private void show(CompletableFuture<WideReceive.Found> search) {
     await(
         search
+            .thenCompose(found -> passOverUnreadable(found, null, exchange().elapsedMillis()))
             .thenCompose(this::releaseReadable)
             .thenAccept(found -> {
               subject = found.part().subject();
@@ -342,29 +353,77 @@ final class Receive extends MessageAction {
             }));
   }
 
+  /** Otherwise each message is decrypted only once, as the answer is written. */
+  private boolean expectsUnreadable() {
+    return exchange().context().keyring().hasMetUnreadable(exchange().wallMillis());
+  }
+
+  /**
+   * Asks again while it can show nothing. The messages that it hands back return soon, and a worker
+   * that pauses after each error would never get past them.
+   */
+  private CompletableFuture<WideReceive.Found> passOverUnreadable(
+      WideReceive.Found found, @Nullable SqsException earlier, long sinceMillis) {
+    if (earlier != null && found.reply().messages().isEmpty()) throw earlier;
+    if (found.reply().messages().isEmpty()
+        || !expectsUnreadable()
+        || exchange().elapsedMillis() - sinceMillis > PASSING_MILLIS) return completedFuture(found);
+    var readable = new ArrayList<Receipt>();
+    var unreadable = sortOut(found, readable);
+    if (unreadable == null || !readable.isEmpty()) return completedFuture(found);
+    return unreadable
+        .handBack(exchange(), route(), found.part().subject())
+        .thenCompose(isBack -> {
+          if (!isBack) throw unreadable.reason();
+          return wide().askInTurn(0, 0L);
+        })
+        .thenCompose(next -> passOverUnreadable(next, unreadable.reason(), sinceMillis));
+  }
+
   /** If that fails, the messages are shown all the same, and their timeouts run long. */
   private CompletableFuture<WideReceive.Found> releaseReadable(WideReceive.Found found) {
     if (!isProvisional) return completedFuture(found);
-    var releases = new ArrayList<Call.Change>();
+    var readable = new ArrayList<Receipt>();
+    var _ = sortOut(found, readable);
+    if (readable.isEmpty()) return completedFuture(found);
+    var releases = readable.stream().map(receipt -> new Call.Change(receipt, 0)).toList();
+    return exchange()
+        .backend()
+        .queues()
+        .call(
+            route().queue(),
+            found.part(),
+            new Call.ChangeVisibility(releases, AttemptStamp.OF_ITS_RECEIVE))
+        .handle((_, _) -> found);
+  }
+
+  /** Lists the messages that can be shown, and returns the others. */
+  private @Nullable Unreadable sortOut(WideReceive.Found found, List<Receipt> readable) {
     var frame = found.reply().toBytes();
     var message =
         workspace.messages.open(
             workspace.decoder.borrow(frame.array(), frame.offset(), frame.length()));
+    Unreadable unreadable = null;
     while (message.next()) {
-      try {
-        workspace.messageWriter.open(message);
-        releases.add(new Call.Change(new Receipt(message.sequence(), message.claim()), 0));
-      } catch (SqsException _) {
-        if (route().isFifo()) break;
-      }
+      var failed = tryToOpen(message, unreadable);
+      if (failed == null) readable.add(new Receipt(message.sequence(), message.claim()));
+      else unreadable = failed;
     }
-    if (releases.isEmpty()) return completedFuture(found);
-    return exchange()
-        .context()
-        .backend()
-        .queues()
-        .call(route().queue(), found.part(), new Call.ChangeVisibility(releases))
-        .handle((_, _) -> found);
+    return unreadable;
+  }
+
+  /** Null if the message can be shown. If not, it has joined the others that cannot. */
+  private @Nullable Unreadable tryToOpen(
+      MessagesFrame.Reader message, @Nullable Unreadable others) {
+    // It may be of the same group, and must not overtake.
+    if (others != null && route().isFifo()) return others.add(message, Call.Change.UNSEEN);
+    try {
+      workspace.messageWriter.open(message);
+      return null;
+    } catch (SqsException reason) {
+      return (others == null ? new Unreadable(reason) : others)
+          .add(message, Call.Change.UNREADABLE);
+    }
   }
 
   private void keep(Bytes reply) {

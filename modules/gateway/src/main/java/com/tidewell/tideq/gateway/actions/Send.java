@@ -136,12 +136,11 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
 
   /** Only the owner may ask for dedup IDs, as the answer tells what others have sent. */
   @Override
-  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name, boolean isGone) {
+  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name) {
     var exchange = exchange();
-    if (exchange.mayHaveActed() || !exchange.invocation().hasId())
+    boolean namedToo = name.account() == exchange.account();
+    if (exchange.mayHaveActed() || !(namedToo || exchange.invocation().hasId()))
       return CompletableFuture.completedFuture(false);
-    boolean namedToo =
-        (isGone || !exchange.caller().isActive()) && name.account() == exchange.account();
     boolean isFifo = QueueName.isFifo(name.name());
     return exchange
         .directory()
@@ -169,7 +168,7 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
             keys.add(key.toRecord());
           }
         }
-        if (draft.hasGivenDedupId) continue;
+        if (draft.hasGivenDedupId || !exchange().invocation().hasId()) continue;
         setUnnamedKey(entry, firstSubject);
         // A doubtful tag names one request, and would not find that of its repeat.
         long tag = AttemptTag.isDoubtful(key.attempt()) ? AttemptTag.ANY : key.attempt();

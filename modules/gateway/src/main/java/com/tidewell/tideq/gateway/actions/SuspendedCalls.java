@@ -66,7 +66,7 @@ final class SuspendedCalls {
   private static boolean looksForTrace(Exchange exchange) {
     return exchange.kind() == Kind.SEND
         || exchange.kind() == Kind.RECEIVE
-        || NOTED.contains(exchange.action());
+        || (NOTED.contains(exchange.action()) && exchange.invocation().hasId());
   }
 
   /** A worker must learn that it is shut out, so only its trace puts a receive in doubt. */

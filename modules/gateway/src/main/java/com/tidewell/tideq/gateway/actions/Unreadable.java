@@ -4,9 +4,11 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,26 +28,24 @@ final class Unreadable {
   }
 
   /** The way is one of the two that {@link Call.Change} has for a receive that did not count. */
-  void add(MessagesFrame.Reader message, int way) {
+  Unreadable add(MessagesFrame.Reader message, int way) {
     returns.add(new Call.Change(new Receipt(message.sequence(), message.claim()), way));
+    return this;
   }
 
-  void handBack(Exchange exchange, QueueRoute route, long subject) {
+  /** Gives whether the shard has taken them all back. */
+  CompletableFuture<Boolean> handBack(Exchange exchange, QueueRoute route, long subject) {
     var context = exchange.context();
     var queue = route.queue();
     if (context.keyring().noteUnreadable(exchange.wallMillis()))
       LOG.warn("In queue {} of account {}: {}", queue.name(), queue.account(), reason.getMessage());
     var call = new Call.ChangeVisibility(returns);
     // The answer is being written, and a call may start another request.
-    context
-        .backend()
-        .loop()
-        .execute(() -> {
-          var _ =
-              context
-                  .backend()
-                  .queues()
-                  .call(queue, queue.parts().get(route.partWith(subject)), call);
-        });
+    var backend = context.backend();
+    var part = queue.parts().get(route.partWith(subject));
+    return CompletableFuture.allOf()
+        .thenComposeAsync(_ -> backend.queues().call(queue, part, call), backend.loop())
+        .handle((reply, _) ->
+            reply != null && reply.verdicts().stream().allMatch(Reply.Verdict.OK::equals));
   }
 }

@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.wide.WideCalls;
 import com.tidewell.tideq.wide.WidePolls;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -23,6 +25,7 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
   private static final int STAY_MILLIS_PER_WAITING = 20;
 
   private static final int LONGEST_STAY_MILLIS = 500;
+  private static final int WITNESS_MILLIS = 1_000;
 
   /** The last reply, and the part that gave it. */
   record Found(Part part, Reply.Messages reply) {}
@@ -60,6 +63,25 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
           return ask(partAt(first), stayMillis)
               .thenCompose(reply -> afterFirst(first, stayMillis, reply));
         });
+  }
+
+  /**
+   * Any part that the queue had at its narrowest can tell, since a retry asks them all. A receive
+   * goes on without an answer, or a part that is down would keep the others' messages from workers.
+   */
+  CompletableFuture<Boolean> wasRetriedBeforeWidening() {
+    var formerParts = queue.parts().subList(0, Collections.min(queue.formerWidths()));
+    var witnesses = formerParts.stream().filter(part -> !isSilent(part)).toList();
+    if (witnesses.isEmpty()) return completedFuture(false);
+    var witness = witnesses.get(Math.floorMod(attempt, witnesses.size()));
+    var answer =
+        exchange
+            .backend()
+            .queues()
+            .call(queue, witness, new Call.FindClaim(attempt, stamp))
+            .handle((_, failure) -> failure != null && Refusals.is(failure, Refusal.OVERTAKEN));
+    var limit = exchange.backend().loop().schedule(WITNESS_MILLIS, () -> answer.complete(false));
+    return answer.whenComplete((_, _) -> limit.cancel());
   }
 
   /** Goes on from the first part's reply. That part is counted from the attempt's own. */
@@ -105,7 +127,7 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
         .thenCompose(reply -> answerOrWait(turn.part(), reply));
   }
 
-  private CompletableFuture<Found> askInTurn(int from, long asked) {
+  CompletableFuture<Found> askInTurn(int from, long asked) {
     int offset = next(from, asked);
     return ask(partAt(offset), 0).thenCompose(reply -> answerOrAskNext(offset, asked, reply));
   }

@@ -92,6 +92,11 @@ public final class Keyring {
         && unreadableWallMillis.compareAndSet(noted, wallMillis);
   }
 
+  /** Whether a message could not be decrypted lately. */
+  public boolean hasMetUnreadable(long wallMillis) {
+    return wallMillis - unreadableWallMillis.get() < LATELY_MILLIS;
+  }
+
   public Map<String, Long> vitals(Tenants catalog, long wallMillis) {
     var vitals = new TreeMap<String, Long>();
     var newest = new TreeMap<String, MasterKey>();
@@ -106,7 +111,7 @@ public final class Keyring {
     }
     long lacked = catalog.masterKeysInUse().stream().filter(id -> withId(id) == null).count();
     if (lacked > 0) vitals.put(LACKED_VITAL, lacked);
-    if (wallMillis - unreadableWallMillis.get() < LATELY_MILLIS) vitals.put(UNREADABLE_VITAL, 1L);
+    if (hasMetUnreadable(wallMillis)) vitals.put(UNREADABLE_VITAL, 1L);
     return vitals;
   }
 

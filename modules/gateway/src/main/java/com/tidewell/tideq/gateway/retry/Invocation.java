@@ -38,12 +38,6 @@ public final class Invocation {
     return new Invocation().read(head, 0, 0, 0).isRetry();
   }
 
-  /** Whether it has an ID, and does not say that it is a retry. */
-  public static boolean mayBeUnmarkedRepeat(RequestHead head) {
-    var invocation = new Invocation().read(head, 0, 0, 0);
-    return invocation.hasId() && !invocation.isRetry();
-  }
-
   @CanIgnoreReturnValue
   public Invocation read(RequestHead head, long caller, long signedAt, long number) {
     account = caller;

@@ -42,6 +42,11 @@ public final class Delivery implements Encodable {
   /** How long a message that cannot be read is left out, so that it holds up no others. */
   private static final long ASIDE_MILLIS = 1000;
 
+  // Its place among the Deliveries.
+  @Nullable Delivery older;
+  @Nullable Delivery newer;
+  long beganMillis;
+
   private final Workspace work;
   private final Encoder bodies;
   private @Nullable Receive receive;
@@ -130,6 +135,7 @@ public final class Delivery implements Encodable {
       end();
     } else {
       shard().bodyBytes().take(view().subject(), heldBytes());
+      shard().deliveries().add(this, shard().stores().loop().nowMillis());
       bodies.reserve(bodyBytes);
       awaited = 1;
       for (var claim = first; claim != null; claim = claim.next) readBody(claim);
@@ -149,7 +155,7 @@ public final class Delivery implements Encodable {
 
   void writeEnded() {
     if (--awaited > 0) return;
-    shard().bodyBytes().giveBack(view().subject(), heldBytes());
+    stopHolding();
     unreserve();
     delivered = dropThoseOutOfOrder();
     if (delivered > 0) receive().reply(this);
@@ -185,6 +191,13 @@ public final class Delivery implements Encodable {
     receive = null;
     view = null;
     work.deliveries.giveBack(this);
+  }
+
+  private void stopHolding() {
+    shard().bodyBytes().giveBack(view().subject(), heldBytes());
+    shard().deliveries().remove(this);
+    if (failure != null || !receive().isOpen())
+      shard().deliveries().noteGivenUp(shard().stores().loop().nowMillis());
   }
 
   private int heldBytes() {
@@ -261,7 +274,7 @@ public final class Delivery implements Encodable {
     if (neededBytes <= allowedBytes) {
       write();
     } else {
-      shard().bodyBytes().giveBack(view().subject(), heldBytes());
+      stopHolding();
       askForRoom(neededBytes);
     }
   }
@@ -321,7 +334,7 @@ public final class Delivery implements Encodable {
     return Invariant.present(receive, "the call of a delivery");
   }
 
-  private QueueView view() {
+  QueueView view() {
     return Invariant.present(view, "the view of a delivery");
   }
 }

@@ -81,6 +81,8 @@ public final class ReceiptUse implements WriteListener {
     // A claim that was written again has been replayed, perhaps to a worker that now holds it.
     if (Call.Change.undoesAReceive(visibilitySeconds))
       return record.revision() == claim ? Verdict.OK : Verdict.STALE_RECEIPT;
+    // Any change by its worker has cleared the attempt, and must not be undone.
+    if (isOfItsReceive()) return record.attempt() == 0 ? Verdict.OVERTAKEN : Verdict.OK;
     if (visibilitySeconds != DELETE && mayBeOvertaken(record, nowMillis)) return Verdict.OVERTAKEN;
     if (view.isFifo() && record.untilMillis() <= nowMillis) return Verdict.LAPSED;
     boolean tooLong = visibilitySeconds > 0 && untilMillis(nowMillis) > record.latestUntilMillis();
@@ -90,7 +92,8 @@ public final class ReceiptUse implements WriteListener {
   /**
    * A change may be late because it may repeat one that was made, or because it was held up. New
    * calls can look like either. One sign refuses a change that shortens the lease, which would let
-   * a second worker in. It takes both to refuse an extension, which at worst costs time.
+   * a second worker in, or that hides a released message, which no worker holds. It takes both to
+   * refuse an extension, which at worst costs time.
    */
   private boolean mayBeOvertaken(MessageRecord lease, long nowMillis) {
     var changes = lease.changes();
@@ -100,7 +103,9 @@ public final class ReceiptUse implements WriteListener {
     boolean mayRepeat = changes.mayHaveMade(stamp, visibilitySeconds, nowMillis);
     boolean wasHeldUp = changes.cameDuringAWait(call().arrivedShared(), call().nowShared());
     boolean shortens = untilMillis(nowMillis) < lease.untilMillis();
-    return shortens ? mayRepeat || wasHeldUp : mayRepeat && wasHeldUp;
+    return (shortens || changes.endWithARelease())
+        ? mayRepeat || wasHeldUp
+        : mayRepeat && wasHeldUp;
   }
 
   /**
@@ -111,6 +116,10 @@ public final class ReceiptUse implements WriteListener {
   void applyTo(MessageRecord lease, long nowMillis) {
     if (Call.Change.undoesAReceive(visibilitySeconds)) {
       lease.undoReceive(nowMillis, visibilitySeconds == Call.Change.UNSEEN ? 0 : UNREADABLE_MILLIS);
+      return;
+    }
+    if (isOfItsReceive()) {
+      lease.renew(untilMillis(nowMillis), lease.attempt());
       return;
     }
     if (visibilitySeconds != DELETE) lease.changes().add(stamp(), nowMillis);
@@ -146,6 +155,10 @@ public final class ReceiptUse implements WriteListener {
   void clear() {
     call = null;
     next = null;
+  }
+
+  private boolean isOfItsReceive() {
+    return visibilitySeconds == 0 && call().stamp() == AttemptStamp.OF_ITS_RECEIVE;
   }
 
   /** All attempts at a call name one receipt. Another worker may draw the same ID for its own. */

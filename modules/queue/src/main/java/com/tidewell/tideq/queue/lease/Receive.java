@@ -128,6 +128,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     } else if (!tryToWait(view)) {
       boolean full = view.inFlightCount() >= view.maxInFlight();
       if (full && !view.isFifo() && !waits) refuse(Refusal.TOO_MANY_IN_FLIGHT);
+      else if (mayMissAMessage(view)) retry();
       else reply(NO_MESSAGES);
     }
   }
@@ -367,8 +368,19 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   }
 
   private boolean isUnsettled(QueueView view) {
-    if (searching) return true;
-    return !hurried && (isMoving(view) || (!isWatch() && view.hasReservedVisible()));
+    if (hurried) return mayMissAMessage(view);
+    return searching || isMoving(view) || (!isWatch() && view.hasReservedVisible());
+  }
+
+  /**
+   * Whether a message may have been visible all along, so that the reply cannot be empty. In a busy
+   * queue some claim is always under way, so only those count that have outlasted much of its wait.
+   */
+  private boolean mayMissAMessage(QueueView view) {
+    if (isWatch()) return false;
+    long sinceMillis = waitUntilMillis + (hurried ? 0 : Call.Receive.OVERTIME_MILLIS / 2);
+    return searching
+        || (view.hasReservedVisible() && shard().deliveries().mayHoldSince(view, sinceMillis));
   }
 
   private boolean isMoving(QueueView view) {

@@ -71,6 +71,10 @@ public final class LeaseChanges implements Encodable {
         && !AttemptStamp.areOfOneCall(stamp, stamps[0]);
   }
 
+  public boolean endWithARelease() {
+    return !timeouts.isEmpty() && timeouts.last() == 0;
+  }
+
   /** Whether another attempt at its call may have been made. Where no stamp tells, timeouts do. */
   public boolean mayHaveMade(long stamp, int seconds, long nowMillis) {
     if (stamp == AttemptStamp.NONE) return false;

@@ -2,13 +2,17 @@ package com.tidewell.tideq.queue.retry;
 
 import com.google.common.collect.Lists;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.store.MessageRecord;
+import com.tidewell.tideq.queue.store.Spaces;
 import com.tidewell.tideq.queue.support.SequenceSet;
 import com.tidewell.tideq.queue.view.QueueView;
+import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -99,16 +103,43 @@ public final class LookUps {
                     stream.replica().appliedTimeMillis()))));
   }
 
-  /** What an attempt has claimed is in the state store, and needs no write to be found. */
+  /**
+   * What an attempt has claimed is in the state store, and needs no write to be found. A quorum
+   * confirms the answer, since a deposed leader lacks its successor's claims.
+   */
   public static void findClaim(ShardExchange exchange, Call.FindClaim call) {
     exchange.awaitEarlierClaims(() ->
-        exchange.enter(view -> {
-          var held = new LongArrayList();
-          view.heldBy(call.attempt(), held);
-          long first = held.isEmpty() ? Reply.Found.NOTHING : held.getLong(0);
-          if (held.isEmpty() && call.isOfAnyAge()) first = searchRecords(view, call.attempt());
-          exchange.answer(new Reply.Found(List.of(first)));
-        }));
+        exchange.enter(_ ->
+            exchange.confirmState(view -> {
+              var held = new LongArrayList();
+              view.heldBy(call.attempt(), held);
+              long first = held.isEmpty() ? Reply.Found.NOTHING : held.getLong(0);
+              if (held.isEmpty() && call.isOfAnyAge()) first = searchRecords(view, call.attempt());
+              exchange.answer(new Reply.Found(List.of(first)));
+            })));
+  }
+
+  /**
+   * Answers a removal whose serial number the stream does not know. A record outlasts its message's
+   * epoch, so those before the oldest known epoch are searched for the call's stamp.
+   */
+  public static void findRemoval(ShardExchange exchange, long stamp) {
+    var stores = exchange.shard().stores();
+    long subject = exchange.subject();
+    var record = new MessageRecord();
+    long sequence = 0;
+    for (int read = 0; read < MOST_RECORDS_READ; read++) {
+      sequence = stores.state().keyAfter(Spaces.messages(subject), sequence);
+      if (sequence == StateStore.NO_KEY || stores.stream().serial(subject, sequence) != sequence) {
+        exchange.answer(new Reply.Removal(Reply.Removal.Outcome.FORGOTTEN));
+        return;
+      }
+      if (stores.read(subject, sequence, record) && record.changes().include(stamp)) {
+        exchange.answer(new Reply.Removal(Reply.Removal.Outcome.DONE));
+        return;
+      }
+    }
+    exchange.refuse(Refusal.UNAVAILABLE);
   }
 
   /** The first message outside the index that the attempt holds, or that was left unread. */

@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Reply.Removal.Outcome;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.retry.LookUps;
 import com.tidewell.tideq.queue.store.Envelope;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Stores;
@@ -51,9 +52,13 @@ public final class Removal {
   /** The envelope is null until it has been read. */
   private void judge(QueueView view, @Nullable Envelope envelope) {
     long sequence = stores().stream().sequenceOf(view.subject(), call.serial());
+    if (sequence == 0) {
+      LookUps.findRemoval(exchange, stamp);
+      return;
+    }
     var record = new MessageRecord();
     boolean hasRecord = stores().read(view.subject(), sequence, record);
-    var entry = sequence == 0 ? null : stores().entry(view.subject(), sequence);
+    var entry = stores().entry(view.subject(), sequence);
     if (record.changes().include(stamp)) answer(Outcome.DONE);
     else if (entry == null || view.stateOf(sequence) == null)
       answer(hasRecord ? Outcome.GONE : Outcome.FORGOTTEN);

@@ -5,6 +5,7 @@ import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Reply;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What other calls can do while a receive or a move reads its bodies from disk. */
 class ColdReadRacesTest {
@@ -85,11 +88,13 @@ class ColdReadRacesTest {
     assertThat(other.drain()).containsExactly("create", "pay", "ship");
   }
 
-  @Test
-  void receiveIsNotEmptyBecauseAnAbandonedOneHadPickedTheMessage() {
+  @ParameterizedTest
+  @CsvSource({"100, false", "100, true", "2500, false"})
+  void receiveIsNotEmptyBecauseAnAbandonedOneHadPickedTheMessage(long readMillis, boolean hurried) {
     var jobs = shards.queue(STANDARD);
     jobs.send("job");
     makeBodiesCold();
+    shards.coldReadMillis = readMillis;
     int leader = shards.leader(0);
     var loop = shards.local(leader, 0).loop();
     loop.execute(() ->
@@ -98,7 +103,8 @@ class ColdReadRacesTest {
             shards.attempt(leader, jobs.part, jobs.version, jobs.receiveCall(1, 30, 0), _ -> {})));
     shards.simulation.runUntil(() -> shards.coldReads > 0);
 
-    assertThat(bodies(jobs.receive(1, 30))).containsExactly("job");
+    var receive = new Call.Receive(1, 30, 0, 77, false, Allowance.ANY, hurried, 1);
+    assertThat(bodies(jobs.call(receive).messages())).containsExactly("job");
   }
 
   @Test

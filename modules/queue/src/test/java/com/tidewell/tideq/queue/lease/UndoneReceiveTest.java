@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Call.Change;
 import com.tidewell.tideq.api.Reply.Verdict;
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.queue.SimulatedShards;
+import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway does with a message that it cannot decrypt. */
 class UndoneReceiveTest {
@@ -60,6 +64,26 @@ class UndoneReceiveTest {
     shards.simulation.runFor(6_000);
     assertThat(queue.receive(10, 600)).isEmpty();
     assertThat(queue.delete(first)).isEqualTo(Verdict.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReceiveThatHasReleasedItsOwnClaimIsReplayedUntilItsWorkerChangesIt(boolean isFifo) {
+    var queue = shards.queue(isFifo ? SimulatedShards.FIFO : SimulatedShards.STANDARD);
+    queue.sendToGroup(isFifo ? 1 : 0, List.of("a"));
+    var first = queue.call(new Call.Receive(1, 5, 0, 77, false)).messages().getFirst();
+    var release =
+        new Call.ChangeVisibility(
+            List.of(new Change(TestQueue.receipt(first), 0)), AttemptStamp.OF_ITS_RECEIVE);
+
+    for (int retry = 0; retry < 3; retry++) {
+      assertThat(queue.call(release).verdicts()).containsExactly(Verdict.OK);
+      assertThat(queue.tally().visible()).isOne();
+      assertThat(queue.call(new Call.Receive(1, 5, 0, 77, true)).messages()).containsExactly(first);
+    }
+
+    assertThat(queue.changeVisibility(first, 600)).isEqualTo(Verdict.OK);
+    assertThat(queue.call(release).verdicts()).containsExactly(Verdict.OVERTAKEN);
   }
 
   @Test
