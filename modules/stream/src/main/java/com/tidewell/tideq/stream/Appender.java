@@ -49,7 +49,7 @@ final class Appender {
   /** Why no moved message can be stored now, or null. */
   @Nullable StreamOutcome obstacleToArrivals(long subject) {
     if (lacksSecondVoter()) return new StreamOutcome.Failed(NO_SECOND_VOTER);
-    return hasDiskRoomFor(subject) ? null : Refused.DISK_FULL;
+    return admission.admitsArrival(subject, replica.roomBytes()) ? null : Refused.DISK_FULL;
   }
 
   /** No body is taken then, and no retry is told that its original is safe. */

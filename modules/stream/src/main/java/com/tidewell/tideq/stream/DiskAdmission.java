@@ -10,4 +10,9 @@ public interface DiskAdmission {
 
   /** The room is what a majority of the stream's replicas has for new messages. */
   boolean admits(long subject, long roomBytes);
+
+  /** The same for a message that is already stored elsewhere, and frees that place by arriving. */
+  default boolean admitsArrival(long subject, long roomBytes) {
+    return admits(subject, roomBytes);
+  }
 }

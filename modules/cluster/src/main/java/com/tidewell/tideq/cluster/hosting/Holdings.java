@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,6 +54,7 @@ public final class Holdings implements DiskRoom {
   private final Catalog catalog;
   private final QueueIndex index;
   private final Storage storage;
+  private final Borrowers borrowers = new Borrowers();
   private final AtomicBoolean measuring = new AtomicBoolean();
   private final Map<Integer, LocalShard> shards = new ConcurrentHashMap<>();
 
@@ -78,7 +80,17 @@ public final class Holdings implements DiskRoom {
   /** Counts a shard that has started here, and gives the rule for its stream. On its loop. */
   DiskAdmission add(LocalShard local) {
     shards.put(local.shard(), local);
-    return (subject, roomBytes) -> admits(local.stream(), subject, roomBytes);
+    return new DiskAdmission() {
+      @Override
+      public boolean admits(long subject, long roomBytes) {
+        return Holdings.this.admits(local.stream(), subject, roomBytes);
+      }
+
+      @Override
+      public boolean admitsArrival(long subject, long roomBytes) {
+        return admits(subject, roomBytes) || lendsTo(local.stream(), subject);
+      }
+    };
   }
 
   void remove(LocalShard local) {
@@ -113,6 +125,12 @@ public final class Holdings implements DiskRoom {
     if (queue != null) return hasRoomFor(queue.account(), stream.heldBytes(subject), roomBytes);
     if (isBeingFilled(subject)) return roomBytes > 0 || stream.replica().hasReserveToLend();
     return fits(stream.heldBytes(subject), storedBytes(), roomBytes);
+  }
+
+  private boolean lendsTo(Stream stream, long subject) {
+    var queue = index.withSubject(subject);
+    return queue != null
+        && borrowers.lendsTo(queue.account(), subject, stream.heldBytes(subject), stream.replica());
   }
 
   /** A salvage gives up as much as it takes, and nobody can drain its queue until it is over. */
@@ -156,6 +174,7 @@ public final class Holdings implements DiskRoom {
     private final Iterator<QueueEntry> queues =
         catalog.tables().queues.sorted().values().iterator();
     private final Long2LongMap sums = new Long2LongOpenHashMap();
+    private final Set<Long> repaid = borrowers.subjects();
 
     void nextPage() {
       if (!queues.hasNext()) {
@@ -190,8 +209,10 @@ public final class Holdings implements DiskRoom {
             if (local.equals(shards.get(shard)))
               Arrays.setAll(bytes, i -> local.stream().heldBytes(parts.get(i).subject));
             home.execute(() -> {
-              for (int i = 0; i < bytes.length; i++)
+              for (int i = 0; i < bytes.length; i++) {
                 sums.mergeLong(parts.get(i).account, bytes[i], Long::sum);
+                if (bytes[i] > 0) repaid.remove(parts.get(i).subject);
+              }
               done.run();
             });
           });
@@ -199,6 +220,7 @@ public final class Holdings implements DiskRoom {
 
     private void finish() {
       bytesByAccount = sums;
+      borrowers.forget(repaid);
       long restMillis =
           Math.max(LEAST_REST_MILLIS, REST_PER_WORK * (home.nowMillis() - startMillis));
       home.schedule(restMillis, () -> measuring.set(false));

@@ -9,10 +9,12 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +102,42 @@ class FullDisksTest {
           return isWhole(3);
         });
     assertThat(cluster.disk(3).files("damaged")).as("what was not in the way").isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void backlogThatHasFilledTheDisksPassesThroughItsDeadLetterQueue(int neighbours) {
+    start(1, 2);
+    var dead = cluster.create(1, "dead");
+    var settings =
+        SETTINGS.withDeadLetter("dead", new Rules.DeadLetter(dead.parts().getFirst(), 1));
+    var jobs = cluster.on(1, node -> node.directory().create(ACCOUNT, "jobs", settings));
+    var invoices =
+        cluster.on(1, node -> node.directory().create(ACCOUNT + 1, "invoices", SETTINGS));
+    long sent = flood(jobs) / LARGE.length();
+    for (int i = 0; i < sent; i++) cluster.finish(cluster.poll(1, jobs, 0));
+    cluster.simulation.runFor(601_000);
+    for (int i = 0; i < neighbours; i++) {
+      long account = ACCOUNT + 2 + i;
+      var _ = flood(cluster.on(1, node -> node.directory().create(account, "pings", SETTINGS)));
+    }
+    cluster.simulation.runFor(1_000);
+
+    for (int i = 0; i < sent; i++) cluster.finish(cluster.poll(1, jobs, 0));
+    cluster.simulation.runFor(10_000);
+
+    if (neighbours == 1) assertThat(trySend(invoices, "invoice")).isTrue();
+    var drained = new ArrayList<String>();
+    for (int second = 0; second < 600 && drained.size() < sent; second++) {
+      var letters = cluster.finish(cluster.poll(1, dead, 1_000)).messages();
+      for (var letter : letters) {
+        var receipt = new Receipt(letter.sequence(), letter.claim());
+        cluster.finish(cluster.call(1, dead, new Call.Delete(List.of(receipt))));
+        drained.add(letter.payload().asUtf8());
+      }
+    }
+    assertThat((long) drained.size()).isEqualTo(sent);
+    cluster.eventually(20_000, () -> trySend(jobs, LARGE));
   }
 
   @Test
