@@ -19,13 +19,15 @@ Bars now are too. `HeldPurgeTest` failed before.
 A retry that was only matched with a lone attempt leaves nothing. We saw that in time by reading: a fork's new send would have been refused, and its retry merged with the other's.
 `aFirstAttemptUnderADoubtfulIdThatAProxyHeldBackForMinutesIsNotStoredAgain` and `aMarkUnderADoubtfulIdIsLockedOutForAsLongAsItsSignatureLasts` failed before.
 
-**What is left,** for sends alone. To close it, every send's key would have to last 35 minutes.
+Since [such retries are refused](two-sends-one-stored.md), the refusal leaves the key there too. That closed a held second attempt of three, and Kotlin's numbered retries.
+
+**Rejected.** Refusing first attempts that were signed over five minutes ago. A slow client or a fast node looks the same, and an SDK that numbers no attempts could then never send.
+
+**What is left,** for sends alone. `SharedKeyTest.anUnmarkedCopyOfASendIsKnownWhileItsSignatureLasts` is expected to fail. To close it, every send's key would have to last 35 minutes.
 
 | Case | Why |
 |---|---|
 | No ID, or a retry that is not marked | Nothing says that an attempt is still out. With no ID, the held one is the same bytes as a new call. |
-| A doubtful send of three attempts: the first stored, the second held | The third is matched, and leaves nothing, as above. |
-| Kotlin | Its clones share IDs, and its tags have no numbers to refuse by. |
 | A dedup ID | Its window is promised to end. |
 | Over 8,192 retries at a shard in 35 minutes | The table is bounded, so that a client which marks every send cannot fill the memory. |
 | A queue that is widened in between | Its former widths are dropped after 315 s. See below. |

@@ -2,6 +2,7 @@ package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.Prefetchable;
 import java.util.List;
 import java.util.Optional;
@@ -137,14 +138,19 @@ public interface Directory {
   boolean wasReplacedAtOnceSince(Queue queue, long revision);
 
   /**
-   * Whether a purge may have begun on a queue of that name which was deleted within a signature's
-   * life. It may also be true of one that has begun on the present queue.
+   * Whether a purge has begun on a queue of that name which was deleted within a signature's life.
+   * That may be unknown of one that has begun on the present queue.
    *
    * @param keyFor gives its key in the queue with that first subject
    * @param byName see {@link Call.Purge}
    */
-  CompletableFuture<Boolean> mayHavePurgedFormer(
+  CompletableFuture<Trace> findFormerPurge(
       long account, String name, LongFunction<DedupKey> keyFor, @Nullable DedupKey byName);
+
+  default CompletableFuture<Boolean> mayHavePurgedFormer(
+      long account, String name, LongFunction<DedupKey> keyFor, @Nullable DedupKey byName) {
+    return findFormerPurge(account, name, keyFor, byName).thenApply(trace -> trace != Trace.ABSENT);
+  }
 
   /**
    * Whether a later attempt at a receive has reached a queue of that name which was deleted lately.

@@ -43,6 +43,9 @@ public interface Tenants {
   /** Whether it is suspended, and a request from before that may still have a valid signature. */
   boolean wasSuspendedLately(long account);
 
+  /** When this node saw that key go, by its wall clock. 0 if it does not remember. */
+  long revokedSeconds(String keyId);
+
   /** Whether this node's copy has the note of a change that succeeded, and may be that call. */
   boolean mayHaveSucceeded(CallStamp call);
 

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.gateway;
 
 import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.gateway.actions.Context;
+import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.gateway.actions.RoutePrefetcher;
 import com.tidewell.tideq.gateway.auth.SignatureChecker;
 import com.tidewell.tideq.gateway.auth.SignatureReader;
@@ -205,8 +207,18 @@ final class Dispatcher implements HttpService {
         .thenCompose(keyId -> callers.find(keyId, signed.call.heldBytes()))
         .whenComplete((caller, failure) -> {
           if (failure == null) arrive(signed, caller);
-          else turnAway(signed, failure);
+          else turnAway(signed, explainMissingKey(signed, failure));
         });
+  }
+
+  /** A request from before its key's revocation may repeat one that took effect. */
+  private Throwable explainMissingKey(SignedCall signed, Throwable failure) {
+    var signature = signed.signature;
+    return Refusals.is(failure, Refusal.NO_SUCH_KEY)
+            && Invocation.hasId(signed.call.headers())
+            && signature.signedSeconds() < backend.tenants().revokedSeconds(signature.keyId())
+        ? Refusals.explain(Refusal.NO_SUCH_KEY).afterUnansweredAttempt()
+        : failure;
   }
 
   /** Checks the signature first, so that naming a tenant's key gets nobody into its line. */

@@ -20,6 +20,7 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -203,15 +204,17 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public CompletableFuture<Boolean> mayHavePurgedFormer(
+  public CompletableFuture<Trace> findFormerPurge(
       long account, String name, LongFunction<DedupKey> keyFor, @Nullable DedupKey byName) {
     var key = keyFor.apply(1);
     return formerAnswer.thenApply(_ ->
         formerPurges.stream()
-            .anyMatch(made ->
-                made.high() == key.high()
-                    && (AttemptTag.isDoubtful(key.attempt())
-                        || AttemptTag.mayRepeat(key.attempt(), made.attempt()))));
+                .anyMatch(made ->
+                    made.high() == key.high()
+                        && (AttemptTag.isDoubtful(key.attempt())
+                            || AttemptTag.mayRepeat(key.attempt(), made.attempt())))
+            ? Trace.FOUND
+            : Trace.ABSENT);
   }
 
   @Override

@@ -109,6 +109,14 @@ final class FakeTenants implements Tenants {
     return tenant != null && tenant.state() == Tenant.State.SUSPENDED;
   }
 
+  /** When every key that is not known is said to have been revoked. */
+  long revokedSeconds;
+
+  @Override
+  public long revokedSeconds(String keyId) {
+    return revokedSeconds;
+  }
+
   @Override
   public boolean mayHaveSucceeded(CallStamp call) {
     return noted.stream().anyMatch(note -> note.hash() == call.hash());

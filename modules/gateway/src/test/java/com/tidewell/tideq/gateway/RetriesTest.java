@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -373,15 +374,11 @@ class RetriesTest {
     assertThat(node.call("PurgeQueue", JOBS).status()).as("while it is empty").isEqualTo(200);
     node.call("SendMessage", SEND);
 
-    assertThat(
-            List.of(
-                node.exchange(replayedByAProxy),
-                node.call("PurgeQueue", JOBS, attempt(BOTO, 2)),
-                node.call("PurgeQueue", JOBS, NO_ID)))
-        .extracting(Answer::code)
-        .containsOnly("AWS.SimpleQueueService.PurgeQueueInProgress");
-    assertThat(node.shards.callsOf(Call.Purge.class)).hasSize(4).noneMatch(Call.Purge::mayBegin);
-
+    assertThat(List.of(node.exchange(replayedByAProxy), node.call("PurgeQueue", JOBS, NO_ID)))
+        .as("no purge is known to have had its effect")
+        .extracting(Answer::status)
+        .containsOnly(503);
+    assertThat(node.shards.callsOf(Call.Purge.class)).hasSize(3).noneMatch(Call.Purge::mayBegin);
     assertThat(node.call("PurgeQueue", JOBS, attempt(BOTO, 1)).status()).isEqualTo(200);
     node.loop.runFor(61_000);
     assertThat(node.call("PurgeQueue", JOBS, NO_ID).status()).isEqualTo(200);
@@ -433,6 +430,78 @@ class RetriesTest {
 
     assertThat(node.call(action, SEND, attempt(BOTO, 1)).status()).isEqualTo(503);
     assertThat(node.call(action, SEND, attempt(BOTO, 1)).status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {BOTO, CPP})
+  void aRetriedPurgeThatNoDeletedQueueHasHadIsMade(String agent) {
+    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000;
+    node.call("SendMessage", SEND);
+
+    assertThat(node.call("PurgeQueue", JOBS, attempt(agent, 2)).status()).isEqualTo(200);
+    assertThat(node.shards.callsOf(Call.Purge.class)).singleElement().matches(Call.Purge::mayBegin);
+  }
+
+  @Test
+  void aRepeatOfAStoredSendIsNotRefusedForASettingThatHasChangedSince() {
+    String send =
+        node.request("SendMessage", SEND.replace("hello", "x".repeat(2_000)), attempt(BOTO, 1));
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    node.call(
+        "SetQueueAttributes", "{'QueueUrl':'jobs','Attributes':{'MaximumMessageSize':'1024'}}");
+
+    assertThat(node.exchange(send).status()).as("with no trace").isEqualTo(400);
+    node.catalog.formerSends = node.shards.sentKeys();
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CreateQueue", "SetQueueAttributes"})
+  void aRepeatOfAChangeIsNotRefusedForADeadLetterQueueThatHasGoneSince(String action) {
+    node.call("CreateQueue", "{'QueueName':'dead'}");
+    String policy =
+        "{'deadLetterTargetArn':'arn:aws:sqs:x:111122223333:dead','maxReceiveCount':1}"
+            .replace("'", "\\'");
+    String change =
+        node.request(
+            action,
+            "{'QueueUrl':'jobs','QueueName':'new','Attributes':{'RedrivePolicy':'" + policy + "'}}",
+            attempt(BOTO, 1));
+    assertThat(node.exchange(change).status()).isEqualTo(200);
+    var made =
+        List.copyOf(action.equals("CreateQueue") ? node.catalog.creations : node.catalog.stamps);
+    node.call("DeleteQueue", "{'QueueUrl':'dead'}");
+
+    assertThat(node.exchange(change).status()).as("with no note").isEqualTo(400);
+    node.tenants.noted = made;
+    assertThat(node.exchange(change).status()).isEqualTo(503);
+  }
+
+  @Test
+  void aRepeatThatWasSignedBeforeItsKeysRevocationIsInDoubtAndANewCallIsRefused() {
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    node.loop.runFor(1_000);
+    revoke();
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+    assertThat(node.call("SendMessage", SEND, attempt(BOTO, 1)).status()).isEqualTo(403);
+    assertThat(node.shards.sentKeys()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("A proxy's repeat can get a 4xx though its first copy took effect")
+  void soIsARepeatFromTheSecondOfTheRevocation() {
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    node.exchange(send);
+    revoke();
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+  }
+
+  private void revoke() {
+    node.tenants.revokedSeconds = node.loop.wallMillis() / 1000;
+    var _ = node.tenants.revokeKey(FakeCatalog.TENANT.id());
   }
 
   @Test

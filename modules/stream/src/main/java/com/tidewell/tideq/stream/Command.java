@@ -58,7 +58,12 @@ public sealed interface Command extends Encodable
     DOUBTFUL_APPEND,
     /** From format 8, as is the next. */
     FENCE_INBOX,
-    FENCED_APPEND_TO_INBOX;
+    FENCED_APPEND_TO_INBOX,
+    /**
+     * From format 8, for a key with no attempt, such as a dedup ID. They say when its call arrived.
+     */
+    DATED_APPEND,
+    DATED_PROBE;
 
     private static final Kind[] ALL = values();
   }
@@ -258,7 +263,14 @@ public sealed interface Command extends Encodable
   static Command decode(Decoder in, Append reused) {
     var kind = in.choice(Kind.ALL);
     return switch (kind) {
-      case APPEND, DOUBTFUL_APPEND, DOUBTFUL_RETRY_APPEND, PROBE, FORMER_APPEND, FORMER_PROBE ->
+      case APPEND,
+          DATED_APPEND,
+          DATED_PROBE,
+          DOUBTFUL_APPEND,
+          DOUBTFUL_RETRY_APPEND,
+          PROBE,
+          FORMER_APPEND,
+          FORMER_PROBE ->
           reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
       case FENCE_INBOX -> new FenceInbox();
@@ -290,7 +302,8 @@ public sealed interface Command extends Encodable
   static boolean decodeIfAppend(Decoder in, Append reused) {
     if (in.remaining() == 0) return false;
     var kind = in.choice(Kind.ALL);
-    if (kind != Kind.APPEND && kind != Kind.DOUBTFUL_APPEND) return false;
+    if (kind != Kind.APPEND && kind != Kind.DATED_APPEND && kind != Kind.DOUBTFUL_APPEND)
+      return false;
     var _ = reused.readCommand(kind, in);
     return true;
   }

@@ -152,6 +152,15 @@ public final class WideCalls {
    * begin, and has not on this queue, is refused as MAY_BE_RETRY, and so are its other attempts.
    */
   public static CompletableFuture<Reply.Done> purge(Queues via, Queue queue, Call.Purge call) {
+    return tryToPurge(via, queue, call)
+        .thenApply(standing -> {
+          if (standing == Standing.OWN) return new Reply.Done();
+          throw new RefusedException(Refusal.MAY_BE_RETRY);
+        });
+  }
+
+  /** The same, but it gives whose purge has been made, in place of a refusal. */
+  public static CompletableFuture<Standing> tryToPurge(Queues via, Queue queue, Call.Purge call) {
     var key = call.key();
     var first = queue.parts().getFirst();
     var widths = queue.formerWidths();
@@ -177,15 +186,11 @@ public final class WideCalls {
    * The first part alone judges a purge. Whoever may be its retry finishes it in the others before
    * it answers, under the key of the request that began it, so that this request can take no more.
    */
-  private static CompletableFuture<Reply.Done> purge(
+  private static CompletableFuture<Standing> purge(
       Queues via, Queue queue, int width, Call.Purge call) {
     return via.call(queue, queue.parts().getFirst(), call)
-        .thenCompose(first ->
-            purgeOthers(via, queue, width, call, first)
-                .thenApply(_ -> {
-                  if (first.standing() == Standing.OWN) return new Reply.Done();
-                  throw new RefusedException(Refusal.MAY_BE_RETRY);
-                }));
+        .thenCompose(
+            first -> purgeOthers(via, queue, width, call, first).thenApply(_ -> first.standing()));
   }
 
   /**

@@ -59,6 +59,7 @@ public final class Catalog {
   private final Tables tables = new Tables();
   private final RevisionAges ages = new RevisionAges(AttemptTag.LOCK_OUT_SECONDS);
   private final RevisionAges tenantAges = new RevisionAges(REPEATS_SECONDS);
+  private final RevokedKeys revokedKeys = new RevokedKeys();
   private final Topology topology;
   private final Revocations revocations;
   private final int self;
@@ -124,6 +125,9 @@ public final class Catalog {
     restMillis = Math.max(5, founders.size() / 2);
     tables.accounts.listen(
         (account, _, _) -> tenantAges.see(tables.accounts.revisionOf(account), home.nowMillis()));
+    tables.keys.listen((id, before, after) -> {
+      if (before != null && after == null) revokedKeys.add(id, home.wallMillis() / 1000);
+    });
     tables.recentCalls.listen(
         (row, _, _) -> ages.see(tables.recentCalls.revisionOf(row), home.nowMillis()));
     tables.queues.listen((_, _, entry) -> {
@@ -181,6 +185,10 @@ public final class Catalog {
     return tenant != null
         && tenant.state() == Tenant.State.SUSPENDED
         && tenantAges.mayBeYoung(tables.accounts.revisionOf(account), nowMillis);
+  }
+
+  public RevokedKeys revokedKeys() {
+    return revokedKeys;
   }
 
   public NoteBudget notes() {

@@ -117,6 +117,11 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
+  public long revokedSeconds(String keyId) {
+    return catalog.revokedKeys().secondsOf(keyId);
+  }
+
+  @Override
   public boolean mayHaveSucceeded(CallStamp call) {
     return recent.findSuccess(call) != null
         || RecentCalls.ofCreations(loop, catalog).findSuccess(call) != null;

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -136,12 +137,12 @@ record QueueDirectory(
   }
 
   @Override
-  public CompletableFuture<Boolean> mayHavePurgedFormer(
+  public CompletableFuture<Trace> findFormerPurge(
       long account, String name, LongFunction<DedupKey> keyFor, @Nullable DedupKey byName) {
     var key = new QueueName(account, name);
     var queues = calls.possibleFormerQueues(key);
-    if (calls.mayHaveForgottenFormer(key)) return CompletableFuture.completedFuture(true);
-    if (queues.isEmpty()) return CompletableFuture.completedFuture(false);
+    if (calls.mayHaveForgottenFormer(key)) return CompletableFuture.completedFuture(Trace.UNKNOWN);
+    if (queues.isEmpty()) return CompletableFuture.completedFuture(Trace.ABSENT);
     return start(job -> former.findPurge(job, queues, keyFor, byName));
   }
 

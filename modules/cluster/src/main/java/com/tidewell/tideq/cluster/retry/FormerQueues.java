@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -27,9 +28,9 @@ public final class FormerQueues {
     this.router = router;
   }
 
-  /** Gives false only if no deleted queue has the mark. One whose shard was lost cannot say. */
+  /** A queue whose shard was lost cannot say, nor can one that has only locked the call out. */
   public void findPurge(
-      Job<Boolean> job,
+      Job<Trace> job,
       List<FormerQueue> former,
       LongFunction<DedupKey> keyFor,
       @Nullable DedupKey byName) {
@@ -49,10 +50,14 @@ public final class FormerQueues {
               .anyMatch(
                   reply -> reply instanceof Reply.Refused(var why) && why != Refusal.STALE_ROUTE))
             job.refuse(Refusal.UNAVAILABLE);
-          else
-            job.succeed(
-                !replies.stream()
-                    .allMatch(reply -> reply instanceof Reply.Found found && !found.has(0)));
+          else if (replies.stream()
+              .anyMatch(
+                  reply -> reply instanceof Reply.Found found && found.sequences().getFirst() > 0))
+            job.succeed(Trace.FOUND);
+          else if (replies.stream()
+              .allMatch(reply -> reply instanceof Reply.Found found && !found.has(0)))
+            job.succeed(Trace.ABSENT);
+          else job.succeed(Trace.UNKNOWN);
         });
   }
 

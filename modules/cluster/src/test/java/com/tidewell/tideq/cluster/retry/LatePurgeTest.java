@@ -13,6 +13,7 @@ import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -171,6 +172,26 @@ class LatePurgeTest {
                 node.directory().mayHavePurgedFormer(TestCluster.ACCOUNT, "jobs", _ -> key, null));
 
     assertThat(cluster.finish(answer.exceptionally(_ -> true))).as("found, or refused").isTrue();
+  }
+
+  @Test
+  @KnownBug("A purge needs the shard of its name's former queue for 35 minutes")
+  void aQueueThatWasMadeAgainWhileItsOldShardWasDownCanBePurged() {
+    cluster = new TestCluster(1, 5, 5);
+    var queue = create(1);
+    delete("jobs");
+    cluster.simulation.runFor(5_000);
+    for (int id : cluster.hosts(TestCluster.shardOf(queue))) if (id != 3) cluster.kill(id);
+
+    var answer =
+        cluster.begin(
+            3,
+            node ->
+                node.directory()
+                    .mayHavePurgedFormer(
+                        TestCluster.ACCOUNT, "jobs", _ -> new DedupKey(1, 20, 0), null));
+
+    assertThat(cluster.finish(answer.exceptionally(_ -> true))).isFalse();
   }
 
   @Test

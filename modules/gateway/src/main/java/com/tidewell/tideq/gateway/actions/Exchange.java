@@ -71,6 +71,9 @@ public final class Exchange implements Encodable, Prefetchable {
   /** Only an action on futures keeps them. */
   private @Nullable Params params;
 
+  /** That of a change of the catalog, while the checks before it may still refuse it. */
+  private @Nullable CallStamp expectedChange;
+
   public Exchange(
       Context context, HttpCall http, Permit permit, Signature signature, Outcome outcome) {
     this.context = context;
@@ -93,6 +96,7 @@ public final class Exchange implements Encodable, Prefetchable {
     calledShard = NO_SHARD;
     kind = Kind.OTHER;
     attempts.reset();
+    expectedChange = null;
     if (isForSns()) runInTurn();
     else run();
   }
@@ -259,6 +263,8 @@ public final class Exchange implements Encodable, Prefetchable {
 
   void fail(Throwable failure, boolean begun) {
     if (begun) SuspendedCalls.noteFailure(this, failure);
+    if (expectedChange != null && backend().tenants().mayHaveSucceeded(expectedChange))
+      attempts.markInDoubt();
     outcome.fail(failure, begun);
   }
 
@@ -446,8 +452,18 @@ public final class Exchange implements Encodable, Prefetchable {
     return invocation().unique() && invocation().attempt() != 0 ? "" : details.toString();
   }
 
+  /**
+   * Precedes checks that another copy of the call may have passed. It takes what {@link #stamp}
+   * will.
+   */
+  void expectChange(String name, String details) {
+    if (invocation().hasId())
+      expectedChange = context.keys().change(invocation(), action(), name, details);
+  }
+
   /** For a change of the catalog, with what it names. Throws for a suspended caller. */
   CallStamp stamp(String name, String details) {
+    expectedChange = null;
     var stamp = context.keys().change(invocation(), action(), name, details);
     if (!caller().isActive()) throw SuspendedCalls.refuseChange(this, stamp);
     return stamp.arrivedAt(arrivedMillis());

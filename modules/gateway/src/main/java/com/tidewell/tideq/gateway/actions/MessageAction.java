@@ -276,7 +276,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
   private void follow(QueueName name, CompletableFuture<Result> routes) {
     routes.whenComplete((_, failure) -> {
-      if (failure == null || !Refusals.deniesTheQueue(failure)) end(failure, true);
+      if (failure == null || !Refusals.mayFollowAChange(failure)) end(failure, true);
       else
         CompletableFuture.completedFuture(name)
             .thenCompose(_ -> mayRepeatASuccess(name))

@@ -6,7 +6,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply.Purged.Standing;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.settings.Permission;
@@ -44,6 +46,8 @@ final class QueueActions {
     var editor =
         new SettingsEditor(name, SettingsEditor.defaults(fifo), version).set(attributes).tag(tags);
     var result = urlOf(exchange, name);
+    String details = exchange.unlessUnique(List.of(attributes, tags));
+    exchange.expectChange(name.name(), details);
     return SettingsActions.deadLetterRule(exchange, name, attributes)
         .thenCompose(rule -> MasterKeyActions.checkAlias(exchange, attributes).thenApply(_ -> rule))
         .thenCompose(rule ->
@@ -54,7 +58,7 @@ final class QueueActions {
                     name.name(),
                     editor.deadLetter(rule.orElse(null)).settings(),
                     existing -> checkSame(new SettingsEditor(name, existing, version), attributes),
-                    exchange.stamp(name.name(), exchange.unlessUnique(List.of(attributes, tags)))))
+                    exchange.stamp(name.name(), details)))
         .thenApply(_ -> result);
   }
 
@@ -111,14 +115,17 @@ final class QueueActions {
                 && exchange.context().backend().version().atLeast(ClusterVersion.V7)
             ? exchange.context().keys().purgeByName(queue, exchange.invocation())
             : null;
-    return mayHaveMetFormerQueue(exchange, queue, key, keyFor, byName)
-        .thenCompose(
-            met -> WideCalls.purge(exchange.shards(), queue, new Call.Purge(key, byName, !met)))
-        .thenApply(_ -> Result.NONE)
-        .exceptionallyCompose(failure ->
-            Refusals.is(failure, Refusal.MAY_BE_RETRY)
-                ? refuseUnlessEmpty(exchange, queue)
-                : failedFuture(failure));
+    return findInFormerQueues(exchange, queue, key, keyFor, byName)
+        .thenCompose(former ->
+            WideCalls.tryToPurge(
+                    exchange.shards(), queue, new Call.Purge(key, byName, former == Trace.ABSENT))
+                .thenCompose(standing ->
+                    standing == Standing.OWN
+                        ? completedFuture(Result.NONE)
+                        : refuseUnlessEmpty(
+                            exchange,
+                            queue,
+                            standing != Standing.BARRED || former == Trace.FOUND)));
   }
 
   private static CompletableFuture<Result> delete(Exchange exchange, QueueName name) {
@@ -133,35 +140,39 @@ final class QueueActions {
                     : failure));
   }
 
-  /** Whether another attempt may have gone to a queue of this name whose keys died with it. */
-  private static CompletableFuture<Boolean> mayHaveMetFormerQueue(
+  /** Whether another attempt has gone to a queue of this name whose keys died with it. */
+  private static CompletableFuture<Trace> findInFormerQueues(
       Exchange exchange,
       Queue queue,
       DedupKey key,
       LongFunction<DedupKey> keyFor,
       @Nullable DedupKey byName) {
-    var call = exchange.invocation();
     var deletion = exchange.directory().lastDeletion(queue.account(), queue.name());
     if (deletion != null
         && exchange.wallSeconds() - deletion.seconds()
             <= AttemptTag.lockOutSeconds(key.attempt())) {
-      // A proxy repeats a first attempt as it was signed. A slow clock can look like that.
-      long signedSeconds = call.signedSeconds() + CLOCK_SLACK_SECONDS;
-      if (call.isRetry()
-          || AttemptTag.isAnonymous(key.attempt())
+      // Another copy may have been told that there is no queue, and that leaves no trace.
+      long signedSeconds = exchange.invocation().signedSeconds() + CLOCK_SLACK_SECONDS;
+      if (AttemptTag.isAnonymous(key.attempt())
           || signedSeconds < Math.min(deletion.seconds(), deletion.signedSeconds()))
-        return completedFuture(true);
+        return completedFuture(Trace.UNKNOWN);
     }
     // A first attempt may have been overtaken, and any clock may be wrong. The former queues know.
-    return exchange.directory().mayHavePurgedFormer(queue.account(), queue.name(), keyFor, byName);
+    return exchange.directory().findFormerPurge(queue.account(), queue.name(), keyFor, byName);
   }
 
-  /** With nothing to purge, it does not matter whether the call is new. */
-  private static CompletableFuture<Result> refuseUnlessEmpty(Exchange exchange, Queue queue) {
+  /**
+   * With nothing to purge, it does not matter whether the call is new.
+   *
+   * @param wasPurged whether an earlier purge is known to have had its effect
+   */
+  private static CompletableFuture<Result> refuseUnlessEmpty(
+      Exchange exchange, Queue queue, boolean wasPurged) {
     return WideCalls.count(exchange.shards(), queue)
         .thenApply(counts -> {
           if (counts.visible() + counts.inFlight() + counts.delayed() == 0) return Result.NONE;
-          throw SqsError.PURGE_IN_PROGRESS.because(Refusals.MAY_BE_RETRY);
+          throw (wasPurged ? SqsError.PURGE_IN_PROGRESS : SqsError.UNAVAILABLE)
+              .because(Refusals.MAY_BE_RETRY);
         });
   }
 

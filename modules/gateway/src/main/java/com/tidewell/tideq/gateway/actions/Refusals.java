@@ -100,9 +100,12 @@ public final class Refusals {
         failure -> failedFuture(isNotFound(failure) ? replacement : failure));
   }
 
-  /** Whether the queue is not there, or not for this caller. */
-  static boolean deniesTheQueue(Throwable failure) {
-    return isNotFound(failure) || isError(failure, SqsError.ACCESS_DENIED);
+  /** Whether it can rest on the queue's absence, policy or settings. A quota looks for itself. */
+  static boolean mayFollowAChange(Throwable failure) {
+    return isNotFound(failure)
+        || (unwrap(failure) instanceof SqsException known
+            && known.error().isSendersFault()
+            && known.error() != SqsError.OVER_LIMIT);
   }
 
   static boolean isNotFound(Throwable failure) {

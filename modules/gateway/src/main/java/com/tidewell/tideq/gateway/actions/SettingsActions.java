@@ -52,6 +52,7 @@ final class SettingsActions {
     var name = exchange.ownQueueName();
     var attributes = exchange.params().textMap("Attributes");
     if (attributes.isEmpty()) throw Params.missing("Attributes");
+    exchange.expectChange(name.name(), attributes.toString());
     return deadLetterRule(exchange, name, attributes)
         .thenCompose(rule -> MasterKeyActions.checkAlias(exchange, attributes).thenApply(_ -> rule))
         .thenCompose(rule ->

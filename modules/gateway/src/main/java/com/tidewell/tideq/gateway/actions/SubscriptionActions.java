@@ -38,6 +38,8 @@ final class SubscriptionActions {
     var attributes = params.textMap("Attributes");
     var wanted = Subscription.of(exchange.account(), name).with(attributes);
     String region = exchange.region();
+    var details = List.of(name, attributes);
+    exchange.expectChange(topic.arn(""), details.toString());
     return findQueue(exchange, topic, name)
         .thenCompose(queue ->
             findDeadLetterQueue(exchange, topic, attributes)
@@ -46,7 +48,7 @@ final class SubscriptionActions {
             TopicActions.edit(
                 exchange,
                 topic,
-                List.of(name, attributes),
+                details,
                 current -> {
                   var existing = Subscriptions.ofQueue(current, name);
                   if (existing.isEmpty()) return Subscriptions.put(current, wanted, queues);
@@ -108,6 +110,8 @@ final class SubscriptionActions {
   static CompletableFuture<Result> setAttribute(Exchange exchange) {
     var arn = arnIn(exchange);
     var attribute = TopicActions.attributeIn(exchange.params());
+    var details = List.of(arn.id(), attribute);
+    exchange.expectChange(arn.topic().arn(""), details.toString());
     return onSubscription(
             exchange, arn, route -> completedFuture(findOwn(exchange, arn, route.settings())))
         .thenCompose(_ -> findDeadLetterQueue(exchange, arn.topic(), attribute))
@@ -115,7 +119,7 @@ final class SubscriptionActions {
             TopicActions.update(
                 exchange,
                 arn.topic(),
-                List.of(arn.id(), attribute),
+                details,
                 current ->
                     Subscriptions.put(
                         current, findOwn(exchange, arn, current).with(attribute), queues)))

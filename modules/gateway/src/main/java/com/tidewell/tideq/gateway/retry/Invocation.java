@@ -34,6 +34,10 @@ public final class Invocation {
   private long signedSeconds;
   private long request;
 
+  public static boolean hasId(RequestHead head) {
+    return new Invocation().read(head, 0, 0, 0).hasId();
+  }
+
   public static boolean isRetry(RequestHead head) {
     return new Invocation().read(head, 0, 0, 0).isRetry();
   }

@@ -12,6 +12,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -51,6 +52,18 @@ class AllowanceTest {
     assertThat(queue.call(receive.within(forTwo)).messages()).hasSize(2);
     assertThat(queue.tally()).isEqualTo(new Tally(1, 2, 0));
     assertThat(queue.receiveOne(30).receiveCount()).isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug("A retried receive on a smaller node can get only some of its large messages")
+  void aReplayWithLessRoomLeavesNoMessageHiddenForNobody() {
+    sendCompressed(3);
+    var receive = queue.receiveCall(10, 30, 0);
+    queue.call(receive);
+
+    var again = queue.call(receive.again(0, true).within(new Allowance(2 * FOR_ONE + 200, true)));
+
+    assertThat(queue.tally().inFlight()).isEqualTo(again.messages().size());
   }
 
   @Test

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.MemoryPages;
 import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.stream.Command;
 import com.tidewell.tideq.stream.SimulatedStream;
 import com.tidewell.tideq.stream.Stream;
@@ -148,15 +150,51 @@ class SharedKeyTest {
   }
 
   @Test
-  void anUnmarkedCopyOfASendIsKnownForItsWindowAndThenIsANewSend() {
+  void anUnmarkedCopyOfASendIsKnownForItsWindow() {
     var key = new Stream.Key(1, 2, AttemptTag.first(1));
     long original = append(key);
     cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS - 1_000);
+
     assertThat(append(key)).isEqualTo(original);
+  }
 
-    cluster.simulation.runFor(2_000);
+  @Test
+  @KnownBug("A send that is held up for over 5 minutes can be stored twice")
+  void anUnmarkedCopyOfASendIsKnownWhileItsSignatureLasts() {
+    var key = new Stream.Key(1, 2, AttemptTag.first(1));
+    long original = append(key);
+    cluster.simulation.runFor(600_000);
 
-    assertThat(append(key)).isEqualTo(original + 1);
+    assertThat(append(key)).isEqualTo(original);
+  }
+
+  @Test
+  void aDedupIdCountsForTheCallsThatArriveWithinFiveMinutesHoweverLongTheyThenTake() {
+    var key = new Stream.Key(1, 2, AttemptTag.ANY);
+    long original = append(key);
+    long sentMillis = now();
+    cluster.simulation.runFor(305_000);
+
+    assertThat(appendArrivedAt(key, sentMillis + 299_000)).isEqualTo(new Done(original, true));
+    assertThat(appendArrivedAt(key, sentMillis + 301_100)).isEqualTo(new Done(original + 1, false));
+    assertThat(appendArrivedAt(key, sentMillis + 299_000)).isEqualTo(new Done(original, true));
+    assertThat(appendArrivedAt(key, sentMillis + 302_000)).isEqualTo(new Done(original + 1, true));
+  }
+
+  private StreamOutcome appendArrivedAt(Stream.Key key, long arrivedMillis) {
+    var messages = List.of(new Stream.Keyed(key, SimulatedStream.message(1).draft()));
+    long deadlineMillis = arrivedMillis + CallLimits.LIFE_MILLIS;
+    int leader = cluster.leader();
+    return cluster
+        .simulation
+        .<List<StreamOutcome>>await(done ->
+            cluster
+                .nodes
+                .get(leader)
+                .loop()
+                .execute(
+                    () -> cluster.on(leader).append(ORDERS, 1, messages, deadlineMillis, done)))
+        .getFirst();
   }
 
   @Test
