@@ -35,6 +35,11 @@ public final class MasterKeyFile {
     this.file = file;
   }
 
+  /** Those of its keys, as people see them. */
+  public List<String> ids() throws IOException {
+    return parse(read()).stream().map(key -> MasterKey.show(key.id())).toList();
+  }
+
   /** Adds a new key at the end, and gives it. */
   public MasterKey addNew(String alias) throws IOException {
     UserException.require(

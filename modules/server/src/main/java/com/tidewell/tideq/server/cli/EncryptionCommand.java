@@ -4,6 +4,7 @@ import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.gateway.encryption.MasterKey;
 import com.tidewell.tideq.server.MasterKeyFile;
 import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,6 +57,7 @@ final class EncryptionCommand extends Subcommand {
     var file = new MasterKeyFile(path);
     String id;
     try (var _ = new ClusterFileLock(tideq().clusterFile())) {
+      requireWhole(file, path);
       id = MasterKey.show(file.addNew(alias).id());
       for (var dir : dirsHere(nodes))
         new MasterKeyFile(dir.resolve(MasterKeyFile.NAME)).addAllOf(file);
@@ -88,6 +90,24 @@ final class EncryptionCommand extends Subcommand {
         answer ->
             "%s now stands for the key %s. Keep its earlier keys while messages need them."
                 .formatted(answer.path("alias").asString(), keyId));
+  }
+
+  /** The file is about to replace the nodes' own, which may be the only copies of their keys. */
+  private void requireWhole(MasterKeyFile file, Path path) throws IOException {
+    var held = file.ids();
+    // The first is made from the cluster's secret, and is in no file.
+    var lacked =
+        list()
+            .path("keys")
+            .valueStream()
+            .skip(1)
+            .map(key -> key.path("keyId").asString())
+            .filter(id -> !held.contains(id))
+            .toList();
+    UserException.require(
+        lacked.isEmpty(),
+        "%s lacks keys that the nodes have: %s. Copied to them, it would make messages unreadable. Add those lines from a node's master-keys, or if you are retiring them, take them off the nodes first."
+            .formatted(path, String.join(", ", lacked)));
   }
 
   /** A node whose settings put its keys elsewhere gets none in its directory. */
