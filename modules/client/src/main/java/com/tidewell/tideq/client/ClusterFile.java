@@ -1,6 +1,7 @@
 package com.tidewell.tideq.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.net.URI;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +24,8 @@ import tools.jackson.core.json.JsonReadFeature;
  * with. The first tenant's three members are absent until one has been created, and the admin's two
  * may be left out of a copy that is handed to a tenant.
  *
+ * @param formerAdmins the admin keys before that, newest first. A node that missed a rotation knows
+ *     only one of them.
  * @param caCertificate the PEM certificate of the authority that vouches for https endpoints
  */
 public record ClusterFile(
@@ -30,8 +34,23 @@ public record ClusterFile(
     @Nullable String accountId,
     @Nullable String adminKey,
     @Nullable String adminSecret,
+    @Nullable List<Key> formerAdmins,
     @Nullable String caCertificate,
     List<Node> nodes) {
+
+  private static final int FORMER_ADMINS_KEPT = 4;
+
+  /** A key with its secret. */
+  public record Key(String accessKey, String secretKey) {
+    public Credentials credentials() {
+      return new Credentials(accessKey, secretKey);
+    }
+
+    @Override
+    public String toString() {
+      return accessKey;
+    }
+  }
 
   /**
    * One node.
@@ -55,7 +74,8 @@ public record ClusterFile(
 
   /** A new cluster, which has no tenant yet. */
   public static ClusterFile of(Credentials admin, List<Node> nodes) {
-    return new ClusterFile(null, null, null, admin.accessKey(), admin.secretKey(), null, nodes);
+    return new ClusterFile(
+        null, null, null, admin.accessKey(), admin.secretKey(), null, null, nodes);
   }
 
   public static ClusterFile read(Path file) throws IOException {
@@ -97,24 +117,35 @@ public record ClusterFile(
         tenantAccountId,
         adminKey,
         adminSecret,
+        formerAdmins,
         caCertificate,
         nodes);
   }
 
   public ClusterFile withAdmin(Credentials admin) {
+    var former = new ArrayList<>(requireNonNullElse(formerAdmins, List.<Key>of()));
+    if (adminKey != null && adminSecret != null) former.addFirst(new Key(adminKey, adminSecret));
     return new ClusterFile(
         accessKey,
         secretKey,
         accountId,
         admin.accessKey(),
         admin.secretKey(),
+        former.stream().limit(FORMER_ADMINS_KEPT).toList(),
         caCertificate,
         nodes);
   }
 
   public ClusterFile withNodes(List<Node> newNodes) {
     return new ClusterFile(
-        accessKey, secretKey, accountId, adminKey, adminSecret, caCertificate, newNodes);
+        accessKey,
+        secretKey,
+        accountId,
+        adminKey,
+        adminSecret,
+        formerAdmins,
+        caCertificate,
+        newNodes);
   }
 
   /** Adds the node, or replaces the one with its ID. */
@@ -131,7 +162,7 @@ public record ClusterFile(
 
   public ClusterFile withAuthority(String certificate) {
     return new ClusterFile(
-        accessKey, secretKey, accountId, adminKey, adminSecret, certificate, nodes);
+        accessKey, secretKey, accountId, adminKey, adminSecret, formerAdmins, certificate, nodes);
   }
 
   public Trust trust() {

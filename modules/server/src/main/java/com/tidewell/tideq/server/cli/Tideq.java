@@ -97,6 +97,8 @@ public final class Tideq implements ClusterSource {
   private Path clusterFile =
       Path.of(System.getenv().getOrDefault("TIDEQ_CLUSTER", DEFAULT_DIR + "/cluster.json"));
 
+  private final AdminKeyChoice adminKeys = new AdminKeyChoice();
+
   public static void main(String[] args) {
     // To read every command's options would hold a node's start up by half a second.
     if (args.length > 1 && Arrays.stream(args).noneMatch(INHERITED_OPTION.asMatchPredicate())) {
@@ -156,7 +158,7 @@ public final class Tideq implements ClusterSource {
   JsonNode admin(String action, Object request, Duration timeout) {
     var cluster = cluster();
     try (var client = new BlockingClient(cluster.endpoints(), cluster.trust(), timeout)) {
-      return client.call(cluster.admin(), Actions.admin(action), request);
+      return client.call(adminKeys.choose(cluster, client), Actions.admin(action), request);
     }
   }
 
