@@ -4,15 +4,21 @@ import static com.tidewell.tideq.acceptance.DevCluster.await;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -82,6 +88,87 @@ class RotationTest {
       assertThat(cluster.tideq("status").path("nodes").findValues("up"))
           .map(JsonNode::asBoolean)
           .containsExactly(true, true, false);
+    }
+  }
+
+  @Test
+  void aLossIsAcceptedThoughItsSurvivorMissedTheAdminKeysRotation() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "1")) {
+      cluster.tideq("admin-key", "rotate", "--grace-seconds", "0");
+      var known = ClusterFile.read(cluster.clusterFile()).admin();
+      assertThat(errorOf(cluster, 3, known)).isEmpty();
+      cluster.stop(3);
+      cluster.tideq("admin-key", "rotate");
+      for (int node : List.of(1, 2)) {
+        cluster.kill(node);
+        MoreFiles.deleteRecursively(
+            cluster.nodeDir(node).resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+      cluster.restart(3);
+      cluster.awaitLive(3);
+
+      var accepted = cluster.run("shard", "accept-loss", "catalog", "--gone", "1,2", "--yes");
+
+      accepted.succeeds();
+      assertThat(accepted.errors()).contains(known.accessKey(), "admin-key rotate");
+    }
+  }
+
+  @Test
+  void noMasterKeyIsAddedToAFileThatLacksOneOfTheClusters() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      String inUse = cluster.tideq("encryption", "new-key").path("keyId").asString();
+      cluster.tideq("encryption", "use", inUse);
+      var handedOn = Files.copy(cluster.clusterFile(), newDir.resolve("cluster.json"));
+
+      var refused =
+          Program.run(DevCluster.LAUNCHER, "--cluster", handedOn, "encryption", "new-key");
+
+      assertThat(refused.fails()).contains(inUse);
+      assertThat(newDir.resolve("master-keys")).doesNotExist();
+      cluster.tideq("encryption", "new-key");
+    }
+  }
+
+  @Test
+  void aCertificateThatLacksItsNodesNewHostIsReportedAndMadeAgain() throws Exception {
+    try (var cluster = DevCluster.start(3, "--tls", "--shards", "1")) {
+      String port = ":" + cluster.endpoint(2).getPort();
+      cluster.kill(2);
+      var files = new ArrayList<>(List.of(cluster.clusterFile()));
+      for (int node : cluster.ids()) files.add(cluster.nodeDir(node).resolve("node.yaml"));
+      for (var file : files)
+        Files.writeString(
+            file, Files.readString(file).replace("127.0.0.1" + port, "127.0.0.2" + port));
+      cluster.restart(2);
+      awaitInLog(cluster, 2, "listens for clients", 2);
+      await(
+          "all are up",
+          () ->
+              cluster.admin("Status", Map.of()).path("nodes").findValues("up").stream()
+                  .allMatch(JsonNode::asBoolean));
+      assertThat(cluster.tideq("status").path("problems").toString())
+          .contains("certificates renew 2");
+
+      var issued = newDir.resolve("issued");
+      cluster.tideq("certificates", "issue", "--dir", issued.toString());
+      try (var pem = Files.newInputStream(issued.resolve("node2/tls/node.pem"))) {
+        assertThat(CertificateFactory.getInstance("X.509").generateCertificate(pem).toString())
+            .contains("127.0.0.2");
+      }
+
+      var renewed = newDir.resolve("renewed");
+      cluster.tideq("certificates", "renew", "2", "--dir", renewed.toString());
+      copyIdentity(renewed.resolve("tls"), tlsOf(cluster, 2));
+      try (var client =
+          new BlockingClient(
+              List.of(URI.create("https://127.0.0.2" + port)),
+              cluster.file().trust(),
+              Call.DEFAULT_TIMEOUT)) {
+        var info = client.insist(cluster.file().admin(), Actions.admin("NodeInfo"), Map.of());
+        assertThat(info.path("id").asInt()).isEqualTo(2);
+      }
+      assertThat(cluster.tideq("status").path("problems").toString()).doesNotContain("certificate");
     }
   }
 

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
 import com.google.common.net.HostAndPort;
+import com.tidewell.tideq.client.Endpoints;
 import com.tidewell.tideq.server.NodeTls;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.YamlFiles;
@@ -8,11 +9,15 @@ import com.tidewell.tideq.transport.tls.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 @Command(name = "certificates", description = "Replace the certificates of the cluster's nodes.")
@@ -36,8 +41,7 @@ final class CertificatesCommand extends Subcommand {
     var written = JsonMapper.shared().createObjectNode().put("dir", dir.toString());
     for (var node : tideq().admin("ListNodes", Map.of()).path("nodes")) {
       int id = node.path("id").asInt();
-      String host = HostAndPort.fromString(node.path("peer").asString()).getHost();
-      NodeTls.create(dir.resolve("node" + id), authority, founding.certify(id, host));
+      NodeTls.create(dir.resolve("node" + id), authority, founding.certify(id, hostsOf(node)));
       written.withArray("nodes").add(id);
     }
     YamlFiles.create(dir.resolve("founding.yaml"), founding);
@@ -48,6 +52,49 @@ final class CertificatesCommand extends Subcommand {
             cluster.withAuthority(
                 Objects.requireNonNullElse(cluster.caCertificate(), "") + "\n" + authority));
     output.print(written, _ -> whatNext(dir));
+  }
+
+  @Command(
+      description =
+          "Make one node's certificate again, for its present hosts. The authority stays.")
+  void renew(
+      @Parameters(paramLabel = "ID") int id,
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "A new directory.")
+          Path dir,
+      @Mixin Output output)
+      throws IOException {
+    UserException.require(!Files.exists(dir), dir + " exists already. Choose another --dir.");
+    var founding = Founding.readBeside(tideq().clusterFile());
+    founding.requireOf(tideq());
+    var node =
+        tideq()
+            .admin("ListNodes", Map.of())
+            .path("nodes")
+            .valueStream()
+            .filter(each -> each.path("id").asInt() == id)
+            .findAny()
+            .orElseThrow(() -> new UserException("there is no node " + id + "."));
+    NodeTls.create(dir, founding.authority().certificate(), founding.certify(id, hostsOf(node)));
+    output.print(
+        JsonMapper.shared().createObjectNode().put("dir", dir.toString()),
+        _ ->
+            "Copy node.pem and node-key.pem from %s/tls to tls/ of node %d. It needs no restart."
+                .formatted(dir, id));
+  }
+
+  /** Peers may reach it through a proxy, and the cluster file may have another name for it. */
+  private List<String> hostsOf(JsonNode node) {
+    var addresses = new ArrayList<String>();
+    addresses.add(node.path("peer").asString());
+    addresses.add(Endpoints.parse(node.path("endpoint").asString()).getAuthority());
+    for (var filed : tideq().cluster().nodes()) {
+      if (filed.id() == node.path("id").asInt()) addresses.add(filed.endpoint().getAuthority());
+    }
+    return addresses.stream().map(address -> HostAndPort.fromString(address).getHost()).toList();
   }
 
   private static String whatNext(Path dir) {

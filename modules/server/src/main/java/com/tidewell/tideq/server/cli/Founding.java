@@ -110,13 +110,14 @@ record Founding(
 
   /** Makes a node's directory: its settings, its certificate and an empty store. */
   void createNode(Path nodeDir, int id, Hosts.Host host) throws IOException {
-    var identity = certify(id, host.host());
+    var identity = certify(id, List.of(host.host()));
     NodeProcess.create(nodeDir, config(id, host));
     NodeTls.create(nodeDir, authority.certificate(), identity);
   }
 
-  Identity certify(int id, String host) throws IOException {
-    var names = new ArrayList<>(List.of(host, "localhost", "127.0.0.1"));
+  Identity certify(int id, List<String> hosts) throws IOException {
+    var names = new ArrayList<>(hosts);
+    names.addAll(List.of("localhost", "127.0.0.1"));
     if (publicUrl != null)
       names.add(HostAndPort.fromString(URI.create(publicUrl).getHost()).getHost());
     return new Authority(authority).issue(id, names);

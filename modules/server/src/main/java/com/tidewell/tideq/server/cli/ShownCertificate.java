@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 
 /** Looks at the certificate that an https endpoint shows. */
@@ -20,9 +21,21 @@ final class ShownCertificate {
 
   /** Whether that authority does not vouch for it. False if the endpoint does not answer. */
   static boolean isForeignTo(Path authority, URI endpoint) throws IOException {
+    return isRefused(trustingOnly(authority).context(), endpoint, /* checksHost= */ false);
+  }
+
+  /** Whether it is trusted, but for other hosts. False if the endpoint does not answer. */
+  static boolean lacksHost(SSLContext context, URI endpoint) {
+    return isRefused(context, endpoint, /* checksHost= */ true)
+        && !isRefused(context, endpoint, /* checksHost= */ false);
+  }
+
+  private static boolean isRefused(SSLContext context, URI endpoint, boolean checksHost) {
     int port = Endpoints.portOf(endpoint);
-    var context = trustingOnly(authority);
-    try (var socket = (SSLSocket) context.context().getSocketFactory().createSocket()) {
+    try (var socket = (SSLSocket) context.getSocketFactory().createSocket()) {
+      var parameters = socket.getSSLParameters();
+      if (checksHost) parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      socket.setSSLParameters(parameters);
       socket.setSoTimeout(TIMEOUT_MILLIS);
       socket.connect(new InetSocketAddress(endpoint.getHost(), port), TIMEOUT_MILLIS);
       socket.startHandshake();

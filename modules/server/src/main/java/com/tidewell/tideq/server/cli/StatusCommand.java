@@ -1,12 +1,16 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
     description = "Show the nodes and shards, what is wrong with them, and what to do.")
 final class StatusCommand extends Subcommand implements Callable<Integer> {
   private static final int SHARDS_SHOWN = 20;
+  private static final int HANDSHAKES_AT_ONCE = 128;
 
   @Option(
       names = "--all",
@@ -34,11 +39,33 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
   @Override
   public Integer call() {
     var status = tideq().admin("Status", Map.of());
+    for (String problem : unfitCertificates(status))
+      status.withArrayProperty("problems").add(problem);
     // The verdict comes last, where it stays on the screen.
     output.print(
         status,
         _ -> shards(status) + nodes(status) + busyQueues(status) + "\n\n" + verdict(status));
     return check && !status.path("problems").isEmpty() ? 1 : 0;
+  }
+
+  /** Peers check a node's ID and not its host, so only a client can see this. */
+  private List<String> unfitCertificates(JsonNode status) {
+    var cluster = tideq().cluster();
+    var up = nodesThat(status, node -> node.path("up").asBoolean());
+    var context = Suppliers.memoize(cluster.trust()::sslContext);
+    return cluster.nodes().stream()
+        .filter(node -> up.contains(node.id()) && "https".equals(node.endpoint().getScheme()))
+        .gather(
+            Gatherers.mapConcurrent(
+                HANDSHAKES_AT_ONCE,
+                node ->
+                    Optional.of(node)
+                        .filter(_ -> ShownCertificate.lacksHost(context.get(), node.endpoint()))))
+        .flatMap(Optional::stream)
+        .map(node ->
+            "Clients cannot call node %d: its certificate does not name %s. Run 'tideq certificates renew %d', or replace its certificateFile."
+                .formatted(node.id(), node.endpoint().getHost(), node.id()))
+        .toList();
   }
 
   private static String verdict(JsonNode status) {
