@@ -115,6 +115,29 @@ class RotationTest {
   }
 
   @Test
+  void todaysClusterFileWorksOnAColdCopyFromBeforeARotation() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      var data = cluster.nodeDir(1).resolve("data");
+      var cold = data.resolveSibling("cold");
+      cluster.stop(1);
+      Program.run("cp", "-a", data, cold).succeeds();
+      cluster.restart(1);
+      cluster.awaitReady(1);
+      cluster.tideq("admin-key", "rotate", "--grace-seconds", "0");
+      cluster.kill(1);
+      Files.move(data, data.resolveSibling("undone"));
+      Files.move(cold, data);
+      cluster.restart(1);
+      cluster.awaitReady(1);
+
+      cluster.tideq("admin-key", "rotate", "--grace-seconds", "0");
+
+      assertThat(errorOf(cluster, 1, ClusterFile.read(cluster.clusterFile()).admin())).isEmpty();
+      await("the copy's key is refused", () -> !errorOf(cluster, 1, cluster.file().admin()).isEmpty());
+    }
+  }
+
+  @Test
   void noMasterKeyIsAddedToAFileThatLacksOneOfTheClusters() throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {
       String inUse = cluster.tideq("encryption", "new-key").path("keyId").asString();
