@@ -133,7 +133,9 @@ class RotationTest {
       cluster.tideq("admin-key", "rotate", "--grace-seconds", "0");
 
       assertThat(errorOf(cluster, 1, ClusterFile.read(cluster.clusterFile()).admin())).isEmpty();
-      await("the copy's key is refused", () -> !errorOf(cluster, 1, cluster.file().admin()).isEmpty());
+      await(
+          "the copy's key is refused",
+          () -> !errorOf(cluster, 1, cluster.file().admin()).isEmpty());
     }
   }
 
