@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simkit;
 
+import org.jspecify.annotations.Nullable;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -19,8 +20,12 @@ import java.util.function.IntFunction;
 
 /** One process's place on the simulated network. */
 public final class SimHost {
-  /** What a frame says of its sender. */
-  record Stamp(long position, ClusterClock.Reading clock) {}
+  /**
+   * What a frame says of its sender.
+   *
+   * @param hungUp a meeting that the sender had given up by then, and so sent nothing under
+   */
+  record Stamp(long position, ClusterClock.Reading clock, @Nullable Meeting hungUp) {}
 
   /** What has come from one process of a peer. It is held back until the greeting is done. */
   private final class Connection {
@@ -43,7 +48,7 @@ public final class SimHost {
         held.add(() -> take(stamp, parcels));
         return;
       }
-      receiver.stamped(stamp.position());
+      if (!sender.equals(stamp.hungUp())) receiver.stamped(stamp.position());
       if (receiver.isStale()) return;
       if (process.clusterClock().hear(clock, stamp.clock())) deliver(peer, parcels);
     }
@@ -89,8 +94,11 @@ public final class SimHost {
     return process.isAlive();
   }
 
-  Stamp stamp() {
-    return new Stamp(greeter.stamp(), process.clusterClock().reading());
+  Stamp stamp(SimHost to) {
+    long position = greeter.stamp();
+    var last = to.connections.get(this);
+    var hungUp = last != null && last.sender.isStale() ? last.sender : null;
+    return new Stamp(position, process.clusterClock().reading(), hungUp);
   }
 
   void arrive(SimHost from, Stamp stamp, List<Parcel> parcels) {

@@ -154,7 +154,7 @@ public final class SimNetwork {
     } else if (to == null || !to.isAlive()) {
       reportLost(node, from);
     } else if (!cuts.contains(link) && !chance(weather.loss)) {
-      var stamp = from.stamp();
+      var stamp = from.stamp(to);
       var arrivals = lastArrivalMicros.computeIfAbsent(link, _ -> new long[2]);
       int channel = urgent ? 0 : 1;
       long now = simulation.nowMicros();

@@ -16,7 +16,10 @@ public record Call(int queue, int node, long startNanos, long endNanos, Outcome 
 
   /** The latest moment at which the call can take effect. */
   public long settledNanos() {
-    return outcome == Outcome.UNKNOWN || outcome == Outcome.ABSENT_IN_DOUBT ? NEVER : endNanos;
+    return switch (outcome) {
+      case UNKNOWN, ABSENT_IN_DOUBT, OVERTAKEN_IN_DOUBT -> NEVER;
+      case OK, REFUSED, ABSENT, REFUSED_IN_DOUBT -> endNanos;
+    };
   }
 
   /** This call and the earlier attempts since the one given, as one. */

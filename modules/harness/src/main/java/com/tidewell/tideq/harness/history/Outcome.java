@@ -13,7 +13,9 @@ public enum Outcome {
   /** The receipt was no longer valid when the call ended, but an earlier try may have used it. */
   REFUSED_IN_DOUBT,
   /** The queue has been deleted, but an earlier try may have reached it. */
-  ABSENT_IN_DOUBT;
+  ABSENT_IN_DOUBT,
+  /** The service answered that a newer change stands, and that this one may have acted before. */
+  OVERTAKEN_IN_DOUBT;
 
   public boolean didNothing() {
     return this == REFUSED || this == ABSENT;

@@ -160,9 +160,7 @@ public final class History {
     if (!answer.ok()) return call;
     return switch (answer.get().verdicts().get(position)) {
       case OK -> call;
-      // It may have acted, but is no failure to serve. To the checker that is a call still open.
-      case OVERTAKEN_IN_DOUBT ->
-          new Call(call.queue(), call.node(), call.startNanos(), Call.NEVER, Outcome.UNKNOWN);
+      case OVERTAKEN_IN_DOUBT -> call.with(Outcome.OVERTAKEN_IN_DOUBT);
       case UNKNOWN -> call.with(Outcome.REFUSED_IN_DOUBT);
       default -> call.with(Outcome.REFUSED);
     };
