@@ -3,6 +3,7 @@ package com.tidewell.tideq.acceptance;
 import static com.tidewell.tideq.acceptance.Publisher.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -89,6 +90,31 @@ class TopicsTest {
                 .map(at -> notification.at(at).asString()))
         .containsExactly("Notification", id, topic, "No. 881", body, "AP8=");
     assertThat(notification.path("Timestamp").asString()).matches(".{19}\\.\\d{3}Z");
+  }
+
+  @Test
+  @KnownBug("A FIFO queue delivers one dedup ID twice if either message came through a topic")
+  void aFifoQueueKnowsTheDedupIdOfACopy() throws Exception {
+    String ordered = app.createTopic("routes.fifo");
+    String url = tenant.createQueue("routes.fifo");
+    app.subscribe(ordered, "routes.fifo");
+    app.sns()
+        .publish(r ->
+            r.topicArn(ordered)
+                .message("stop")
+                .messageGroupId("truck")
+                .messageDeduplicationId("1"));
+    app.awaitDeliveries(ordered);
+
+    tenant.call(
+        "SendMessage",
+        Map.of(
+            "QueueUrl", url,
+            "MessageBody", "stop",
+            "MessageGroupId", "truck",
+            "MessageDeduplicationId", "1"));
+
+    assertThat(tenant.counts(url).getFirst()).isOne();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.simkit;
 
-import org.jspecify.annotations.Nullable;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One process's place on the simulated network. */
 public final class SimHost {

@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.Traffic;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BalancingTest {
@@ -115,9 +117,19 @@ class BalancingTest {
 
   @Test
   void nodesWhoseLinksFillTakeFewerLeadsWithoutOverloadingTheRest() {
+    assertLeadsSettleOnFullLinks(90);
+  }
+
+  @Test
+  @KnownBug("Leads can keep moving for minutes when most nodes' links are nearly full")
+  void leadsSettleOnFullLinksWithAnySeed() {
+    LongStream.rangeClosed(91, 130).forEach(this::assertLeadsSettleOnFullLinks);
+  }
+
+  private void assertLeadsSettleOnFullLinks(long seed) {
     var cluster =
         new TestCluster(
-            90,
+            seed,
             36,
             9,
             IntStream.rangeClosed(1, 9).mapToObj(id -> founder(id, "zone" + id % 3)).toList());

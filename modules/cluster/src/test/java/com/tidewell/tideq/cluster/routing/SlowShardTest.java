@@ -11,6 +11,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,19 @@ class SlowShardTest {
     assertThat(cluster.refusal(stuck.getLast())).isEqualTo(Refusal.NO_ROOM_TO_WAIT);
     // All that the gateway's 4 MB for requests would still let in.
     send(cluster, 5, healthy.getFirst(), FIT - dead.size()).forEach(cluster::finish);
+  }
+
+  @Test
+  @KnownBug("Calls for a shard that has just died can fill a node's memory for half a second")
+  void theFirstCallsToAShardThatIsDownLeaveMemoryForTheOthers() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    cluster.kill(1, 2);
+
+    var stuck = send(cluster, 4, queue, 2 * FIT);
+    cluster.simulation.runFor(100);
+
+    assertThat(stuck).filteredOn(call -> !call.isDone()).hasSizeLessThanOrEqualTo(FIT + 1);
   }
 
   @Test

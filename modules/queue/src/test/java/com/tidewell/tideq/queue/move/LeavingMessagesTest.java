@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,26 @@ class LeavingMessagesTest {
     assertThat(first.call(new Call.ListMessages(1, 10)).messages()).hasSize(1);
     assertThat(first.call(new Call.Get(2)).messages()).hasSize(1);
     assertThat(first.drain()).containsExactly("stays");
+  }
+
+  @Test
+  @KnownBug("Metrics can count a moving message in its source after its target has deleted it")
+  void letterThatItsTargetHasDeletedIsInNoMetric() {
+    beginAMoveWhoseReplyIsLost();
+    assertThat(second.drain()).containsExactly("round");
+
+    var parts = List.of(new Call.Identified(first.part.subject(), Queue.NO_ID));
+    assertThat(first.call(new Call.ReadFigures(parts)).parts().getFirst().inFlight()).isZero();
+  }
+
+  @Test
+  @KnownBug(
+      "A queue cannot be counted or listed while the shard that it moves a message to is down")
+  void queueIsCountedThoughItsTargetFellSilentAmidAMove() {
+    beginAMoveWhoseReplyIsLost();
+    shards.courierLosesReplies = true;
+
+    assertThat(first.reply(new Call.Count())).isInstanceOf(Reply.Counts.class);
   }
 
   @Test

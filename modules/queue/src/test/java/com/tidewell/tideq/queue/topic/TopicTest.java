@@ -17,6 +17,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.stream.Inbox;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +63,18 @@ class TopicTest {
 
     assertThat(backlogs()).isEmpty();
     assertThat(far.drain()).isEqualTo(numbered("invoice ", 20));
+  }
+
+  @Test
+  @KnownBug("While a node is down, delivered publishes count in their tenant's storage quota")
+  void whatIsDeliveredIsNotChargedWhileAReplicaIsAway() {
+    shards.nodes.powerCut(3);
+    publish(numbered("invoice ", 20), far);
+    shards.simulation.runFor(5_000);
+    far.drain();
+    shards.simulation.runFor(30_000);
+
+    assertThat(topic.call(new Call.Count()).storedBytes()).isZero();
   }
 
   @Test
