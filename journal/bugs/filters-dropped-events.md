@@ -14,6 +14,7 @@
 
 - **More than 10 attributes, and a raw subscriber.** SNS discards that copy. That is a silent loss, and refusing the publish would let one subscriber block the others. So the copy has them all. The price: `SendMessage` would not take such a message, or one with a `Number.Array`, so neither would an import.
 - **Dots are split only to 16 levels.** A key of 8,000 dots would otherwise be a recursion that deep, and a hundred bytes of heap for each. A new filter with more is refused. A stored one still matches bodies that spell the key as it does, as in 0.3.0.
+- **A wildcard with `\*` or `\\` is refused** when it is set. Its author probably means an escape, which it never was here, and we found no word on it in SNS's guide. Stored ones match as before.
 - **`a.b` and `a.c` must match in one item** of an array `a`, exactly as their nested spelling must.
 
 ## Cost

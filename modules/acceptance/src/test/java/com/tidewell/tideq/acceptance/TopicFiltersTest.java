@@ -53,11 +53,12 @@ class TopicFiltersTest {
     for (String other :
         List.of(
             "'a':" + "[".repeat(50_000) + "]".repeat(50_000),
+            "'\\ud800':1",
             "'a':" + "9".repeat(50_000),
             "'" + "a".repeat(100_000) + "':1"))
       app.publish(topic, json("{" + other + ", 'kind': 'paid'}"));
 
-    assertThat(delivered().size()).isEqualTo(3);
+    assertThat(delivered().size()).isEqualTo(4);
   }
 
   @Test
@@ -83,7 +84,8 @@ class TopicFiltersTest {
 
     assertThat(delivered()).containsExactly("dear");
     assertRefused(
-        "InvalidParameter", () -> publish("x", Map.of("price", value("Number.Array", "[true]"))));
+        "ParameterValueInvalid",
+        () -> publish("x", Map.of("price", value("Number.Array", "[true]"))));
   }
 
   @Test

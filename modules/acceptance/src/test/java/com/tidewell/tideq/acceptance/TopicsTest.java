@@ -200,6 +200,37 @@ class TopicsTest {
   }
 
   @Test
+  void structuredMessagesAreDuplicatesOnlyIfTheyAreEqualThroughout() throws Exception {
+    var attributes = Map.of("FifoTopic", "true", "ContentBasedDeduplication", "true");
+    String orders =
+        app.sns().createTopic(r -> r.name("orders.fifo").attributes(attributes)).topicArn();
+    tenant.createQueue("jobs.fifo");
+    app.subscribe(orders, "jobs.fifo");
+
+    for (int order : List.of(1, 2, 1)) {
+      String message =
+          JsonMapper.shared()
+              .writeValueAsString(Map.of("default", "order " + order, "sqs", "plan"));
+      app.sns()
+          .publish(r ->
+              r.topicArn(orders).messageGroupId("g").messageStructure("json").message(message));
+    }
+    app.awaitDeliveries(orders);
+
+    assertThat(app.drain("jobs.fifo")).containsExactly("plan", "plan");
+  }
+
+  @Test
+  void aNotificationNamesItsTopicAsThePublisherDid() {
+    app.subscribe(topic, "billing", "RawMessageDelivery", "false");
+    String abroad = topic.replace("us-east-1", "eu-west-1");
+
+    app.publish(abroad, "invoice 881");
+
+    assertThat(tenant.take("billing").body()).contains(abroad);
+  }
+
+  @Test
   void aCopyHasItsQueuesDelay() throws Exception {
     app.subscribe(topic, "billing");
     tenant.set("billing", "DelaySeconds", "600");

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableSortedMap;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -31,6 +32,12 @@ public record QueueSettings(
     SortedMap<String, String> tags)
     implements Encodable {
   public static final int MAX_WIDTH = 64;
+
+  /**
+   * Each change copies, logs and sends them whole, and a backup's page holds them whole. This is
+   * enough for the most subscriptions with the longest names, and the smallest node can carry it.
+   */
+  public static final int MAX_STORED_BYTES = 2 << 20;
 
   /** The two strings of a document, beside their characters. */
   private static final int DOCUMENT_BYTES = 96;
@@ -106,6 +113,15 @@ public record QueueSettings(
     long bytes = (long) deadLetterQueue.length() + PackedTags.of(tags).encoded().length();
     for (var document : documents.entrySet())
       bytes += DOCUMENT_BYTES + document.getKey().length() + 2L * document.getValue().length();
+    return bytes;
+  }
+
+  /** What its documents and tags take in UTF-8. */
+  public long storedBytes() {
+    long bytes = PackedTags.of(tags).encoded().length();
+    for (var document : documents.entrySet())
+      bytes +=
+          (long) Utf8.encodedLength(document.getKey()) + Utf8.encodedLength(document.getValue());
     return bytes;
   }
 

@@ -153,6 +153,14 @@ class SignatureFormsTest {
     assertThat(node.exchange(request).body()).contains("more than 15 minutes");
   }
 
+  @Test
+  void aPresignedCallOfSnsGetsItsErrors() {
+    node.service = "sns";
+
+    assertThat(node.exchange(presigned(Duration.ofMinutes(1))).body())
+        .contains("sns.amazonaws.com");
+  }
+
   private String presigned(Duration life) {
     var key = FakeCatalog.TENANT;
     var clock = Clock.fixed(Instant.ofEpochMilli(node.loop.wallMillis()), ZoneOffset.UTC);
@@ -167,7 +175,7 @@ class SignatureFormsTest {
                 request
                     .identity(AwsCredentialsIdentity.create(key.id(), key.secret()))
                     .request(head.build())
-                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "sqs")
+                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, node.service)
                     .putProperty(AwsV4HttpSigner.REGION_NAME, node.region)
                     .putProperty(AwsV4HttpSigner.AUTH_LOCATION, AuthLocation.QUERY_STRING)
                     .putProperty(AwsV4HttpSigner.EXPIRATION_DURATION, life)

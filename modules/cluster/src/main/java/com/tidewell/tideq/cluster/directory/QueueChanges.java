@@ -233,6 +233,14 @@ final class QueueChanges {
       steps.finish(job, entry, () -> answer(job, old));
       return;
     }
+    // An entry of 0.3.0 may be larger, and must still be able to shrink.
+    if (settings.storedBytes()
+        > Math.max(QueueSettings.MAX_STORED_BYTES, old.settings().storedBytes())) {
+      job.reject(
+          "A topic's attributes, tags and subscriptions may take %d bytes in all.",
+          QueueSettings.MAX_STORED_BYTES);
+      return;
+    }
     // With no ID a retry is a new call, but for the one change that destroys messages.
     boolean destroys =
         settings.rules().retentionSeconds() < old.settings().rules().retentionSeconds();

@@ -11,9 +11,11 @@ import com.tidewell.tideq.gateway.tenancy.Vault;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.Slice;
+import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves and restores the catalog, a page a call. A page leaves the node sealed, so a backup shows
@@ -44,9 +46,10 @@ final class BackupActions {
 
   static CompletableFuture<Result> restore(Exchange exchange) {
     var params = exchange.params();
+    var sealed = params.has("upload") ? addPiece(exchange) : base64(params, "page");
+    if (sealed == null) return CompletableFuture.completedFuture(Result.NONE);
     var own = exchange.context().vault();
-    var page =
-        (params.has("vaultKey") ? foreign(params) : own).openBackup(base64(params, "page"), own);
+    var page = (params.has("vaultKey") ? foreign(params) : own).openBackup(sealed, own);
     if (page == null) {
       throw new RejectedException(
           "The backup is damaged, or was taken from a cluster with another secret. For another cluster's, give --founding with its founding.yaml.");
@@ -76,6 +79,16 @@ final class BackupActions {
             });
   }
 
+  private static @Nullable Bytes addPiece(Exchange exchange) {
+    var params = exchange.params();
+    return PagePieces.add(
+        exchange.context().backend().loop(),
+        params.text("upload"),
+        params.integer("pageBytes", 1, Integer.MAX_VALUE),
+        params.integer("offset", 0, Integer.MAX_VALUE),
+        base64(params, "piece"));
+  }
+
   private static Vault foreign(Params params) {
     var key = base64(params, "vaultKey");
     if (key.length() != Vault.KEY_BYTES)
@@ -85,7 +98,10 @@ final class BackupActions {
 
   private static Bytes base64(Params params, String name) {
     try {
-      return Bytes.wrap(Base64.getDecoder().decode(params.text(name, new Slice()).toString()));
+      var text = params.text(name, new Slice());
+      var raw =
+          Base64.getDecoder().decode(ByteBuffer.wrap(text.array(), text.start(), text.length()));
+      return Bytes.wrap(raw.array(), 0, raw.limit());
     } catch (IllegalArgumentException _) {
       throw Params.invalid(name, "It must be Base64.");
     }

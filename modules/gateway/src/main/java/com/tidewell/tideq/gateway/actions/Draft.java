@@ -48,6 +48,7 @@ final class Draft implements Encodable {
   private final Workspace workspace;
   private final Encoder attributes;
   private final Encoder contentHash;
+  private byte @Nullable [] fixedHash;
 
   Draft(Workspace workspace) {
     payload = new Payload(workspace.compression);
@@ -112,10 +113,18 @@ final class Draft implements Encodable {
   void settleDedupId(boolean byContent) {
     if (hasGivenDedupId) return;
     contentHash.clear();
-    var body = payload.body;
-    if (byContent)
-      Hex.write(contentHash, workspace.sha256.finish(body.array(), body.start(), body.length()));
+    if (byContent) Hex.write(contentHash, fixedHash != null ? fixedHash : hashOfBody());
     payload.dedupId.set(contentHash);
+  }
+
+  /** A dedup ID by content will cover the body as it is now, though only a part is stored. */
+  void fixContentHash() {
+    fixedHash = hashOfBody().clone();
+  }
+
+  private byte[] hashOfBody() {
+    return workspace.sha256.finish(
+        payload.body.array(), payload.body.start(), payload.body.length());
   }
 
   /** Writes what is stored. */
@@ -130,6 +139,7 @@ final class Draft implements Encodable {
   void clear() {
     payload.clear();
     heading = null;
+    fixedHash = null;
     attributes.release();
     contentHash.release();
   }

@@ -78,14 +78,14 @@ abstract sealed class EntryAction<E extends RequestEntry> extends MessageAction
   }
 
   @Override
-  final void read(Params params) {
+  void read(Params params) {
     clear();
     if (type().isBatch) readBatch(params);
     else read(addEntry(), params);
   }
 
   @Override
-  final void run(QueueRoute route) {
+  void run(QueueRoute route) {
     for (int i = 0; i < count; i++) {
       if (entry(i).unreadable == null) checkForBatch(entry(i), route);
     }

@@ -123,11 +123,7 @@ public final class Exchange implements Encodable, Prefetchable {
           false);
       return;
     }
-    costlyWork()
-        .run(() -> {
-          run();
-          return false;
-        });
+    costlyWork().begin(this::run);
   }
 
   CostlyWork costlyWork() {

@@ -1,8 +1,15 @@
 package com.tidewell.tideq.gateway.actions;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.Publication;
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.gateway.filter.FilterException;
 import com.tidewell.tideq.gateway.message.AttributeReader;
 import com.tidewell.tideq.gateway.message.Payload;
@@ -14,21 +21,72 @@ import com.tidewell.tideq.gateway.topic.TopicName;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Slice;
+import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Publish and PublishBatch: a send to a topic's subject, which names the queues that get it. */
 final class Publish extends Send {
   private static final int MAX_SUBJECT_LENGTH = 100;
 
+  /** The entry that its audience is of. */
+  private @Nullable Queue topic;
+
+  private @Nullable Audience audience;
+  private String region = "";
+
   Publish(Workspace workspace) {
     super(workspace);
+  }
+
+  /**
+   * As in SNS, a malformed entry fails its batch. One that only no queue could take fails alone.
+   */
+  @Override
+  void read(Params params) {
+    region = TopicName.regionPublishedTo(params, exchange().region());
+    super.read(params);
+    for (int i = 0; i < count(); i++) {
+      var fault = entry(i).unreadable;
+      if (fault != null && fault.error() != SqsError.INVALID_MESSAGE_CONTENTS) throw fault;
+    }
+  }
+
+  /**
+   * A large topic's audience is gathered in turns. The call then begins again, with every check.
+   */
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Comparing two entries would read them whole.
+  void run(QueueRoute route) {
+    var directory = exchange().context().backend().directory();
+    var entry = route.queue();
+    var listeners = audience != null && topic == entry ? audience : Audience.of(entry, directory);
+    topic = entry;
+    audience = listeners;
+    if (listeners.isComplete()) {
+      super.run(route);
+      return;
+    }
+    var gathered =
+        Turns.run(
+            exchange(),
+            () -> {
+              listeners.gatherNext(entry, directory);
+              return !listeners.isComplete();
+            });
+    await(
+        gathered.thenCompose(_ -> failedFuture(new RefusedException(Refusal.STALE_ROUTE, false))));
   }
 
   @Override
   void read(Draft draft, SendEntry entry, Params params) {
     draft.readBody(params, "Message");
-    if (params.has(MessageStructure.PARAMETER))
+    if (params.has(MessageStructure.PARAMETER)) {
+      // A retry through a node of 0.3.0 hashes only the text for queues.
+      if (exchange().context().backend().version().atLeast(ClusterVersion.V8))
+        draft.fixContentHash();
       MessageStructure.choose(params.text(MessageStructure.PARAMETER), draft.payload.body);
+    }
     draft.delaySeconds = 0;
     draft.readLabels(params, entry, AttributeReader.Rules.SNS);
     String subject = params.optionalText("Subject");
@@ -49,19 +107,18 @@ final class Publish extends Send {
     int part = super.place(entry, route);
     var draft = draft(entry);
     var payload = draft.payload;
-    draft.addAttribute(
-        Notification.TOPIC, Slice.utf8(TopicName.of(route.queue()).arn(exchange().region())));
-    var addressees = address(entry, payload, route);
+    draft.addAttribute(Notification.TOPIC, Slice.utf8(TopicName.of(route.queue()).arn(region)));
+    var addressees = address(entry, payload);
     long group = payload.groupId.isEmpty() ? 0 : exchange().context().keys().group(payload.groupId);
     draft.tag = Publication.tagFor(addressees);
     draft.heading = out -> Publication.begin(out, group, addressees);
     return part;
   }
 
-  private List<Addressee> address(SendEntry entry, Payload payload, QueueRoute route) {
-    var audience = Audience.of(route.queue(), exchange().context().backend().directory());
+  private List<Addressee> address(SendEntry entry, Payload payload) {
+    var listeners = Invariant.present(audience, "a topic's audience");
     try {
-      var addressees = audience.addresseesOf(payload, exchange().context().backend().version());
+      var addressees = listeners.addresseesOf(payload, exchange().context().backend().version());
       if (Notification.fits(payload) || addressees.stream().allMatch(Addressee::raw))
         return addressees;
       return bar(entry, "As a notification in JSON it would be longer than 1048576 bytes.");
@@ -84,6 +141,8 @@ final class Publish extends Send {
 
   @Override
   void giveBack() {
+    topic = null;
+    audience = null;
     workspace.publishes.giveBack(this);
   }
 }

@@ -53,6 +53,8 @@ final class TopicActions {
         existing -> {
           if (!editing.has(existing, attributes))
             throw SnsErrors.invalid("Attributes", "Topic already exists with different attributes");
+          if (!existing.tags().entrySet().containsAll(tags.entrySet()))
+            throw SnsErrors.invalid("Tags", "Topic already exists with different tags");
         };
     var stamp = exchange.stamp(entry.name(), exchange.unlessUnique(List.of(attributes, tags)));
     String arn = topic.arn(exchange.region());
@@ -234,8 +236,11 @@ final class TopicActions {
 
   private static SortedMap<String, String> tagsIn(Params params) {
     var tags = new TreeMap<String, String>();
-    for (var tag : params.structures("Tags"))
-      tags.put(tag.text("Key"), Objects.requireNonNullElse(tag.optionalText("Value"), ""));
+    for (var tag : params.structures("Tags")) {
+      String value = Objects.requireNonNullElse(tag.optionalText("Value"), "");
+      if (tags.put(tag.text("Key"), value) != null)
+        throw SnsErrors.invalid("Tags", "Duplicated keys are not allowed.");
+    }
     return tags;
   }
 

@@ -29,7 +29,7 @@ final class Turns {
     var done = new CompletableFuture<Void>();
     exchange
         .costlyWork()
-        .run(() -> {
+        .finish(() -> {
           try {
             if (exchange.isAbandoned()) throw new CancellationException();
             exchange.checkAge();

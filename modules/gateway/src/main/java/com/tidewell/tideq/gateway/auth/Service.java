@@ -46,8 +46,15 @@ public enum Service {
   public boolean isNamedIn(RequestHead head) {
     return head.has(Header.X_AMZ_TARGET)
         ? head.getAll(Header.X_AMZ_TARGET).startsWith(target + ".")
-        : head.has(Header.AUTHORIZATION)
-            && head.getAll(Header.AUTHORIZATION).contains(new String(scopeEnd, ISO_8859_1));
+        : credentialsIn(head).contains(new String(scopeEnd, ISO_8859_1));
+  }
+
+  private static String credentialsIn(RequestHead head) {
+    if (head.has(Header.AUTHORIZATION)) return head.getAll(Header.AUTHORIZATION);
+    int length = head.queryEnd() - head.queryStart();
+    return length <= 0
+        ? ""
+        : new String(head.array(), head.queryStart(), length, ISO_8859_1).replaceAll("%2[fF]", "/");
   }
 
   static String signingNames() {

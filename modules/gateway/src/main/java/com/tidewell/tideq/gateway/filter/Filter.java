@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -14,6 +15,7 @@ import tools.jackson.databind.JsonNode;
 public final class Filter {
   private static final int MAX_CONDITIONS = 150;
   private static final String OR = "$or";
+  private static final Pattern ESCAPE = Pattern.compile("\\\\[*\\\\]");
 
   /** The clauses on one object, gathered from all the keys that lead there. */
   private static final class Level {
@@ -45,6 +47,11 @@ public final class Filter {
   public static void check(JsonNode policy, boolean isOnBodies) {
     var paths = isOnBodies ? FieldPaths.inBodies() : FieldPaths.inAttributes();
     if (of(policy, paths).longestPath > FieldPaths.MAX_DEPTH) throw tooDeep();
+    for (var pattern : policy.findValues("wildcard")) {
+      if (ESCAPE.matcher(pattern.stringValueOpt().orElse("")).find())
+        throw new FilterException(
+            "A wildcard has no escapes, so a backslash cannot precede a star or another.");
+    }
   }
 
   private Filter(JsonNode policy, FieldPaths paths) {

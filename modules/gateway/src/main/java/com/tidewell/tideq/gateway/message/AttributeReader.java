@@ -17,13 +17,15 @@ import java.util.Base64;
 public final class AttributeReader {
   /** Whose rules they follow. */
   public enum Rules {
-    SQS(10),
+    SQS(10, SqsError.INVALID_PARAMETER),
     /** It also has arrays of numbers. With the two reserved ones, the count still fits a byte. */
-    SNS(100);
+    SNS(100, SqsError.SNS_INVALID_VALUE);
 
     private final int maxCount;
+    private final SqsError error;
 
-    Rules(int maxCount) {
+    Rules(int maxCount, SqsError error) {
+      this.error = error;
       this.maxCount = maxCount;
     }
   }
@@ -43,25 +45,27 @@ public final class AttributeReader {
   private final Slice name = new Slice();
   private final Slice type = new Slice();
   private final Slice value = new Slice();
+  private Rules rules = Rules.SQS;
 
   /** The entries' positions, sorted by name. */
   private final int[] sorted = new int[Rules.SNS.maxCount];
 
   /** Returns what they add to their message's size. If there are none, it writes nothing. */
-  public int read(Params params, String member, Rules rules, Encoder out) {
+  public int read(Params params, String member, Rules toFollow, Encoder out) {
+    rules = toFollow;
     int count = 0;
-    for (params.map(member, entry); entry.next(); ) count = insert(entry.position(), count, rules);
+    for (params.map(member, entry); entry.next(); ) count = insert(entry.position(), count);
     if (count > 0) out.number(count);
     int sizeBytes = 0;
     for (int i = 0; i < count; i++) {
-      readEntry(entry.moveTo(sorted[i]), rules);
+      readEntry(entry.moveTo(sorted[i]));
       out.value(name).value(type).value(value);
       sizeBytes += name.length() + type.length() + value.length();
     }
     return sizeBytes;
   }
 
-  private int insert(int position, int count, Rules rules) {
+  private int insert(int position, int count) {
     entry.key(name);
     int at = count;
     for (; at > 0; at--) {
@@ -78,7 +82,7 @@ public final class AttributeReader {
     return count + 1;
   }
 
-  private void readEntry(Params fields, Rules rules) {
+  private void readEntry(Params fields) {
     fields.key(name);
     if (!fields.isStructure()) throw Params.wrongType(name.abridged());
     if (!isName(name)) {
@@ -112,7 +116,7 @@ public final class AttributeReader {
   }
 
   private SqsException invalid(String problem) {
-    return SqsError.INVALID_PARAMETER.because(
+    return rules.error.because(
         "The message attribute '"
             + Ascii.truncate(name.abridged(), 80, "...")
             + "' "

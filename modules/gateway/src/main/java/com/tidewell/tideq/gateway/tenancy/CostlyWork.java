@@ -22,7 +22,8 @@ public final class CostlyWork {
   }
 
   private final Loop loop;
-  private final ArrayDeque<Steps> waiting = new ArrayDeque<>(0);
+  private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(0);
+  private final ArrayDeque<Steps> begun = new ArrayDeque<>(0);
   private boolean isBusy;
 
   CostlyWork(Loop loop) {
@@ -34,9 +35,15 @@ public final class CostlyWork {
     return isBusy;
   }
 
-  /** Begins at once unless it is busy. The steps must not throw. */
-  public void run(Steps steps) {
-    waiting.add(steps);
+  /** Runs the first step of a call, at once unless it is busy. It must not throw. */
+  public void begin(Runnable call) {
+    waiting.add(call);
+    if (!isBusy) takeTurn();
+  }
+
+  /** The same for the rest of a call. It goes before new ones, so few hold half-made results. */
+  public void finish(Steps steps) {
+    begun.add(steps);
     if (!isBusy) takeTurn();
   }
 
@@ -45,9 +52,9 @@ public final class CostlyWork {
     long startMillis = loop.cpuMillis();
     long spentMillis = 0;
     try {
-      while (spentMillis < LONG_MILLIS && !waiting.isEmpty()) {
-        var steps = waiting.remove();
-        if (steps.next()) waiting.add(steps);
+      while (spentMillis < LONG_MILLIS && !(begun.isEmpty() && waiting.isEmpty())) {
+        if (begun.isEmpty()) waiting.remove().run();
+        else if (!begun.element().next()) begun.remove();
         spentMillis = loop.cpuMillis() - startMillis;
       }
     } finally {

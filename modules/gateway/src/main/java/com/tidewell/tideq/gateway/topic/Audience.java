@@ -16,14 +16,14 @@ import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Who gets what is published under one version of a topic. Any thread may use it. */
 public final class Audience {
   private static final int CACHED_BYTES = 16 << 20;
+  private static final int CACHED_VERDICTS = 4_096;
+  private static final int GATHERED_AT_ONCE = 16;
   private static final int LISTENER_BYTES = 320;
   private static final int BYTES_PER_FILTER_CHARACTER = 40;
 
@@ -36,6 +36,12 @@ public final class Audience {
           .<Queue, Audience>weigher((_, audience) -> audience.heapBytes)
           .build();
 
+  private record Verdict(TopicName topic, boolean isAdmitted) {}
+
+  /** By the identity of a queue's entry. Without it each change of a topic would judge them all. */
+  private static final Cache<Queue, Verdict> VERDICTS =
+      CacheBuilder.newBuilder().weakKeys().maximumSize(CACHED_VERDICTS).build();
+
   private record Listener(
       Addressee addressee, boolean isFallback, TopicFilters.@Nullable Entry filter) {}
 
@@ -47,56 +53,79 @@ public final class Audience {
   private int heapBytes = LISTENER_BYTES;
 
   /** Whether it rests on a queue's policy that is newer than the topic's link says. */
-  private boolean isProvisional;
+  private volatile boolean isProvisional;
 
+  /** The subscriptions from this one on have yet to be taken in. Null once it is complete. */
+  private volatile @Nullable QueueName nextQueue = new QueueName(0, "");
+
+  /** A large topic's may not be {@linkplain #isComplete complete} yet. */
   public static Audience of(Queue topic, Directory directory) {
     var audience = KNOWN.getIfPresent(topic);
-    if (audience == null || (audience.isProvisional && audience.revision != directory.revision())) {
-      audience = new Audience(topic, directory);
-      KNOWN.put(topic, audience);
-    }
+    if (audience != null && (!audience.isProvisional || audience.revision == directory.revision()))
+      return audience;
+    audience = new Audience(topic, directory.revision());
+    KNOWN.put(topic, audience);
+    for (int i = 0; i < GATHERED_AT_ONCE && !audience.isComplete(); i++)
+      audience.gatherNext(topic, directory);
     return audience;
   }
 
   /** A queue takes its own tenant's topics unless it denies them, and others if it allows them. */
   public static boolean isAdmitted(TopicName topic, Queue queue) {
+    var last = VERDICTS.getIfPresent(queue);
+    if (last != null && last.topic.equals(topic)) return last.isAdmitted;
     var request = AccessRequest.byTopic(topic.arn(""), Permission.SEND.action());
-    return switch (Policy.of(queue.settings()).decide(request)) {
-      case ALLOW -> true;
-      case DENY -> false;
-      case SILENT -> queue.account() == topic.account();
-    };
+    boolean isAdmitted =
+        switch (Policy.of(queue.settings()).decide(request)) {
+          case ALLOW -> true;
+          case DENY -> false;
+          case SILENT -> queue.account() == topic.account();
+        };
+    VERDICTS.put(queue, new Verdict(topic, isAdmitted));
+    return isAdmitted;
   }
 
-  private Audience(Queue topic, Directory directory) {
-    revision = directory.revision();
+  private Audience(Queue topic, long revision) {
+    this.revision = revision;
     filters = new TopicFilters(topic.account());
-    // Many subscriptions may share a dead-letter queue, whose policy is then judged once.
-    var deadLetterLinks = new HashMap<QueueName, Optional<QueueLink>>();
-    Subscriptions.in(topic.settings())
-        .forEach(each -> {
-          var own = openLink(topic, each.queue(), directory);
-          var spare =
-              Optional.ofNullable(each.deadLetterQueue())
-                  .flatMap(name ->
-                      deadLetterLinks.computeIfAbsent(
-                          name, _ -> Optional.ofNullable(openLink(topic, name, directory))))
-                  .orElse(null);
-          var link = own != null ? own : spare;
-          if (link == null) return;
-          var addressee = Addressee.of(link, each.isRaw());
-          listeners.add(
-              new Listener(
-                  own == null || spare == null
-                      ? addressee
-                      : addressee.withFallback(Addressee.of(spare, each.isRaw())),
-                  own == null,
-                  filters.add(each)));
-          heapBytes += LISTENER_BYTES + BYTES_PER_FILTER_CHARACTER * each.filterLength();
-        });
-    listeners.sort(
-        Comparator.comparing(Listener::addressee, Addressee.ORDER)
-            .thenComparing(Listener::isFallback));
+  }
+
+  public boolean isComplete() {
+    return nextQueue == null;
+  }
+
+  /** Takes in one more of that topic's subscriptions, which may mean judging two policies. */
+  public synchronized void gatherNext(Queue topic, Directory directory) {
+    var from = nextQueue;
+    if (from == null) return;
+    var next = Subscriptions.from(topic.settings(), from).findFirst().orElse(null);
+    if (next != null) {
+      add(next, topic, directory);
+      nextQueue = new QueueName(next.queue().account(), next.queue().name() + Character.MIN_VALUE);
+    } else {
+      listeners.sort(
+          Comparator.comparing(Listener::addressee, Addressee.ORDER)
+              .thenComparing(Listener::isFallback));
+      nextQueue = null;
+    }
+    // The cache weighs it anew.
+    KNOWN.asMap().replace(topic, this, this);
+  }
+
+  private void add(Subscription subscription, Queue topic, Directory directory) {
+    var own = openLink(topic, subscription.queue(), directory);
+    var spare = openLink(topic, subscription.deadLetterQueue(), directory);
+    var link = own != null ? own : spare;
+    if (link == null) return;
+    var addressee = Addressee.of(link, subscription.isRaw());
+    listeners.add(
+        new Listener(
+            own == null || spare == null
+                ? addressee
+                : addressee.withFallback(Addressee.of(spare, subscription.isRaw())),
+            own == null,
+            filters.add(subscription)));
+    heapBytes += LISTENER_BYTES + BYTES_PER_FILTER_CHARACTER * subscription.filterLength();
   }
 
   /** In order, and each queue once. Throws {@code FilterException} if that takes too long. */
@@ -127,7 +156,8 @@ public final class Audience {
     if ((queue == null || queue.version() < link.version()) && revision < topic.version())
       throw SqsError.UNAVAILABLE.because(
           "This node is catching up with the catalog. Try again shortly.");
-    isProvisional |= queue == null || !link.actsAs(QueueLink.to(queue));
+    if (queue == null || (queue.version() != link.version() && !link.actsAs(QueueLink.to(queue))))
+      isProvisional = true;
     return queue != null && isAdmitted(TopicName.of(topic), queue) ? link : null;
   }
 }

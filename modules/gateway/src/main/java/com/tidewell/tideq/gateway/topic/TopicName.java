@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 public record TopicName(long account, String name) {
   private static final int MAX_LENGTH = 256;
   private static final Pattern NAME = Pattern.compile("[\\w-]+(\\.fifo)?");
+  private static final Pattern REGION = Pattern.compile("arn:[^:]*:sns:([a-z0-9-]{1,32}):");
   private static final int ARN_FIELDS = 6;
 
   /** A subscription's ARN is its topic's, and then its ID. */
@@ -38,9 +39,18 @@ public record TopicName(long account, String name) {
   /** The topic that a publish names. */
   public static TopicName publishedTo(Params params) {
     if (params.has("PhoneNumber")) throw SnsErrors.invalid("PhoneNumber", SnsErrors.QUEUES_ONLY);
-    String parameter =
-        params.has("TargetArn") && !params.has("TopicArn") ? "TargetArn" : "TopicArn";
+    String parameter = parameterIn(params);
     return fromArn(parameter, params.text(parameter));
+  }
+
+  /** That of the ARN which a publish names, since its subscribers know the topic by that. */
+  public static String regionPublishedTo(Params params, String ifNone) {
+    var region = REGION.matcher(params.text(parameterIn(params)));
+    return region.lookingAt() ? region.group(1) : ifNone;
+  }
+
+  private static String parameterIn(Params params) {
+    return params.has("TargetArn") && !params.has("TopicArn") ? "TargetArn" : "TopicArn";
   }
 
   public static boolean isValid(String name) {

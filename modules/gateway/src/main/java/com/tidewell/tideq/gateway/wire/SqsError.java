@@ -52,6 +52,7 @@ public enum SqsError {
   SNS_RESOURCE_NOT_FOUND(404, "com.amazonaws.sns#ResourceNotFound", "ResourceNotFound"),
   SNS_AUTHORIZATION(403, "com.amazonaws.sns#AuthorizationError", "AuthorizationError"),
   SNS_INVALID_PARAMETER(400, "com.amazonaws.sns#InvalidParameter", "InvalidParameter"),
+  SNS_INVALID_VALUE(400, "com.amazonaws.sns#InvalidParameterValue", "ParameterValueInvalid"),
   SNS_INVALID_STATE(400, "com.amazonaws.sns#InvalidState", "InvalidState"),
   SNS_EMPTY_BATCH(400, "com.amazonaws.sns#EmptyBatchRequest", "EmptyBatchRequest"),
   SNS_TOO_MANY_ENTRIES(

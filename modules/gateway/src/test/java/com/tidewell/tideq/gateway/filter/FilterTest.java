@@ -73,6 +73,7 @@ class FilterTest {
         "{'a': [{'cidr': '10.0.0.0/33'}]}",
         "{'a': [{'exists': 1}]}",
         "{'a': [{'anything-but': []}]}",
+        "{'a': [{'wildcard': 'a\\\\*'}]}",
         "{'$or': ['x']}"
       })
   void aPolicyOnAttributesThatMakesNoSenseIsRefused(String policy) {

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * applied, a command that has not been never will be.
  */
 public final class Proposals<W extends Waiter> {
-  /** Leaves room for the framing of a message. */
-  private static final long MAX_BYTES = Peers.MAX_MESSAGE_BYTES - (1 << 20);
+  /**
+   * Leaves room for the rest of a message. It is a little over the 15 MiB of 0.3.0, since deleting
+   * the largest entry that release could store takes a command that is a little larger.
+   */
+  private static final long MAX_BYTES = Peers.MAX_MESSAGE_BYTES - (960 << 10);
 
   /**
    * What a leader has taken is not lost while it leads. A waiter that gave up would only propose

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.io.BaseEncoding;
 import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.client.Actions;
@@ -19,6 +20,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +37,8 @@ final class CatalogCommand extends Subcommand {
   private static final String KIND = "tideq catalog backup";
 
   private static final int PAGES_A_NOTE = 50;
+  private static final int WHOLE_PAGE_CHARACTERS = 7_000_000;
+  private static final int PIECE_BYTES = 1 << 20;
 
   /** Longer than a node takes over a page when no majority answers. */
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
@@ -120,10 +124,9 @@ final class CatalogCommand extends Subcommand {
         for (int page = 0; page < pages; page++) {
           if (nextStages[page] != stage) continue;
           var request = new HashMap<>(options);
-          request.put("page", backup.pages.get(page));
           request.put("rehearse", rehearsal ? 1 : 0);
           if (!rehearsal) request.put("stage", stage);
-          answers.add(call(client, "RestoreCatalog", request));
+          answers.add(restorePage(client, request, backup.pages.get(page)));
           nextStages[page] = answers.getLast().path("nextStage").asInt(0);
           if ((page + 1) % PAGES_A_NOTE == 0)
             output.note(
@@ -138,6 +141,26 @@ final class CatalogCommand extends Subcommand {
     var outcomes = new ArrayList<JsonNode>();
     answers.forEach(answer -> answer.path("outcomes").forEach(outcomes::add));
     return new RestoreReport(backup.taken, rehearsal, outcomes);
+  }
+
+  /** A topic from 0.3.0 can make a page too long for one request. */
+  private JsonNode restorePage(BlockingClient client, Map<String, Object> request, String page) {
+    if (page.length() <= WHOLE_PAGE_CHARACTERS) {
+      request.put("page", page);
+      return call(client, "RestoreCatalog", request);
+    }
+    var base64 = BaseEncoding.base64();
+    UserException.require(base64.canDecode(page), "the backup is damaged.");
+    byte[] sealed = base64.decode(page);
+    request.put("upload", UUID.randomUUID().toString());
+    request.put("pageBytes", sealed.length);
+    for (int offset = 0; ; offset += PIECE_BYTES) {
+      int length = Math.min(PIECE_BYTES, sealed.length - offset);
+      request.put("offset", offset);
+      request.put("piece", base64.encode(sealed, offset, length));
+      var answer = call(client, "RestoreCatalog", request);
+      if (offset + length == sealed.length) return answer;
+    }
   }
 
   /** The pages of older builds name no neighbours, so only their entries can be counted. */
