@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
@@ -164,6 +165,23 @@ class RetriesTest {
     assertThat(old.shards.sentKeys())
         .singleElement()
         .matches(key -> !AttemptTag.isAnonymous(key.attempt()));
+  }
+
+  @Test
+  void beforeThenTwoCopiesThatBothPassTheLookUpAreStoredOnce() {
+    var old = TestNode.unfinalized();
+    old.call("CreateQueue", "{'QueueName':'jobs'}");
+    old.shards.holding = true;
+    for (int i = 0; i < 2; i++)
+      old.connect().write(old.request("SendMessage", SEND, attempt(KOTLIN, 1)));
+    old.loop.runFor(10);
+    old.shards.holding = false;
+
+    old.shards.held.forEach(
+        lookUp -> lookUp.complete(new Reply.Found(List.of(Reply.Found.NOTHING))));
+
+    var keys = old.shards.sentKeys();
+    assertThat(keys).hasSize(2).containsOnly(keys.getFirst());
   }
 
   @ParameterizedTest

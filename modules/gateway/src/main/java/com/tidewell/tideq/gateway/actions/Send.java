@@ -95,9 +95,9 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     payload.sentWallMillis = exchange.wallMillis();
     payload.sender = exchange.account();
     draft.settleDedupId(dedupsByContent(route));
-    entry.repeatsUntagged =
+    entry.mustNotMerge =
         payload.dedupId.isEmpty()
-            && exchange.invocation().repeatsUntagged(exchange.backend().version());
+            && exchange.invocation().hasTrustedTagInDoubt(exchange.backend().version());
     if (payload.dedupId.isEmpty()) setUnnamedKey(entry, route.subject(0));
     else keys.namedSend(route.subject(0), payload, dedupsPerGroup(route), draft.key);
     return route.partFor(draft.key.low());
@@ -187,7 +187,7 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
       var entry = entry(i);
       if (entry.failure == null
           && entry.mayBeResent
-          && (entry.obstacle != null || entry.repeatsUntagged || overQuota() != null)) return false;
+          && (entry.obstacle != null || entry.mustNotMerge || overQuota() != null)) return false;
     }
     return !route.wasWidened() && !mayHoldKeysOfOtherScope(route);
   }
@@ -244,19 +244,16 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     return admitted.isEmpty()
         ? lookedUp
         : lookedUp
-            .thenCompose(_ -> refuseUntaggedRepeats(part, admitted))
+            .thenCompose(_ -> refuseDoubtfulMerges(part, admitted))
             .thenCompose(_ -> store(part, admitted));
   }
 
-  /**
-   * Before version 8 a shard would store them again, as it does the first attempts of two forks.
-   */
-  private CompletableFuture<Void> refuseUntaggedRepeats(Part part, List<SendEntry> some) {
+  /** Before version 8 a shard would acknowledge them, though they may be a clone's. */
+  private CompletableFuture<Void> refuseDoubtfulMerges(Part part, List<SendEntry> some) {
     var keys =
         some.stream()
-            .filter(entry -> entry.repeatsUntagged)
+            .filter(entry -> entry.mustNotMerge)
             .map(entry -> Invariant.present(entry.carried, "a message").message().key())
-            .map(key -> new DedupKey(key.high(), key.low(), AttemptTag.ANY))
             .toList();
     if (keys.isEmpty()) return CompletableFuture.allOf();
     return WideCalls.findSends(exchange().shards(), route().queue(), part, keys)

@@ -23,8 +23,8 @@ final class SendEntry extends RequestEntry {
   /** Whether an earlier request may have stored it. */
   boolean mayBeResent;
 
-  /** Whether its shard could not tell it from such a request. */
-  boolean repeatsUntagged;
+  /** Whether its shard would take a clone's message for that. */
+  boolean mustNotMerge;
 
   /** Why the queue would not store it now, if it {@link #mayBeResent}. */
   @Nullable SqsException obstacle;

@@ -110,14 +110,18 @@ public final class Invocation {
 
   /** The same for a send. */
   long sendTag(ClusterVersion version) {
-    return sdk == Sdk.DOUBTFUL_AND_REPEATS && version.atLeast(ClusterVersion.V8)
+    if (hasTrustedTagInDoubt(version))
+      return attempt == 1 ? AttemptTag.first(signedSeconds) : AttemptTag.ANY;
+    return sdk.isDoubtfulAndRepeats() && version.atLeast(ClusterVersion.V8)
         ? AttemptTag.repeatable(attempt, signedSeconds, request)
         : purgeTag();
   }
 
-  /** Whether a send may repeat another's bytes, though this version has no tag that says so. */
-  public boolean repeatsUntagged(ClusterVersion version) {
-    return sdk == Sdk.DOUBTFUL_AND_REPEATS && !version.atLeast(ClusterVersion.V8);
+  /**
+   * Whether a shard would merge a send with a clone's. No other old tag stops its silent repeat.
+   */
+  public boolean hasTrustedTagInDoubt(ClusterVersion version) {
+    return sdk == Sdk.FORMERLY_TRUSTED && !version.atLeast(ClusterVersion.V8);
   }
 
   private long trustedTag() {
@@ -140,7 +144,7 @@ public final class Invocation {
    * snapshot copies.
    */
   public boolean unique() {
-    return sdk != Sdk.DOUBTFUL && sdk != Sdk.DOUBTFUL_AND_REPEATS;
+    return sdk != Sdk.DOUBTFUL && !sdk.isDoubtfulAndRepeats();
   }
 
   /** As a text. A header is Latin-1, and stored keys were made from its UTF-8. */
@@ -153,7 +157,7 @@ public final class Invocation {
 
   /** Whether any earlier attempt was the same bytes, as a proxy's repeat is. */
   private boolean isSurelyFirst() {
-    return attempt == 1 && sdk != Sdk.REPEATS_UNNUMBERED && sdk != Sdk.DOUBTFUL_AND_REPEATS;
+    return attempt == 1 && sdk != Sdk.REPEATS_UNNUMBERED && !sdk.isDoubtfulAndRepeats();
   }
 
   private void readAgent(Slice name) {

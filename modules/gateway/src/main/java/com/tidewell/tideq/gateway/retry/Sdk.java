@@ -15,6 +15,9 @@ enum Sdk {
   /** Doubtful, and its HTTP client may send an attempt's bytes again by itself. */
   DOUBTFUL_AND_REPEATS,
 
+  /** The same, but nodes before version 8 trust it for sends. */
+  FORMERLY_TRUSTED,
+
   UNIQUE,
 
   /** Unique, and its first attempt is number 0. */
@@ -59,8 +62,13 @@ enum Sdk {
           ? REPEATS_UNNUMBERED
           : DOUBTFUL_AND_REPEATS;
     }
-    // A checkpoint copies its generator.
-    return after(agent, "aws-sdk-kotlin/") >= 0 ? DOUBTFUL_AND_REPEATS : DOUBTFUL;
+    // A checkpoint copies Kotlin's generator, and Lambda starts many processes from one.
+    if (after(agent, "aws-sdk-kotlin/") < 0) return DOUBTFUL;
+    return after(agent, "exec-env/AWS_Lambda") < 0 ? FORMERLY_TRUSTED : DOUBTFUL_AND_REPEATS;
+  }
+
+  boolean isDoubtfulAndRepeats() {
+    return this == DOUBTFUL_AND_REPEATS || this == FORMERLY_TRUSTED;
   }
 
   static boolean isSlowToRetry(Slice agent) {

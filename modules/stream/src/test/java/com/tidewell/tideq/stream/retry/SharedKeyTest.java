@@ -181,6 +181,16 @@ class SharedKeyTest {
     assertThat(appendArrivedAt(key, sentMillis + 302_000)).isEqualTo(new Done(original + 1, true));
   }
 
+  @Test
+  @KnownBug("A dedup ID outlasts its 5 minutes by up to 9 s")
+  void aDedupIdIsFreeJustAfterItsFiveMinutes() {
+    var key = new Stream.Key(1, 2, AttemptTag.ANY);
+    long original = append(key);
+    cluster.simulation.runFor(300_500);
+
+    assertThat(appendArrivedAt(key, now())).isEqualTo(new Done(original + 1, false));
+  }
+
   private StreamOutcome appendArrivedAt(Stream.Key key, long arrivedMillis) {
     var messages = List.of(new Stream.Keyed(key, SimulatedStream.message(1).draft()));
     long deadlineMillis = arrivedMillis + CallLimits.LIFE_MILLIS;
