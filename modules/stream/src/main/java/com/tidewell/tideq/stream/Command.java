@@ -63,7 +63,9 @@ public sealed interface Command extends Encodable
      * From format 8, for a key with no attempt, such as a dedup ID. They say when its call arrived.
      */
     DATED_APPEND,
-    DATED_PROBE;
+    DATED_PROBE,
+    /** From format 8, for a {@link WakeOne} that keeps its start. */
+    WAKE_EARLY;
 
     private static final Kind[] ALL = values();
   }
@@ -232,10 +234,10 @@ public sealed interface Command extends Encodable
   }
 
   /** See {@link Sleep#wakeOne}. */
-  record WakeOne(long subject, long sequence) implements Command {
+  record WakeOne(long subject, long sequence, boolean keepsStart) implements Command {
     @Override
     public void encode(Encoder out) {
-      out.choice(Kind.WAKE_ONE).number(subject).number(sequence);
+      out.choice(keepsStart ? Kind.WAKE_EARLY : Kind.WAKE_ONE).number(subject).number(sequence);
     }
   }
 
@@ -292,7 +294,7 @@ public sealed interface Command extends Encodable
       case CLOSE -> new Close(in.number(), in.number());
       case INDEX_LABELS -> new IndexLabels(in.number());
       case WAKE -> new Wake(in.number(), in.number());
-      case WAKE_ONE -> new WakeOne(in.number(), in.number());
+      case WAKE_ONE, WAKE_EARLY -> new WakeOne(in.number(), in.number(), kind == Kind.WAKE_EARLY);
       case KEEP_TIME -> new KeepTime(in.number(), in.number());
       case TICK -> new Tick();
     };

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.raft.Replica;
 import java.util.function.Consumer;
@@ -37,9 +38,10 @@ public final class Sleep {
     stream.submit(new Command.Wake(subject, after), Replica.NO_DEADLINE, done);
   }
 
-  /** Wakes it, due or not. */
+  /** Wakes it, due or not. From version 8 it starts only when its delay ends, in log time. */
   public void wakeOne(long subject, long sequence, Consumer<StreamOutcome> done) {
-    stream.submit(new Command.WakeOne(subject, sequence), Replica.NO_DEADLINE, done);
+    boolean keepsStart = stream.replica().version().atLeast(ClusterVersion.V8);
+    stream.submit(new Command.WakeOne(subject, sequence, keepsStart), Replica.NO_DEADLINE, done);
   }
 
   /** Saves the time, and counts what log time has missed since the last such call as slept. */

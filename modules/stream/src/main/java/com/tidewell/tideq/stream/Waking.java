@@ -39,7 +39,9 @@ final class Waking {
     var page = index.pageHolding(wake.subject(), wake.sequence());
     int slot = PageId.slotOf(wake.sequence());
     if (page == null || !SleepTag.isAsleep(page.tag(slot))) return LongList.of();
-    wake(page, slot, logMillis);
+    long tag = page.tag(slot);
+    if (wake.keepsStart()) page.setTag(slot, SleepTag.wokenAfter(tag, SleepTag.seconds(tag)));
+    else wake(page, slot, logMillis);
     index.tagsChanged(index.subject(wake.subject()), page);
     return LongList.of(wake.sequence());
   }

@@ -275,7 +275,7 @@ public final class Inspection {
     var sleep = stores.stream().sleep();
     return SleepTag.isAsleep(tag)
         ? sleep.dueMillis(timeMillis, tag) - sleep.nowMillis()
-        : timeMillis + Tag.delaySeconds(tag) * 1000L - stores.streamMillis();
+        : timeMillis + Tag.delayMillis(tag) - stores.streamMillis();
   }
 
   private final class Page implements Stream.Visitor {

@@ -272,7 +272,7 @@ public final class MessageRecord implements Encodable {
     return this;
   }
 
-  /** Ends a move: visible at once, under a claim for which nobody has a receipt. */
+  /** Ends a move: visible once any delay is over, under a claim for which nobody has a receipt. */
   @CanIgnoreReturnValue
   public MessageRecord undoMove(long nowMillis) {
     return newClaim(nowMillis).renew(nowMillis, 0);
@@ -332,6 +332,11 @@ public final class MessageRecord implements Encodable {
   /** Whether it looks like what {@link #undoMove} leaves. */
   public boolean isFromAMove() {
     return kind == LEASED && attempt == 0 && untilMillis == sinceMillis;
+  }
+
+  /** Whether a move has come back that no receive had preceded. */
+  public boolean isBackUnreceived() {
+    return isFromAMove() && receives == 0;
   }
 
   /** A copy of the stream's, so that a replica whose stream lags can still follow. */

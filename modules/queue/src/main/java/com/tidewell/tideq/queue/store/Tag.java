@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.store;
 
+import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.SentTag;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -67,6 +68,11 @@ public final class Tag {
   }
 
   /** 0 for one of the {@code Sleepers}. */
+  /** A short delay or a long one. */
+  public static long delayMillis(long tag) {
+    return (delaySeconds(tag) + SleepTag.seconds(tag)) * 1000L;
+  }
+
   public static int delaySeconds(long tag) {
     return SentTag.delaySeconds(tag);
   }

@@ -323,10 +323,14 @@ abstract class CommittedView extends MessageWindow {
     }
     int delaySeconds = Tag.delaySeconds(tag);
     if (delaySeconds == 0 || !isVisible(sequence)) return;
+    delay(sequence, timeMillis + delaySeconds * 1000L);
+  }
+
+  private void delay(long sequence, long untilMillis) {
     var overflow = ensureOverflow();
     removeVisible(sequence);
     if (overflow.delayed == null) overflow.delayed = new Delayed(context.stores, subject);
-    overflow.delayed.add(sequence, timeMillis + delaySeconds * 1000L);
+    overflow.delayed.add(sequence, untilMillis);
     recharge();
   }
 
@@ -335,7 +339,7 @@ abstract class CommittedView extends MessageWindow {
     if (sequence <= floor || isInFlight(sequence)) return;
     var record = context.read(subject, sequence);
     if (record.isAbsent() ? !context.stores.isRetired(subject, sequence) : record.isLeased())
-      show(sequence);
+      showOrDelay(sequence);
   }
 
   void onWritten(long sequence, MessageRecord before, MessageRecord after) {
@@ -483,7 +487,7 @@ abstract class CommittedView extends MessageWindow {
   }
 
   private void lapsed(long sequence) {
-    show(sequence);
+    showOrDelay(sequence);
     var groups = groups();
     if (groups != null) groups.changed(sequence, context.read(subject, sequence).tag());
     if (context.stores.isLeader()) context.stores.mishaps().lapsedLeases.count(subject);
@@ -493,6 +497,23 @@ abstract class CommittedView extends MessageWindow {
     show(sequence);
     var groups = groups();
     if (groups != null) groups.ripened(sequence);
+  }
+
+  /** A message can be redriven by its ID during its delay, and come back. */
+  private void showOrDelay(long sequence) {
+    var stores = context.stores;
+    boolean hasHadDelays = profile.delaysFrom() != 0 || profile.takenSleeper() != 0;
+    var entry =
+        hasHadDelays && context.read(subject, sequence).isBackUnreceived()
+            ? stores.entry(subject, sequence)
+            : null;
+    long untilMillis = entry == null ? 0 : entry.timeMillis() + Tag.delayMillis(entry.tag());
+    if (untilMillis > stores.stream().replica().appliedTimeMillis()) {
+      delay(sequence, untilMillis);
+    } else {
+      removeDelayed(sequence);
+      show(sequence);
+    }
   }
 
   private void show(long sequence) {

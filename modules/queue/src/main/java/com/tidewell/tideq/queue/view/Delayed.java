@@ -17,6 +17,6 @@ final class Delayed extends TimedSet {
   @Override
   public long deadlineMillis(long sequence) {
     var entry = stores.entry(subject, sequence);
-    return entry == null ? 0 : entry.timeMillis() + Tag.delaySeconds(entry.tag()) * 1000L;
+    return entry == null ? 0 : entry.timeMillis() + Tag.delayMillis(entry.tag());
   }
 }

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue.search;
 
+import com.tidewell.tideq.api.Rules;
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
@@ -150,6 +152,47 @@ class RemovalTest {
     shards.simulation.runFor(10_000);
     assertThat(queue.tally()).isEqualTo(new Tally(0, 0, 2));
     assertThat(other.drain()).hasSize(redrives ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600,false", "600,true", "1200,false"})
+  void aDelayedMessageWhoseRedriveComesBackWaitsOn(int seconds, boolean isFifo) {
+    queue = shards.queue(isFifo ? FIFO : STANDARD);
+    List.of("a", "b").forEach(body -> queue.sendDelayed(body, seconds));
+
+    redriveToADeletedQueue(read(0));
+
+    assertThat(queue.tally()).isEqualTo(new Tally(0, 0, 2));
+    shards.failOver(0);
+    assertThat(queue.tally()).isEqualTo(new Tally(0, 0, 2));
+    shards.restartAll();
+    shards.simulation.runFor((seconds - 30) * 1000L);
+    assertThat(queue.receive(10, 30)).isEmpty();
+    assertThat(queue.list()).map(Reply.Listed::state).containsOnly(Message.State.DELAYED);
+    shards.simulation.runFor(120_000);
+    assertThat(queue.drain()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aSleeperWhoseRedriveComesBackIsRetainedFromTheEndOfItsDelay() {
+    queue = shards.queue(new Rules(false, 300, 1_000, null));
+    List.of("a", "b").forEach(body -> queue.sendDelayed(body, 1_200));
+
+    redriveToADeletedQueue(read(0));
+    redriveToADeletedQueue(read(1));
+
+    assertThat(outcome(Call.Remove.deleting(read(1)))).isEqualTo(Outcome.DONE);
+    shards.simulation.runFor(1_300_000);
+    assertThat(queue.tally()).isEqualTo(new Tally(1, 0, 0));
+    shards.simulation.runFor(300_000);
+    assertThat(queue.tally()).isEqualTo(Tally.EMPTY);
+  }
+
+  private void redriveToADeletedQueue(Message read) {
+    var deleted = shards.queueOn(1, STANDARD);
+    deleted.call(new Call.Drop());
+    assertThat(outcome(Call.Remove.redriving(read, deleted.part))).isEqualTo(Outcome.DONE);
+    shards.simulation.runFor(2_000);
   }
 
   @Test
