@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>If the first byte has gained 64, the {@link MoveId} that brought the message follows it. If it
- * has gained 32, {@link #skipped} is next. Each ends with the message's {@link LeaseChanges}, if it
+ * has gained 32, {@link #skipped} is next. From version 8, a moving one that has gained 128 goes on with the claim that it interrupts, and that claim's time. Each ends with the message's {@link LeaseChanges}, if it
  * has any.
  */
 public final class MessageRecord implements Encodable {
@@ -40,6 +40,7 @@ public final class MessageRecord implements Encodable {
   private static final int ABSENT = -1;
   private static final int SKIPS = 32;
   private static final int NAMES_A_MOVE = 64;
+  private static final int KEEPS_A_CLAIM = 128;
   private static final long MAX_HIDDEN_MILLIS = 43_200_000;
 
   /** Why a message moves. It is stored by ordinal, and the last needs version 7. */
@@ -71,6 +72,10 @@ public final class MessageRecord implements Encodable {
   private Cause cause = Cause.DEAD_LETTER;
   private long number;
   private int skipped;
+
+  /** While it is moving: the claim that is valid again if the move comes back, or 0. */
+  private long keptClaim;
+
   private long targetSequence;
   private long targetLosses;
 
@@ -87,9 +92,11 @@ public final class MessageRecord implements Encodable {
   public MessageRecord decode(long storedRevision, Decoder in) {
     revision = storedRevision;
     int first = in.u8();
-    kind = first & ~(NAMES_A_MOVE | SKIPS);
+    kind = first & ~(NAMES_A_MOVE | SKIPS | KEEPS_A_CLAIM);
     broughtBy = (first & NAMES_A_MOVE) == 0 ? null : MoveId.decode(in);
     skipped = (first & SKIPS) == 0 ? 0 : in.smallNumber();
+    keptClaim = (first & KEEPS_A_CLAIM) == 0 ? 0 : in.number();
+    if (keptClaim != 0) sinceMillis = in.number();
     if (isFinished()) {
       claim = in.number();
       sinceMillis = in.number();
@@ -133,9 +140,10 @@ public final class MessageRecord implements Encodable {
   public void encode(Encoder out) {
     Invariant.check(kind != ABSENT, "an absent record cannot be written");
     boolean skips = skipped != 0 && (kind == MOVING || kind == MOVED);
-    out.u8(kind | (broughtBy == null ? 0 : NAMES_A_MOVE) | (skips ? SKIPS : 0));
+    out.u8(kind | (broughtBy == null ? 0 : NAMES_A_MOVE) | (skips ? SKIPS : 0) | (keepsAClaim() ? KEEPS_A_CLAIM : 0));
     if (broughtBy != null) out.value(broughtBy);
     if (skips) out.number(skipped);
+    if (keepsAClaim()) out.number(keptClaim).number(sinceMillis);
     if (isFinished()) out.number(claim).number(sinceMillis);
     else encodeLive(out);
     if (kind == FORWARDED) out.value(target()).number(number).number(targetSequence);
@@ -225,6 +233,7 @@ public final class MessageRecord implements Encodable {
 
   @CanIgnoreReturnValue
   public MessageRecord move(Part newTarget, boolean isRedrive) {
+    keptClaim = kind == LEASED ? claim : 0;
     kind = MOVING;
     target = newTarget;
     cause = isRedrive ? Cause.TASK : Cause.DEAD_LETTER;
@@ -250,9 +259,19 @@ public final class MessageRecord implements Encodable {
     move(pinned.target(), pinned.isRedrive()).numbered(sameNumber).skipping(sameSkipped);
   }
 
-  /** A redrive that is part of no task. */
+  /** A redrive that is part of no task. It is acknowledged as it begins, so no receipt outlasts it. */
   public void redriveById(Part newTarget) {
     move(newTarget, /* isRedrive= */ true).cause = Cause.BY_ID;
+    forgetClaim();
+  }
+
+  /** Gives a move the form that version 7 reads. */
+  void forgetClaim() {
+    keptClaim = 0;
+  }
+
+  private boolean keepsAClaim() {
+    return kind == MOVING && keptClaim != 0;
   }
 
   /** Gives a move the form that version 6 reads. */
@@ -272,10 +291,13 @@ public final class MessageRecord implements Encodable {
     return this;
   }
 
-  /** Ends a move: visible once any delay is over, under a claim for which nobody has a receipt. */
+  /** Ends a move: visible once any delay is over, under its old claim or one that has no receipt. */
   @CanIgnoreReturnValue
   public MessageRecord undoMove(long nowMillis) {
-    return newClaim(nowMillis).renew(nowMillis, 0);
+    if (!keepsAClaim()) return newClaim(nowMillis).renew(nowMillis, 0);
+    kind = LEASED;
+    claim = keptClaim;
+    return renew(sinceMillis, 0);
   }
 
   /** The same, and never to be moved to that target again. */

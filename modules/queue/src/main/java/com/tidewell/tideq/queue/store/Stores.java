@@ -105,6 +105,7 @@ public record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps
     boolean pinned = next.isPinned();
     if (pinned && next.number() == 0) next.numbered(stream.serial(subject, sequence));
     if (pinned && !version().atLeast(ClusterVersion.V7)) next.useFormerKind();
+    if (pinned && !version().atLeast(ClusterVersion.V8)) next.forgetClaim();
     state.put(
         Spaces.messages(subject),
         sequence,

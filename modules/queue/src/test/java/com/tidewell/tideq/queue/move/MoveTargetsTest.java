@@ -46,6 +46,23 @@ class MoveTargetsTest {
   }
 
   @Test
+  void receiptOutlastsAMoveThatComesBack() {
+    var deleted = shards.queueOn(1, STANDARD);
+    deleted.call(new Call.Drop());
+    source.deadLetterTo(deleted.part, 1);
+    source.send("slow");
+    var held = source.receiveOne(0);
+    source.send("other");
+
+    assertThat(bodies(source.receive(1, 30))).containsExactly("other");
+    shards.simulation.runFor(2_000);
+    shards.failOver(0);
+
+    assertThat(source.delete(held)).isEqualTo(Reply.Verdict.OK);
+    assertThat(source.tally()).isEqualTo(new Tally(0, 1, 0));
+  }
+
+  @Test
   void moveToNowhereComesBack() {
     source.send("poison");
 
