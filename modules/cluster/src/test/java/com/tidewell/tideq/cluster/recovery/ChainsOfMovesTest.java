@@ -145,11 +145,11 @@ class ChainsOfMovesTest extends LostShardScenario {
   }
 
   @Test
-  void copyThatCameAgainAndWasReceivedMeanwhileMovesOnToo() {
+  void copyThatCameAgainIsNotReceivedMeanwhileAndMovesOnToo() {
     travelWhile("NONE BOTH BOTH NONE", "0123");
     loseTheOthers();
     recover("01");
-    assertThat(receive(names.get(1), JOBS, 0)).hasSize(JOBS);
+    assertThat(succeeds(cluster.call(2, queue(names.get(1)), failingReceive()))).isFalse();
 
     recover("23");
 
@@ -178,13 +178,14 @@ class ChainsOfMovesTest extends LostShardScenario {
     "STATE BOTH BOTH STATE NONE,01231212124",
     "NONE BOTH BOTH STATE NONE,01231212124"
   })
-  void copyThatIsKnownToBeStaleLeavesThoughAnotherShardIsDown(String behind, String route) {
+  void noStaleCopyIsDeliveredWhileAnotherShardIsDown(String behind, String route) {
     travelWhile(behind, route);
     loseTheOthers();
 
     recover("0124");
 
-    assertThat(names.subList(0, 3)).flatMap(this::drain).isEmpty();
+    assertThat(names.subList(0, 3))
+        .noneMatch(name -> succeeds(cluster.call(2, queue(name), failingReceive())));
     cluster.simulation.runFor(UNTIL_FORGOTTEN_MILLIS);
     recover("3");
     assertAllAreIn(names.getLast());

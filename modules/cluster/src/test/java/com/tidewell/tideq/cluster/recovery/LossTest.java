@@ -237,7 +237,8 @@ class LossTest {
     cluster.simulation.runFor(10_000);
 
     assertThat(acceptLoss(Admin.CATALOG)).containsExactly(4);
-    assertThat(acceptLoss(shardOf(old))).containsExactly(4);
+    for (int shard = 0; shard < cluster.node(4).shards().size(); shard++)
+      assertThat(acceptLoss(shard)).containsExactly(4);
 
     assertThat(cluster.drain(5, cluster.lookUp(5, "jobs"))).containsExactly("job");
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.recovery;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +44,31 @@ class UndoneFormerMovesTest extends LostShardScenario {
     redrive(source, target, 600);
     assertThat(drain(source)).isEmpty();
     assertThat(drain(target)).isEqualTo(jobs);
+  }
+
+  @Test
+  @KnownBug("A loss can lose or double messages that moved before an upgrade from 0.2.0 was finalized")
+  void messagesWhoseSourceHasFreedTheirBodiesAreInOneQueue() {
+    assertThatEachIsInOneQueueAfterALossOf(Groups.stream(1));
+  }
+
+  @Test
+  @KnownBug("A loss can lose or double messages that moved before an upgrade from 0.2.0 was finalized")
+  void messagesWhoseSourceHasLostTheirMovesAreInOneQueue() {
+    assertThatEachIsInOneQueueAfterALossOf(Groups.stream(0), Groups.state(0));
+  }
+
+  private void assertThatEachIsInOneQueueAfterALossOf(int... groups) {
+    var source = create(0, "source", TestCluster.SETTINGS);
+    var target = create(1, "target", TestCluster.SETTINGS);
+    var jobs = send(source, 20);
+    starveNodeOne(groups);
+    redrive(source, target, 20);
+    cluster.simulation.runFor(10_000);
+
+    loseTheOthersAndFinalize();
+
+    assertThat(List.of(source, target)).flatMap(this::drain).isEqualTo(jobs);
   }
 
   @Test

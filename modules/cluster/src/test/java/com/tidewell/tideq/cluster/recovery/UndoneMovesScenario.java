@@ -53,8 +53,13 @@ abstract class UndoneMovesScenario extends LostShardScenario {
     cluster.feedAll();
     starveTheHealthyShard();
     acceptLoss();
-    awaitRecovery();
+    awaitLeader(lost);
     cluster.eventually(120_000, () -> isRebuilt(4) && isRebuilt(5));
+  }
+
+  /** Its shard has recovered, and may still wait for another before it shows any message. */
+  void awaitLeader(String name) {
+    cluster.eventually(120_000, () -> succeeds(cluster.call(2, queue(name), new Call.Check())));
   }
 
   /** The source stops between the arrival of its first batch and its note of that. */

@@ -226,7 +226,7 @@ class UndoneMovesTest extends UndoneMovesScenario {
     for (int shard : List.of(Groups.CATALOG_SHARD, acceptedFirst, 1 - acceptedFirst)) {
       cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
       cluster.simulation.runFor(30_000);
-      if (shard >= 0) awaitRecovery(queues.get(shard).name());
+      if (shard >= 0) awaitLeader(queues.get(shard).name());
     }
 
     var held = new ArrayList<>(drain(source));

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.recovery;
 
+import com.tidewell.tideq.queue.store.Stores;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -198,7 +199,7 @@ class UndoneOnwardMovesTest extends UndoneMovesScenario {
     cluster.simulation.runFor(60_000);
     if (middleIs.equals("purged")) {
       send(lost, 1);
-      purge(lost);
+      raiseFloorOverAll(lost);
     }
     cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
     cluster.feedAll();
@@ -320,5 +321,19 @@ class UndoneOnwardMovesTest extends UndoneMovesScenario {
     held.addAll(drain(target));
     held.addAll(drain(last));
     assertThat(held).isEqualTo(jobs.subList(10, 20));
+  }
+
+  /** As a purge does. The call itself is refused while a shard is silent. */
+  private void raiseFloorOverAll(String name) {
+    long subject = queue(name).parts().getFirst().subject();
+    var local =
+        cluster.node(cluster.leader(SHARD)).shards().stream()
+            .filter(each -> each.shard() == SHARD)
+            .findAny()
+            .orElseThrow();
+    var stores = new Stores(local.loop(), local.stream(), local.state());
+    boolean isRaised =
+        cluster.simulation.await(done -> stores.purgeThrough(subject, local.stream().last(subject), done));
+    assertThat(isRaised).isTrue();
   }
 }

@@ -140,14 +140,24 @@ final class Retirement {
     }
 
     private long dueMillis(long key) {
-      if (!record.isFinished())
-        return record.isLeased() && key <= view.floor() ? nowMillis : SweepState.NEVER;
+      if (!record.isFinished() && !(record.isLeased() && key <= view.floor()))
+        return SweepState.NEVER;
+      if (mayLoseItsArrival()) return nowMillis + INTERVAL_MILLIS;
+      if (!record.isFinished()) return nowMillis;
       if (mayBeAskedFor(key))
         return Math.max(record.finishedMillis(), followedMillis.getAsLong())
             + SweepState.KEEP_FINISHED_MILLIS;
       // A deleted queue answers no repeated delete.
       if (view.isDropped()) return nowMillis;
       return record.finishedMillis() + SweepState.KEEP_FINISHED_MILLIS;
+    }
+
+    /** Its source could then send it again, and only the record says that it has ended. */
+    private boolean mayLoseItsArrival() {
+      var move = record.broughtBy();
+      return move != null
+          && !view.isDropped()
+          && move.isMissingOnAReplica(stores.stream(), view.subject());
     }
 
     /** Only its record can tell the source of a lost arrival not to send it again. */

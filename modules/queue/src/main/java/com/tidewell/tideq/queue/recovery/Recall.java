@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.recovery;
 
+import com.google.common.collect.Sets;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Call.ListMoves.Which;
 import com.tidewell.tideq.api.CallKind;
@@ -44,9 +45,9 @@ import org.slf4j.LoggerFactory;
  *   <li>It ends once every shard is level and has no gap, so that no stale copy is left to come.
  * </ol>
  *
- * <p>Clients wait until each shard has been asked once, and for a while longer if one has moves to
- * repeat. A silent one is asked until it answers, by this leader or a later one, but must not keep
- * this shard closed.
+ * <p>No message is shown, delivered or purged until every shard has answered, since any of them may
+ * have taken it, or hold one that is missing here. That lasts a while longer if one has moves to
+ * repeat. Other calls wait only for the first round of questions, and those moves.
  */
 public final class Recall {
   private static final Logger LOG = LoggerFactory.getLogger(Recall.class);
@@ -54,11 +55,11 @@ public final class Recall {
   private static final long RETRY_MILLIS = 1_000;
   private static final long WATCH_MILLIS = 10_000;
 
-  /** No move is taken until a second replica votes, and that may never be. */
+  /** No move is taken without a second voter and room, and only clients may make that room. */
   private static final long LONGEST_HOLD_MILLIS = 30_000;
 
   // How far it has come. The stored number is the count of losses times four, plus one of these.
-  private static final int ASKED_ALL = 1;
+  private static final int OPENED = 1;
   private static final int HEARD_ALL = 2;
   private static final int ENDED = 3;
 
@@ -83,7 +84,16 @@ public final class Recall {
    * other.
    */
   public boolean holdsBack(CallKind kind) {
-    return running != null && running.holdsClients && !isOfMoves(kind);
+    if (running == null || running.isOpen || isOfMoves(kind)) return false;
+    return judgesMessages(kind) || stores.loop().nowMillis() < running.holdsAllUntilMillis;
+  }
+
+  /** Whether its answer depends on which messages the queue has. */
+  private static boolean judgesMessages(CallKind kind) {
+    return switch (kind) {
+      case RECEIVE, COUNT, LIST_MESSAGES, GET, FIND_DEAD_LETTER, SEARCH, REMOVE, PURGE, RECORDED_PURGE, MEASURE, START_TASK, MOVE_STEP, START_REDRIVE, READ_FIGURES -> true;
+      default -> false;
+    };
   }
 
   private static boolean isOfMoves(CallKind kind) {
@@ -174,7 +184,7 @@ public final class Recall {
     if (hasEnded()) {
       stores.loop().execute(this::forgetGaps);
     } else {
-      running = new Run(!hasReached(ASKED_ALL));
+      running = new Run(hasReached(OPENED));
       stores.loop().execute(running::askOnceLoaded);
     }
   }
@@ -216,14 +226,20 @@ public final class Recall {
     private boolean areAllLevel;
     private boolean isListingHeld = true;
     private boolean isListing = true;
-    private boolean holdsClients;
-    private final long beganMillis = stores.loop().nowMillis();
+    private boolean isOpen;
+    private long holdsAllUntilMillis = stores.loop().nowMillis() + LONGEST_HOLD_MILLIS;
+
+    /** The end of the first round in which every shard answered. */
+    private long answeredMillis = Long.MAX_VALUE;
+
+    /** Those that have not said in this round whether they have moves to repeat. */
+    private final Set<Integer> silent = new TreeSet<>();
 
     /** Whether a shard has said in this round that it has more moves to repeat. */
     private boolean areMovesComing;
 
-    Run(boolean holdsClients) {
-      this.holdsClients = holdsClients;
+    Run(boolean isOpen) {
+      this.isOpen = isOpen;
       IntStream.range(0, shard.names().shards()).forEach(unlisted::add);
       lostUnlisted.addAll(unlisted);
       gapsUnlisted.addAll(unlisted);
@@ -242,6 +258,8 @@ public final class Recall {
 
     private void ask() {
       areMovesComing = false;
+      silent.clear();
+      silent.addAll(owing);
       askEach(
           unlisted,
           (other, heard) -> list(other, firstPage(Which.HELD), heard),
@@ -317,7 +335,9 @@ public final class Recall {
                 new Part(other, 0),
                 call,
                 reply -> {
-                  areMovesComing |= reply.equals(new Reply.Refused(Refusal.OVERLOADED));
+                  boolean hasMore = reply.equals(new Reply.Refused(Refusal.OVERLOADED));
+                  areMovesComing |= hasMore;
+                  if (hasMore || reply instanceof Reply.Done) silent.remove(other);
                   heard.accept(reply instanceof Reply.Done && !lostUnlisted.contains(other));
                 });
     }
@@ -327,22 +347,32 @@ public final class Recall {
     }
 
     private void endRound() {
-      boolean areListsComing = unlisted.isEmpty() && !gapsUnlisted.isEmpty();
-      if (holdsClients
-          && (areMovesComing || areListsComing)
-          && stores.loop().nowMillis() - beganMillis < LONGEST_HOLD_MILLIS) {
+      long nowMillis = stores.loop().nowMillis();
+      boolean haveAllAnswered = silent.isEmpty() && lostUnlisted.isEmpty() && gapsUnlisted.isEmpty();
+      if (haveAllAnswered) answeredMillis = Math.min(answeredMillis, nowMillis);
+      boolean isDone = owing.isEmpty() && gapsUnlisted.isEmpty() && !isSearchDue;
+      isOpen |= haveAllAnswered && (isDone || nowMillis - answeredMillis >= LONGEST_HOLD_MILLIS);
+      if (!isOpen) {
+        askAgain();
+        return;
+      }
+      reach(isDone ? HEARD_ALL : OPENED);
+      stores.loop().schedule(RETRY_MILLIS, isDone && hasHeardAll() ? this::watch : this::ask);
+    }
+
+    private void askAgain() {
+      boolean isMoreComing = areMovesComing || unlisted.isEmpty();
+      if (isMoreComing && stores.loop().nowMillis() < holdsAllUntilMillis) {
         stores.loop().schedule(POLL_MILLIS, this::ask);
         return;
       }
-      if (holdsClients && !owing.isEmpty())
+      if (holdsAllUntilMillis != Long.MIN_VALUE)
         LOG.atWarn()
             .addKeyValue("shard", ownShard())
-            .addKeyValue("awaited", unlisted.isEmpty() ? owing : unlisted)
-            .log("Messages that moved to or from those shards may be doubled or missing for now");
-      holdsClients = false;
-      boolean isDone = owing.isEmpty() && gapsUnlisted.isEmpty() && !isSearchDue;
-      reach(isDone ? HEARD_ALL : ASKED_ALL);
-      stores.loop().schedule(RETRY_MILLIS, isDone && hasHeardAll() ? this::watch : this::ask);
+            .addKeyValue("awaited", unlisted.isEmpty() ? Sets.union(owing, gapsUnlisted) : unlisted)
+            .log("Receives, counts and purges wait until those shards have told of their moves");
+      holdsAllUntilMillis = Long.MIN_VALUE;
+      stores.loop().schedule(RETRY_MILLIS, this::ask);
     }
 
     private void watch() {

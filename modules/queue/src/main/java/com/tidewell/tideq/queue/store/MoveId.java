@@ -64,6 +64,12 @@ public record MoveId(Part source, long number, long message, int count, int skip
     return row == null ? 0 : row.sequence();
   }
 
+  /** Whether its source may yet ask about it, and some replica of the stream lacks its arrival. */
+  public boolean isMissingOnAReplica(Stream stream, long subject) {
+    var row = stream.inbox().find(channelTo(subject), number);
+    return row != null && row.index() > stream.replica().heldByAll();
+  }
+
   /** Whether the stream still has the arrival that gave the message that serial number. */
   public boolean arrivedAs(Stream stream, long subject, long serial) {
     long sequence = arrivalIn(stream, subject);

@@ -92,7 +92,7 @@ final class ShardCommand extends Subcommand {
     if (!shard.equals("catalog"))
       output.note(
           "Sends that the kept stream lacks are lost. Dead letters and redriven messages are moved"
-              + " again. Bring up every other shard before workers go on, or some may come twice."
+              + " again. Receives, counts and purges get 503 until every other shard is up."
               + " A lost publish may have reached only some of its queues. Topics deliver again what a queue"
               + " has lately lost, which a worker may have had.");
     var keep =

@@ -1,0 +1,110 @@
+package com.tidewell.tideq.cluster.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.simkit.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A loss is accepted while the only other shard that knows of the undone moves is down. */
+class LossBesideAnOutageTest extends UndoneMovesScenario {
+  private static final String UNHEARD_ARRIVALS =
+      "A purged message can return after a loss, if its source never heard of its arrival";
+
+  @Test
+  void sourceDeliversNoMessageThatMayHaveLeftIt() {
+    var jobs = send(lost, 20);
+    fallBehind(Behind.BOTH);
+    move(lost, healthy, /* isRedrive= */ true, 20);
+    stopTheHealthyShard();
+    recoverWithTheSourceDown();
+
+    assertThatNothingIsShown();
+    var later = send(lost, 1, 0, " is later");
+    int leader = cluster.leader(SHARD);
+    cluster.cutPower(leader);
+    cluster.start(leader);
+    cluster.simulation.runFor(60_000);
+    assertThatNothingIsShown();
+
+    cluster.feedAll();
+    assertThat(drain(lost)).isEqualTo(later);
+    assertThat(drain(healthy)).isEqualTo(jobs);
+  }
+
+  @Test
+  void targetIsNotCountedOrPurgedWithoutItsLostArrivals() {
+    var jobs = send(healthy, 20);
+    fallBehind(Behind.STREAM);
+    move(healthy, lost, /* isRedrive= */ true, 20);
+    stopTheHealthyShard();
+    recoverWithTheSourceDown();
+
+    assertThatNothingIsShown();
+
+    cluster.feedAll();
+    assertThat(drain(lost)).isEqualTo(jobs);
+  }
+
+  @Test
+  void deletesOfUnheardArrivalsHoldHoweverLongBeforeTheLoss() {
+    var jobs = send(healthy, 10);
+    fallBehind(Behind.STREAM);
+    moveUnheard();
+    receive(lost, 4, 30).forEach(held -> delete(lost, held));
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+
+    recoverWithTheSourceDown();
+    cluster.feedAll();
+    cluster.simulation.runFor(30_000);
+
+    assertThat(drain(lost)).isEqualTo(jobs.subList(4, 10));
+  }
+
+  @Test
+  @KnownBug(UNHEARD_ARRIVALS)
+  void purgeOfUnheardArrivalsHolds() {
+    send(healthy, 10);
+    fallBehind(Behind.STREAM);
+    moveUnheard();
+    purge(lost);
+    cluster.simulation.runFor(2_000);
+
+    recoverWithTheSourceDown();
+    cluster.feedAll();
+    cluster.simulation.runFor(30_000);
+
+    assertThat(drain(lost)).isEmpty();
+  }
+
+  @Test
+  @KnownBug(UNHEARD_ARRIVALS)
+  void unheardArrivalsStayGoneWithTheirQueue() {
+    send(healthy, 10);
+    var other = neighbour();
+    fallBehind(Behind.STREAM);
+    moveUnheard();
+    deleteQueue(lost);
+    lost = other;
+    cluster.simulation.runFor(2_000);
+
+    recoverWithTheSourceDown();
+    cluster.feedAll();
+    cluster.simulation.runFor(30_000);
+
+    assertThat(drain(healthy)).isEmpty();
+  }
+
+  private void assertThatNothingIsShown() {
+    var key = cluster.sendOf("").messages().getFirst().key();
+    for (Call<?> call :
+        List.<Call<?>>of(
+            new Call.Receive(10, 30, 0, cluster.simulation.random().nextLong() | 1, false),
+            new Call.Count(),
+            new Call.ListMessages(0, 10),
+            new Call.Purge(key),
+            new Call.StartTask(77, queue(healthy).parts().getFirst(), 0)))
+      assertThat(succeeds(cluster.call(2, queue(lost), call))).as("%s", call).isFalse();
+  }
+}
