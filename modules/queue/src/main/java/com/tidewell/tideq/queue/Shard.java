@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.queue.recovery.ArrivalNotes;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.queue.call.MemoryAdmission;
@@ -56,6 +57,7 @@ public final class Shard implements Views.Observer {
   private final Departed departed;
   private final InboxSweeper inboxSweeper;
   private final Recall recall;
+  private final ArrivalNotes arrivalNotes;
   private final StrandedLeases strandedLeases;
   private final Redriver redriver;
   private final TaskCalls tasks;
@@ -102,6 +104,7 @@ public final class Shard implements Views.Observer {
     departed = new Departed(stores, mover, moveCalls);
     inboxSweeper = new InboxSweeper(this);
     recall = new Recall(this);
+    arrivalNotes = new ArrivalNotes(this);
     strandedLeases = new StrandedLeases(this);
     redriver = new Redriver(this, moveMemory);
     tasks = new TaskCalls(this);
@@ -244,6 +247,10 @@ public final class Shard implements Views.Observer {
     return inboxSweeper;
   }
 
+  public ArrivalNotes arrivalNotes() {
+    return arrivalNotes;
+  }
+
   public Recall recall() {
     return recall;
   }
@@ -311,6 +318,7 @@ public final class Shard implements Views.Observer {
     if (led) {
       views.promoted();
       inboxSweeper.notice();
+      arrivalNotes.promoted();
     } else {
       waitingRooms.dismissAll();
       fanouts.stopAll();

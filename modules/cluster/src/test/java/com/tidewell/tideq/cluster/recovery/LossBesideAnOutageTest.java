@@ -3,15 +3,11 @@ package com.tidewell.tideq.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A loss is accepted while the only other shard that knows of the undone moves is down. */
 class LossBesideAnOutageTest extends UndoneMovesScenario {
-  private static final String UNHEARD_ARRIVALS =
-      "A purged message can return after a loss, if its source never heard of its arrival";
-
   @Test
   void sourceDeliversNoMessageThatMayHaveLeftIt() {
     var jobs = send(lost, 20);
@@ -63,7 +59,6 @@ class LossBesideAnOutageTest extends UndoneMovesScenario {
   }
 
   @Test
-  @KnownBug(UNHEARD_ARRIVALS)
   void purgeOfUnheardArrivalsHolds() {
     send(healthy, 10);
     fallBehind(Behind.STREAM);
@@ -79,7 +74,6 @@ class LossBesideAnOutageTest extends UndoneMovesScenario {
   }
 
   @Test
-  @KnownBug(UNHEARD_ARRIVALS)
   void unheardArrivalsStayGoneWithTheirQueue() {
     send(healthy, 10);
     var other = neighbour();

@@ -234,6 +234,32 @@ class UndoneMovesTest extends UndoneMovesScenario {
     assertThat(held).isEqualTo(jobs);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatTheTargetKnowsToBeGoneStaysGoneThoughBothSidesLoseTheMove(boolean isDeleted) {
+    cluster = new TestCluster(71, 3, 2);
+    var source = queueOn(0, "source", TestCluster.SETTINGS);
+    var target = neighbour();
+    send(source, 1_500);
+    starveNodeOne(Groups.state(0), Groups.stream(0), Groups.stream(SHARD));
+    move(source, target, /* isRedrive= */ true, 1_500);
+    if (isDeleted) deleteQueue(target);
+    else purge(target);
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+    cluster.wipe(2);
+    cluster.wipe(3);
+    cluster.feedAll();
+    cluster.start(2, 3);
+    cluster.simulation.runFor(15_000);
+
+    for (int shard : List.of(Groups.CATALOG_SHARD, 0, SHARD))
+      cluster.on(1, node -> node.admin().acceptLoss(shard, Set.of()));
+    cluster.simulation.runFor(30_000);
+
+    assertThat(drain(source)).isEmpty();
+    if (!isDeleted) assertThat(drain(target)).isEmpty();
+  }
+
   @Test
   void newMovesOfAFifoQueueWaitBehindThoseThatAreMadeAgain() {
     var fifo = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);

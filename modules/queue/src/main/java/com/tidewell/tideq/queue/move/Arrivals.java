@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.move;
 
+import java.util.ArrayList;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Part;
@@ -43,12 +44,13 @@ public final class Arrivals {
       exchange.retry();
       return;
     }
-    var none = Collections.nCopies(call.messages().size(), Arrival.ABSENT);
+    var unended = unended(exchange, call);
+    var none = Collections.nCopies(unended.size(), Arrival.ABSENT);
     onceReady(
         exchange,
         call.owner(),
         () -> prepare(exchange, call, () -> confirm(exchange, call)),
-        () -> answer(exchange, call, none));
+        () -> answer(exchange, call, unended, none));
   }
 
   /** A topic gives up no copy that may yet arrive, and a deleted queue takes nothing. */
@@ -68,9 +70,10 @@ public final class Arrivals {
 
   private void append(ShardExchange exchange, Call.Move call, long fences) {
     var channel = channel(call.source(), exchange);
-    var messages = numbered(call.messages());
+    var unended = unended(exchange, call);
+    var messages = numbered(unended);
     long deadlineMillis = exchange.streamDeadlineMillis();
-    var done = ifDecided(exchange, outcomes -> appended(exchange, call, outcomes));
+    var done = ifDecided(exchange, outcomes -> appended(exchange, call, unended, outcomes));
     if (call.inOrder()) {
       stream.inbox().appendInOrder(channel, messages, deadlineMillis, done);
     } else {
@@ -79,11 +82,12 @@ public final class Arrivals {
     }
   }
 
-  private void appended(ShardExchange exchange, Call.Move call, List<StreamOutcome> outcomes) {
+  private void appended(ShardExchange exchange, Call.Move call, List<Call.Moved> unended, List<StreamOutcome> outcomes) {
+    shard.arrivalNotes().add(exchange.subject(), call, unended, outcomes);
     var arrivals = outcomes.stream().map(Arrivals::arrival).toList();
     shard
         .strandedLeases()
-        .arrived(exchange.subject(), call.messages(), () -> answer(exchange, call, arrivals));
+        .arrived(exchange.subject(), unended, () -> answer(exchange, call, unended, arrivals));
   }
 
   /**
@@ -168,7 +172,21 @@ public final class Arrivals {
     }
   }
 
-  private void answer(ShardExchange exchange, Call.Move call, List<Arrival> arrivals) {
+  /** Leaves out those that had come and gone before a loss. */
+  private List<Call.Moved> unended(ShardExchange exchange, Call.Move call) {
+    var ended = shard.recall().endedArrivals();
+    var channel = channel(call.source(), exchange);
+    return call.messages().stream().filter(each -> !ended.include(channel, each.number())).toList();
+  }
+
+  private void answer(
+      ShardExchange exchange, Call.Move call, List<Call.Moved> unended, List<Arrival> theirs) {
+    var arrivals = new ArrayList<Arrival>(call.messages().size());
+    int next = 0;
+    for (var message : call.messages()) {
+      boolean isNext = next < unended.size() && unended.get(next).number() == message.number();
+      arrivals.add(isNext ? theirs.get(next++) : Arrival.SETTLED);
+    }
     new MoveRelay(shard, exchange, arrivals).answer(call.messages());
   }
 

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue.move;
 
+import java.util.Comparator;
+import static java.util.stream.Stream.concat;
 import static java.util.stream.Stream.iterate;
 
 import com.tidewell.tideq.api.Call;
@@ -139,16 +141,23 @@ public final class Standings {
     if (row != null) return standing(row);
     boolean hasEnded =
         stream.inbox().isForgotten(channel, sourceLosses, move.number())
-            || LossNotes.hadEnded(stores, channel.subject(), move.sequence())
-            || wentWithItsQueue(channel.subject(), move.sequence());
+            || hadEnded(shard, channel.subject(), move.sequence())
+            || shard.recall().endedArrivals().include(channel, move.number());
     return hasEnded ? Arrival.SETTLED : Arrival.ABSENT;
   }
 
-  private boolean wentWithItsQueue(long subject, long sequence) {
+  /** Whether a lost arrival's message was deleted or purged, or has gone with its queue. */
+  public static boolean hadEnded(Shard shard, long subject, long sequence) {
+    return LossNotes.hadEnded(shard.stores(), subject, sequence)
+        || wentWithItsQueue(shard, subject, sequence);
+  }
+
+  private static boolean wentWithItsQueue(Shard shard, long subject, long sequence) {
     if (sequence == 0) return false;
+    var stores = shard.stores();
     // An orphan has a profile, and may be given back.
     boolean isDeleted =
-        stream.isSealed(subject)
+        stores.stream().isSealed(subject)
             || (Arrivals.isNoQueue(shard, subject) && stores.profile(subject).equals(Profile.NONE));
     if (!isDeleted) return false;
     var record = new MessageRecord();
@@ -170,7 +179,8 @@ public final class Standings {
     boolean needsViews = isOfNotes && stream.replica().lossesAccepted() > 0;
     if (!shard.leads()
         || (needsViews && !shard.views().areAllLoaded())
-        || (isOfNotes && shard.recall().isListingHeld())) {
+        || (isOfNotes && shard.recall().isListingHeld())
+        || !shard.recall().endedArrivals().areRead()) {
       exchange.retry();
       return;
     }
@@ -223,7 +233,8 @@ public final class Standings {
 
   private List<Reply.TakenMove> heldMoves(Call.ListMoves call) {
     var after = new Inbox.Channel(call.sourceShard(), call.afterSource(), call.afterTarget());
-    return stream.inbox().rowsAfter(after, call.afterNumber(), LISTED_MOVES).stream()
+    var ended = shard.recall().endedArrivals().movesAfter(after, call.afterNumber(), LISTED_MOVES);
+    var held = stream.inbox().rowsAfter(after, call.afterNumber(), LISTED_MOVES).stream()
         .filter(row -> row.channel().group() == call.sourceShard())
         .map(row ->
             new Reply.TakenMove(
@@ -232,7 +243,13 @@ public final class Standings {
                 row.number(),
                 standing(row),
                 row.tag(),
-                row.memo()))
+                row.memo()));
+    return concat(held, ended.stream())
+        .sorted(
+            Comparator.comparingLong(Reply.TakenMove::source)
+                .thenComparingLong(Reply.TakenMove::target)
+                .thenComparingLong(Reply.TakenMove::number))
+        .limit(LISTED_MOVES)
         .toList();
   }
 }

@@ -73,10 +73,16 @@ public final class Recall {
   private long followedMillis;
 
   private long searchesBegun;
+  private EndedArrivals endedArrivals;
 
   public Recall(Shard shard) {
     this.shard = shard;
     stores = shard.stores();
+    endedArrivals = new EndedArrivals(shard);
+  }
+
+  public EndedArrivals endedArrivals() {
+    return endedArrivals;
   }
 
   /**
@@ -107,7 +113,7 @@ public final class Recall {
 
   /** Until the lists have been tried, it is too early to take a move or to call it lost. */
   public boolean isListing() {
-    return running != null && running.isListing;
+    return (running != null && running.isListing) || !endedArrivals.areRead();
   }
 
   /** Whether every shard has repeated the moves that it knows to have arrived here. */
@@ -180,7 +186,10 @@ public final class Recall {
   public void restart() {
     running = null;
     followedMillis = 0;
+    var ended = new EndedArrivals(shard);
+    endedArrivals = ended;
     if (!shard.leads() || shard.views().areSuspended() || losses() == 0) return;
+    ended.startReading(() -> !ended.equals(endedArrivals) || !shard.leads());
     if (hasEnded()) {
       stores.loop().execute(this::forgetGaps);
     } else {

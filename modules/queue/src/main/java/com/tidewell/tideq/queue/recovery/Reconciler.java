@@ -109,7 +109,7 @@ public final class Reconciler {
         .longStream()
         .limit(SUBJECTS_AT_ONCE)
         .forEach(subjects::add);
-    return subjects.longStream().limit(SUBJECTS_AT_ONCE).boxed().toList();
+    return subjects.headSet(Spaces.SUBJECTS_END).longStream().limit(SUBJECTS_AT_ONCE).boxed().toList();
   }
 
   private void visit(long subject, Settings settings, Consumer<Boolean> done) {

@@ -15,6 +15,14 @@ public final class Spaces {
   /** Holds what concerns the whole shard. No queue has the subject 0. */
   public static final long SHARD = profile(0);
 
+  /** No queue has this subject, or a higher one. */
+  public static final long SUBJECTS_END = 1L << 61;
+
+  /** See {@code ArrivalNotes}. */
+  public static final long MOVES_TAKEN = profile(SUBJECTS_END);
+
+  public static final long COPIES_TAKEN = profile(SUBJECTS_END + 1);
+
   /** In {@link #SHARD}: see {@code Recovered}. */
   public static final long RECOVERED_KEY = 2;
 

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue.move;
 
+import com.tidewell.tideq.queue.store.Spaces;
+import com.tidewell.tideq.state.StateStore;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -125,5 +127,25 @@ class SettlingTest {
     dead.deleteAll(dead.receive(10, 30));
     shards.simulation.runFor(30_000);
     assertThat(heldBytes()).isEqualTo(5_990);
+  }
+
+  @Test
+  void noteOfAnArrivalStaysUntilEveryReplicaHasIt() {
+    int away = shards.leader(1) % 3 + 1;
+    shards.nodes.powerCut(away);
+    source.deadLetterTo(dead.part, 1);
+    source.send("poison");
+    for (int i = 0; i < 2; i++) source.receive(1, 0);
+
+    shards.simulation.runFor(400_000);
+    assertThat(firstArrivalNote()).isNotEqualTo(StateStore.NO_KEY);
+
+    shards.nodes.restart(away);
+    shards.simulation.runFor(90_000);
+    assertThat(firstArrivalNote()).isEqualTo(StateStore.NO_KEY);
+  }
+
+  private long firstArrivalNote() {
+    return shards.local(shards.leader(1), 1).state().keyAfter(Spaces.MOVES_TAKEN, 0);
   }
 }
