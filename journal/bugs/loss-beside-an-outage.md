@@ -1,0 +1,22 @@
+# A shard that recovered beside a dead one doubled and missed moved messages
+
+**Fixed,** but for a target that cannot take its messages back.
+
+**Found by** [an independent test of recovery](../breaking-the-recovery.md), which saw 19 messages doubled. We had stated it as a limit.
+
+**Cause.** Only the other side of a move can tell a survivor what it has missed. A recovered shard asked every shard once, and then served though one was silent. It delivered messages that had left, and counted and purged queues that lacked some.
+
+| Option | Verdict |
+|---|---|
+| Hold only queues with a dead-letter rule or a task | A message can be redriven by its ID from any queue to any other, and the survivor has lost just that knowledge. |
+| Refuse `accept-loss` while another shard is down | Two lost disks usually close several shards, and one must be first. |
+| Hold every call until all moves have been made again | A survivor with one voter or a full disk takes no move, and only receives and purges could make room. It would need an operator's override. |
+| **Hold the calls that show or purge messages until every shard has answered** | Chosen, and the only one built. A silent shard can always be made to answer, if need be by accepting its loss too. |
+
+The 30 s for owed moves now count from the last shard's answer. Other calls wait 30 s at most, which is checked at each call. It used to be checked between rounds, and one round over 100,000 gaps had held sends for 92 s. Receives still wait for such a round: before its end they could deliver a stale copy.
+
+**Cost.** Availability. After an accepted loss a shard delivers nothing while any other shard is down. It takes sends and deletes.
+
+**What remains.** If the recovered shard has no room or no second voter for 30 s, it serves without the messages that are owed to it. They come once it can take them, even after a purge.
+
+**Tests.** `LossBesideAnOutageTest`, whose first two stories failed before. Five older tests had used a recovered shard while another was down. They now demand its refusal, or wait for the other.
