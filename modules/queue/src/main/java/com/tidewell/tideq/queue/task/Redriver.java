@@ -144,12 +144,11 @@ public final class Redriver {
 
   /**
    * Whether the moves under way are this task's, all wait for silent shards, and other messages may
-   * have other sources. A FIFO queue is not searched out of order.
+   * have other sources.
    */
   private boolean mayGoAround(Job job) {
     return job.step().destination() == null
         && job.batch.begun > 0
-        && !job.view.isFifo()
         && awaitsOnlySilentShards(job.view);
   }
 
@@ -241,11 +240,11 @@ public final class Redriver {
       var target = target(job, envelope);
       if (target == null) {
         hasNoSource = true;
-      } else if (!view.shardsAwaitedByRedrive().contains(target.shard())) {
+      } else if (!job.search.walk.avoids(target.shard())) {
         movers.add(candidate);
         targets.add(target);
       } else if (movers.isEmpty()) {
-        job.search.walk.passOver(candidate.sequence(), target.shard());
+        job.search.walk.passOver(candidate.sequence());
       }
     }
     if (!targets.isEmpty()) {

@@ -13,6 +13,9 @@ import java.util.Set;
 final class TaskWalk {
   private static final int STEPS = 8192;
 
+  /** After so many empty rounds it reads again what it has passed over. That takes the bodies. */
+  private static final int ROUNDS_PER_LOOK_BACK = 20;
+
   /** Why a pick was empty. */
   enum Lack {
     MORE_TO_READ,
@@ -28,6 +31,7 @@ final class TaskWalk {
   private final Set<Integer> avoided = new HashSet<>();
 
   private long passedThrough;
+  private int emptyRounds;
   private long readThrough;
   private Lack ofRound = Lack.NONE_LEFT;
   private Lack lack = Lack.MORE_TO_READ;
@@ -48,8 +52,31 @@ final class TaskWalk {
       passedThrough = 0;
       readThrough = 0;
     }
+    avoided.addAll(view.shardsAwaitedByRedrive());
+    if (view.isFifo() && !avoided.isEmpty()) {
+      pickInLine(view, max, picked);
+      return;
+    }
     if (view.isFifo()) view.pickGroupsThrough(through, scope, max, picked);
     if (picked.isEmpty()) readOn(view, max, picked);
+  }
+
+  /**
+   * A move that waits closes its group, which may have messages for other shards. Each queue still
+   * gets its own in order, since this stops wherever one might be left behind.
+   */
+  private void pickInLine(QueueView view, int max, LongList picked) {
+    lack = Lack.SOME_WAIT;
+    long last = Math.min(through, view.lastSequence());
+    if (view.inFlightCount() > view.redrivenCount() || view.delayedThrough(last) > 0) return;
+    for (long next = view.nextVisible(passedThrough + 1);
+        next <= last && picked.size() < max && scope.test(next) && view.isFree(next);
+        next = view.nextVisible(next + 1)) picked.add(next);
+  }
+
+  /** Whether the task waited for that shard at the last pick. */
+  boolean avoids(int shard) {
+    return avoided.contains(shard);
   }
 
   boolean awaitsAMove(QueueView view) {
@@ -60,8 +87,7 @@ final class TaskWalk {
     return lack;
   }
 
-  void passOver(long sequence, int shard) {
-    avoided.add(shard);
+  void passOver(long sequence) {
     passedThrough = sequence;
   }
 
@@ -89,6 +115,7 @@ final class TaskWalk {
       ofRound = Lack.NONE_LEFT;
       readThrough = 0;
       if (goesRound) readOn(view, max, picked);
+      else if (++emptyRounds % ROUNDS_PER_LOOK_BACK == 0) passedThrough = 0;
     }
   }
 }

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue.move;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
@@ -189,7 +191,6 @@ class MoveTargetsTest {
   }
 
   @Test
-  @KnownBug("A redrive cannot end while the shard of one of its destinations is down")
   void fifoRedriveGoesOnToOneSourceWhileAnothersShardIsDown() {
     var near = shards.queue(FIFO);
     var dead = deadLettersInTurns(FIFO, shards.queueOn(1, FIFO), near, 1);
@@ -202,7 +203,6 @@ class MoveTargetsTest {
   }
 
   @Test
-  @KnownBug("A redrive cannot end while the shard of one of its destinations is down")
   void messagesThatWereInFlightAsATaskWentByMoveWhileAnotherSourcesShardIsDown() {
     var dead = deadLettersInTurns(STANDARD, shards.queueOn(1, STANDARD), source, 2);
     shards.silentShards.add(1);
@@ -214,6 +214,38 @@ class MoveTargetsTest {
     shards.simulation.runFor(60_000);
 
     assertThat(source.tally().visible()).as("returned to the sound source").isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_300, 3_700, 4_100, 4_500, 20_000})
+  void fifoRedriveKeepsEachSourcesOrderWheneverTheSilentShardReturns(int silentMillis) {
+    var away = shards.queueOn(1, FIFO);
+    var near = shards.queue(FIFO);
+    var dead = deadLettersInTurns(FIFO, away, near, 10);
+    shards.silentShards.add(1);
+
+    dead.call(new Call.StartTask(7, null, 100));
+    shards.simulation.runFor(silentMillis);
+    shards.silentShards.clear();
+    shards.simulation.runFor(20_000);
+
+    assertThat(away.drain()).isEqualTo(TestQueue.numbered("job ", 100));
+    assertThat(near.drain()).isEqualTo(TestQueue.numbered("job ", 100));
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  @KnownBug("A redrive cannot end while the shard of one of its destinations is down")
+  void cancellationEndsThoughAMoveWaitsForASilentShard() {
+    var dead = deadLettersInTurns(STANDARD, shards.queueOn(1, STANDARD), source, 1);
+    shards.silentShards.add(1);
+    dead.call(new Call.StartTask(7, null, 100));
+    shards.simulation.runFor(1_000);
+
+    dead.call(new Call.CancelRedrive(7));
+    shards.simulation.runFor(60_000);
+
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.CANCELLED);
   }
 
   @Test
