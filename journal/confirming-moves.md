@@ -29,9 +29,11 @@ We first meant to fence by the state store's term. But two survivors of one loss
 
 The same wait makes it exact to give up a move whose body cannot be read. That used to rest on 15 s, which now only give the body time to return.
 
-## A wrong step
+## Wrong steps
 
 The first version wrote the fence at the first read. That shut out the leader's own waiting batch, which then came a second late. A test showed it, and the fence now precedes the question too.
+
+A batch that its source disowned was at first told to try again. If that source had lost its lead and won it back, its moves then waited until the call timed out. `ViewTest`, whose calls never do, found them stuck. Such a batch is now refused.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A source whose shard is down held up a move task that returns messages to several
 
-**Fixed for standard queues.** A FIFO queue's task still waits, and so does any task's end. Nothing is lost.
+**Partly fixed.** Sound sources get their messages, but the task's end still waits. Nothing is lost.
 
 **Found by** the developer of [an earlier fix](task-waited-for-a-dead-letter.md), and shown since by a test.
 
@@ -15,7 +15,14 @@
 **Cost.** A source is known only from the body, so the messages that are passed over are read more than once. The task pauses about 3 s before it takes a shard for silent.
 
 **What remains.** A move that has begun cannot be taken back until its target answers, so the end of a task, or its cancellation, waits for that one batch.
-A FIFO queue is searched by its groups' oldest messages, and passing one over would take memory for each group. We did not build that. `fifoRedriveGoesOnToOneSourceWhileAnothersShardIsDown` is expected to fail.
+To end it sooner would report a count that may be wrong, and let a message move after `CANCELLED`. That was not built. `MoveTargetsTest.cancellationEndsThoughAMoveWaitsForASilentShard` is expected to fail.
 
-**A further case is open.** An independent tester of the queue engine let a worker hold messages for 1 s as the task went by. 30 of 130, all for a sound source, then waited for the dead shard, on 3 of 3 queues.
-`Detour.pick` never looks behind its mark while it awaits a shard. No fix was tried. `MoveTargetsTest.messagesThatWereInFlightAsATaskWentByMoveWhileAnotherSourcesShardIsDown` is expected to fail.
+## FIFO queues
+
+They are searched by their groups' oldest messages, and passing one over would take memory for each group. So while a task avoids a shard, it walks the queue in the order of its numbers. Each source still gets its messages in order.
+The walk rests while a worker holds any message of the queue, or one is delayed, since that one could be left behind. `fifoRedriveGoesOnToOneSourceWhileAnothersShardIsDown` failed before.
+
+## Messages behind the mark
+
+An independent tester of the queue engine let a worker hold messages for 1 s as the task went by. 30 of 130, all for a sound source, then waited for the dead shard, on 3 of 3 queues.
+The walk never looked behind its mark. It now starts over after about 10 s without work, which reads the passed bodies again. `messagesThatWereInFlightAsATaskWentByMoveWhileAnotherSourcesShardIsDown` failed before.

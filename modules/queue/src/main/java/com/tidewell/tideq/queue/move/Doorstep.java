@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.move;
 
+import com.tidewell.tideq.api.Refusal;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.tidewell.tideq.api.Call;
@@ -56,7 +57,7 @@ public final class Doorstep {
     fence = new Fence();
   }
 
-  /** Goes on once the source has confirmed the batch. Otherwise its call is to be repeated. */
+  /** Goes on once the source has confirmed the batch. Otherwise it ends the call. */
   void confirm(ShardExchange exchange, Call.Move call, Consumer<Visit> next) {
     // This leader's own fence comes first, or it could shut the batch out.
     if (!shard.leads()) exchange.retry();
@@ -82,7 +83,12 @@ public final class Doorstep {
         .call(
             new Part(call.source().shard(), 0),
             Call.ConfirmMoves.of(call, shard.part(exchange.subject())),
-            reply -> confirmed.accept(reply instanceof Reply.Done));
+            reply -> {
+              // No repeat of this call would be confirmed either.
+              if (reply.equals(new Reply.Refused(Refusal.OVERTAKEN)))
+                exchange.refuse(Refusal.OVERTAKEN);
+              confirmed.accept(reply instanceof Reply.Done);
+            });
   }
 
   /** Whether no earlier leader can still append a batch. */
