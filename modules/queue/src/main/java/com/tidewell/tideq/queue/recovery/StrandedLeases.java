@@ -1,5 +1,8 @@
 package com.tidewell.tideq.queue.recovery;
 
+import java.util.function.BiConsumer;
+import java.util.LinkedHashMap;
+import java.util.Iterator;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
@@ -42,6 +45,8 @@ public final class StrandedLeases {
   private static final long STEP_PAUSE_MILLIS = 10;
   private static final long PASS_PAUSE_MILLIS = 60_000;
 
+  private record Moved(long tag, MoveId move) {}
+
   private final Shard shard;
   private final Stores stores;
 
@@ -71,19 +76,15 @@ public final class StrandedLeases {
    */
   public void expect(long subject, List<Call.Moved> messages, Consumer<Boolean> done) {
     long searches = shard.recall().searchesBegun();
-    Gather.<Call.Moved, Boolean>all(
-        serves() && stores.stream().losses() > 0 ? messages : List.of(),
-        (message, told) -> expect(subject, message, told),
+    forEachMove(
+        messages,
+        (moved, told) -> expect(subject, moved, told),
         // A search that has begun meanwhile would miss these messages.
-        all -> done.accept(!all.contains(false) && shard.recall().searchesBegun() == searches));
+        sure -> done.accept(sure && shard.recall().searchesBegun() == searches));
   }
 
-  private void expect(long subject, Call.Moved message, Consumer<Boolean> told) {
-    var move = Envelope.open(message.tag(), message.body()).move();
-    if (move == null) {
-      told.accept(true);
-      return;
-    }
+  private void expect(long subject, Moved message, Consumer<Boolean> told) {
+    var move = message.move;
     var gap = shard.recall().gapAfter(move);
     if (gap == null) {
       tell(subject, move, told);
@@ -114,9 +115,10 @@ public final class StrandedLeases {
 
   /** After that append: carries those leases. */
   public void arrived(long subject, List<Call.Moved> messages, Runnable done) {
-    Gather.<MoveId, Boolean>all(
-        movesOf(messages),
-        (move, ended) -> {
+    forEachMove(
+        messages,
+        (moved, ended) -> {
+          var move = moved.move;
           var note = StrandedLease.awaiting(stores, subject, move);
           if (note == null) {
             ended.accept(true);
@@ -164,12 +166,33 @@ public final class StrandedLeases {
       stores.loop().execute(new Sweep(subject)::step);
   }
 
-  /** None if no lease can be waiting. */
-  private List<MoveId> movesOf(List<Call.Moved> messages) {
-    if (!serves() || stores.stream().losses() == 0) return List.of();
-    return messages.stream()
-        .flatMap(each -> Stream.ofNullable(Envelope.open(each.tag(), each.body()).move()))
-        .toList();
+  /**
+   * Gives whether the step was sure for each move for which a lease can be waiting. Stale copies of
+   * one message may share a lease, so they take turns.
+   */
+  private void forEachMove(
+      List<Call.Moved> messages, BiConsumer<Moved, Consumer<Boolean>> step, Consumer<Boolean> done) {
+    var byTrail = new LinkedHashMap<Long, List<Moved>>();
+    for (var message : serves() && stores.stream().losses() > 0 ? messages : List.<Call.Moved>of()) {
+      var move = Envelope.open(message.tag(), message.body()).move();
+      if (move != null)
+        byTrail.computeIfAbsent(move.trail(), _ -> new ArrayList<>()).add(new Moved(message.tag(), move));
+    }
+    Gather.<List<Moved>, Boolean>all(
+        byTrail.values(),
+        (copies, ended) -> inTurns(copies.iterator(), step, ended),
+        all -> done.accept(!all.contains(false)));
+  }
+
+  private void inTurns(
+      Iterator<Moved> copies, BiConsumer<Moved, Consumer<Boolean>> step, Consumer<Boolean> done) {
+    step.accept(
+        copies.next(),
+        sure -> {
+          if (!sure || !copies.hasNext()) done.accept(sure);
+          else if (serves()) inTurns(copies, step, done);
+          else done.accept(false);
+        });
   }
 
   private boolean serves() {
