@@ -15,6 +15,8 @@
 
 The 30 s for owed moves now count from the last shard's answer. Other calls wait 30 s at most, which is checked at each call. It used to be checked between rounds, and one round over 100,000 gaps had held sends for 92 s. Receives still wait for such a round: before its end they could deliver a stale copy.
 
+**A wrong step.** The first version took a source for silent when its answer to "repeat your moves" timed out. But that refusal waits in its host's backlog, so a source that merely could not deliver looked dead, and the shard stayed closed. It is now asked a second, trivial question.
+
 **Cost.** Availability. After an accepted loss a shard delivers nothing while any other shard is down. It takes sends and deletes.
 
 **What remains.** If the recovered shard has no room or no second voter for 30 s, it serves without the messages that are owed to it. They come once it can take them, even after a purge.

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.queue.recovery.ArrivalNotes;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.queue.call.MemoryAdmission;
@@ -20,6 +19,7 @@ import com.tidewell.tideq.queue.move.MoveMemory;
 import com.tidewell.tideq.queue.move.Mover;
 import com.tidewell.tideq.queue.move.OpenBatches;
 import com.tidewell.tideq.queue.move.Settler;
+import com.tidewell.tideq.queue.recovery.ArrivalNotes;
 import com.tidewell.tideq.queue.recovery.Recall;
 import com.tidewell.tideq.queue.recovery.StrandedLeases;
 import com.tidewell.tideq.queue.store.Stores;

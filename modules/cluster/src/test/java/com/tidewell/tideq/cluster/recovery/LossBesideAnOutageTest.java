@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,20 @@ class LossBesideAnOutageTest extends UndoneMovesScenario {
 
     cluster.feedAll();
     assertThat(drain(lost)).isEqualTo(jobs);
+  }
+
+  @Test
+  void targetThatCannotTakeItsLostArrivalsStillDeliversWhatItHas() {
+    var kept = send(lost, 5);
+    send(healthy, 20);
+    fallBehind(Behind.STREAM);
+    move(healthy, lost, /* isRedrive= */ true, 25);
+    // It gets no second voter.
+    for (int node = 2; node <= 5; node++) cluster.starve(node, Groups.stream(SHARD));
+
+    acceptLoss();
+
+    assertThat(drain(lost)).isEqualTo(kept);
   }
 
   @Test

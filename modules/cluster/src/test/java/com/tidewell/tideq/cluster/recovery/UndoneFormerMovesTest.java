@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.recovery;
 
-import com.tidewell.tideq.simkit.KnownBug;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -47,13 +47,15 @@ class UndoneFormerMovesTest extends LostShardScenario {
   }
 
   @Test
-  @KnownBug("A loss can lose or double messages that moved before an upgrade from 0.2.0 was finalized")
+  @KnownBug(
+      "A loss can lose or double messages that moved before an upgrade from 0.2.0 was finalized")
   void messagesWhoseSourceHasFreedTheirBodiesAreInOneQueue() {
     assertThatEachIsInOneQueueAfterALossOf(Groups.stream(1));
   }
 
   @Test
-  @KnownBug("A loss can lose or double messages that moved before an upgrade from 0.2.0 was finalized")
+  @KnownBug(
+      "A loss can lose or double messages that moved before an upgrade from 0.2.0 was finalized")
   void messagesWhoseSourceHasLostTheirMovesAreInOneQueue() {
     assertThatEachIsInOneQueueAfterALossOf(Groups.stream(0), Groups.state(0));
   }

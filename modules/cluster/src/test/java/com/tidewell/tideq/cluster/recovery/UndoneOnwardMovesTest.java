@@ -1,12 +1,12 @@
 package com.tidewell.tideq.cluster.recovery;
 
-import com.tidewell.tideq.queue.store.Stores;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.queue.store.Stores;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -333,7 +333,8 @@ class UndoneOnwardMovesTest extends UndoneMovesScenario {
             .orElseThrow();
     var stores = new Stores(local.loop(), local.stream(), local.state());
     boolean isRaised =
-        cluster.simulation.await(done -> stores.purgeThrough(subject, local.stream().last(subject), done));
+        cluster.simulation.await(
+            done -> stores.purgeThrough(subject, local.stream().last(subject), done));
     assertThat(isRaised).isTrue();
   }
 }

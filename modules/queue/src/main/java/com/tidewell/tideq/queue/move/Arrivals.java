@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.move;
 
-import java.util.ArrayList;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Part;
@@ -14,6 +13,7 @@ import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.stream.Inbox;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -82,7 +82,11 @@ public final class Arrivals {
     }
   }
 
-  private void appended(ShardExchange exchange, Call.Move call, List<Call.Moved> unended, List<StreamOutcome> outcomes) {
+  private void appended(
+      ShardExchange exchange,
+      Call.Move call,
+      List<Call.Moved> unended,
+      List<StreamOutcome> outcomes) {
     shard.arrivalNotes().add(exchange.subject(), call, unended, outcomes);
     var arrivals = outcomes.stream().map(Arrivals::arrival).toList();
     shard

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.queue.move;
 
-import com.tidewell.tideq.api.Refusal;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Gather;

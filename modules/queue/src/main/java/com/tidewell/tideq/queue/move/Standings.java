@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.move;
 
-import java.util.Comparator;
 import static java.util.stream.Stream.concat;
 import static java.util.stream.Stream.iterate;
 
@@ -27,6 +26,7 @@ import com.tidewell.tideq.stream.Inbox;
 import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -234,16 +234,17 @@ public final class Standings {
   private List<Reply.TakenMove> heldMoves(Call.ListMoves call) {
     var after = new Inbox.Channel(call.sourceShard(), call.afterSource(), call.afterTarget());
     var ended = shard.recall().endedArrivals().movesAfter(after, call.afterNumber(), LISTED_MOVES);
-    var held = stream.inbox().rowsAfter(after, call.afterNumber(), LISTED_MOVES).stream()
-        .filter(row -> row.channel().group() == call.sourceShard())
-        .map(row ->
-            new Reply.TakenMove(
-                row.channel().source(),
-                row.channel().subject(),
-                row.number(),
-                standing(row),
-                row.tag(),
-                row.memo()));
+    var held =
+        stream.inbox().rowsAfter(after, call.afterNumber(), LISTED_MOVES).stream()
+            .filter(row -> row.channel().group() == call.sourceShard())
+            .map(row ->
+                new Reply.TakenMove(
+                    row.channel().source(),
+                    row.channel().subject(),
+                    row.number(),
+                    standing(row),
+                    row.tag(),
+                    row.memo()));
     return concat(held, ended.stream())
         .sorted(
             Comparator.comparingLong(Reply.TakenMove::source)

@@ -20,7 +20,8 @@ record ArrivalNote(
   static ArrivalNote read(Stores stores, long space, long key) {
     var in = new Decoder();
     var _ = stores.state().read(space, key, in);
-    var note = new ArrivalNote(in.number(), Part.decode(in), in.number(), in.number(), new ArrayList<>());
+    var note =
+        new ArrivalNote(in.number(), Part.decode(in), in.number(), in.number(), new ArrayList<>());
     for (long number = 0; in.remaining() > 0; note.numbers.add(number)) number += in.signed();
     return note;
   }

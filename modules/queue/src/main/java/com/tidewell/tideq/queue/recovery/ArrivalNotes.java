@@ -38,7 +38,8 @@ public final class ArrivalNotes {
   }
 
   /** Notes those of the batch's messages that the stream has just stored. */
-  public void add(long subject, Call.Move batch, List<Call.Moved> messages, List<StreamOutcome> outcomes) {
+  public void add(
+      long subject, Call.Move batch, List<Call.Moved> messages, List<StreamOutcome> outcomes) {
     if (!shard.leads() || !stores.version().atLeast(ClusterVersion.V8)) return;
     var numbers = new ArrayList<Long>();
     long first = 0;
@@ -80,7 +81,8 @@ public final class ArrivalNotes {
       lastKey = Math.max(lastKey + 1, position);
       stores
           .state()
-          .put(space, lastKey, 0, note, /* pinned= */ false, position, Replica.NO_DEADLINE, UNHEARD);
+          .put(
+              space, lastKey, 0, note, /* pinned= */ false, position, Replica.NO_DEADLINE, UNHEARD);
       sweepLater();
     }
 

@@ -66,12 +66,18 @@ public final class EndedArrivals {
           number = each.getValue().next(number + 1))
         found.add(
             new Reply.TakenMove(
-                channel.source(), channel.subject(), number, Reply.Arrival.SETTLED, 0, Bytes.EMPTY));
+                channel.source(),
+                channel.subject(),
+                number,
+                Reply.Arrival.SETTLED,
+                0,
+                Bytes.EMPTY));
     }
     return found;
   }
 
-  private void read(long space, long after, Map<Channel, SequenceSet> into, BooleanSupplier isOver) {
+  private void read(
+      long space, long after, Map<Channel, SequenceSet> into, BooleanSupplier isOver) {
     if (isOver.getAsBoolean()) return;
     long key = after;
     for (int messages = 0; messages < MESSAGES_PER_TURN; ) {

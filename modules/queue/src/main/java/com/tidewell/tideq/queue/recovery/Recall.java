@@ -97,7 +97,21 @@ public final class Recall {
   /** Whether its answer depends on which messages the queue has. */
   private static boolean judgesMessages(CallKind kind) {
     return switch (kind) {
-      case RECEIVE, COUNT, LIST_MESSAGES, GET, FIND_DEAD_LETTER, SEARCH, REMOVE, PURGE, RECORDED_PURGE, MEASURE, START_TASK, MOVE_STEP, START_REDRIVE, READ_FIGURES -> true;
+      case RECEIVE,
+          COUNT,
+          LIST_MESSAGES,
+          GET,
+          FIND_DEAD_LETTER,
+          SEARCH,
+          REMOVE,
+          PURGE,
+          RECORDED_PURGE,
+          MEASURE,
+          START_TASK,
+          MOVE_STEP,
+          START_REDRIVE,
+          READ_FIGURES ->
+          true;
       default -> false;
     };
   }
@@ -241,11 +255,8 @@ public final class Recall {
     /** The end of the first round in which every shard answered. */
     private long answeredMillis = Long.MAX_VALUE;
 
-    /** Those that have not said in this round whether they have moves to repeat. */
-    private final Set<Integer> silent = new TreeSet<>();
-
-    /** Whether a shard has said in this round that it has more moves to repeat. */
-    private boolean areMovesComing;
+    /** Whether a shard that may have moves to repeat has fallen silent in this round. */
+    private boolean isAnySilent;
 
     Run(boolean isOpen) {
       this.isOpen = isOpen;
@@ -266,9 +277,7 @@ public final class Recall {
     }
 
     private void ask() {
-      areMovesComing = false;
-      silent.clear();
-      silent.addAll(owing);
+      isAnySilent = false;
       askEach(
           unlisted,
           (other, heard) -> list(other, firstPage(Which.HELD), heard),
@@ -344,11 +353,23 @@ public final class Recall {
                 new Part(other, 0),
                 call,
                 reply -> {
-                  boolean hasMore = reply.equals(new Reply.Refused(Refusal.OVERLOADED));
-                  areMovesComing |= hasMore;
-                  if (hasMore || reply instanceof Reply.Done) silent.remove(other);
-                  heard.accept(reply instanceof Reply.Done && !lostUnlisted.contains(other));
+                  if (reply instanceof Reply.Done) heard.accept(!lostUnlisted.contains(other));
+                  else probe(other, () -> heard.accept(false));
                 });
+    }
+
+    /** A shard that has more to repeat may keep that call until it times out. */
+    private void probe(int other, Runnable next) {
+      var pastAll = new Call.ListMoves(ownShard(), Which.HELD, Long.MAX_VALUE, 0, 0);
+      shard
+          .courier()
+          .call(
+              new Part(other, 0),
+              pastAll,
+              reply -> {
+                isAnySilent |= !(reply instanceof Reply.TakenMoves);
+                next.run();
+              });
     }
 
     private int ownShard() {
@@ -357,7 +378,7 @@ public final class Recall {
 
     private void endRound() {
       long nowMillis = stores.loop().nowMillis();
-      boolean haveAllAnswered = silent.isEmpty() && lostUnlisted.isEmpty() && gapsUnlisted.isEmpty();
+      boolean haveAllAnswered = !isAnySilent && lostUnlisted.isEmpty() && gapsUnlisted.isEmpty();
       if (haveAllAnswered) answeredMillis = Math.min(answeredMillis, nowMillis);
       boolean isDone = owing.isEmpty() && gapsUnlisted.isEmpty() && !isSearchDue;
       isOpen |= haveAllAnswered && (isDone || nowMillis - answeredMillis >= LONGEST_HOLD_MILLIS);
@@ -370,8 +391,7 @@ public final class Recall {
     }
 
     private void askAgain() {
-      boolean isMoreComing = areMovesComing || unlisted.isEmpty();
-      if (isMoreComing && stores.loop().nowMillis() < holdsAllUntilMillis) {
+      if (unlisted.isEmpty() && stores.loop().nowMillis() < holdsAllUntilMillis) {
         stores.loop().schedule(POLL_MILLIS, this::ask);
         return;
       }

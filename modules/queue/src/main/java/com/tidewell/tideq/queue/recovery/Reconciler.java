@@ -109,7 +109,12 @@ public final class Reconciler {
         .longStream()
         .limit(SUBJECTS_AT_ONCE)
         .forEach(subjects::add);
-    return subjects.headSet(Spaces.SUBJECTS_END).longStream().limit(SUBJECTS_AT_ONCE).boxed().toList();
+    return subjects
+        .headSet(Spaces.SUBJECTS_END)
+        .longStream()
+        .limit(SUBJECTS_AT_ONCE)
+        .boxed()
+        .toList();
   }
 
   private void visit(long subject, Settings settings, Consumer<Boolean> done) {

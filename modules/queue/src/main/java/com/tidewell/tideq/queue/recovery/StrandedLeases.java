@@ -1,8 +1,5 @@
 package com.tidewell.tideq.queue.recovery;
 
-import java.util.function.BiConsumer;
-import java.util.LinkedHashMap;
-import java.util.Iterator;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
@@ -19,10 +16,12 @@ import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Gives a moved message its lease, receive count and receipt again, after a loss has taken its
@@ -171,12 +170,17 @@ public final class StrandedLeases {
    * one message may share a lease, so they take turns.
    */
   private void forEachMove(
-      List<Call.Moved> messages, BiConsumer<Moved, Consumer<Boolean>> step, Consumer<Boolean> done) {
+      List<Call.Moved> messages,
+      BiConsumer<Moved, Consumer<Boolean>> step,
+      Consumer<Boolean> done) {
     var byTrail = new LinkedHashMap<Long, List<Moved>>();
-    for (var message : serves() && stores.stream().losses() > 0 ? messages : List.<Call.Moved>of()) {
+    for (var message :
+        serves() && stores.stream().losses() > 0 ? messages : List.<Call.Moved>of()) {
       var move = Envelope.open(message.tag(), message.body()).move();
       if (move != null)
-        byTrail.computeIfAbsent(move.trail(), _ -> new ArrayList<>()).add(new Moved(message.tag(), move));
+        byTrail
+            .computeIfAbsent(move.trail(), _ -> new ArrayList<>())
+            .add(new Moved(message.tag(), move));
     }
     Gather.<List<Moved>, Boolean>all(
         byTrail.values(),

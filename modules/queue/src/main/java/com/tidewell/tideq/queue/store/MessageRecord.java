@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>If the first byte has gained 64, the {@link MoveId} that brought the message follows it. If it
- * has gained 32, {@link #skipped} is next. From version 8, a moving one that has gained 128 goes on with the claim that it interrupts, and that claim's time. Each ends with the message's {@link LeaseChanges}, if it
- * has any.
+ * has gained 32, {@link #skipped} is next. From version 8, a moving one that has gained 128 goes on
+ * with the claim that it interrupts, and that claim's time. Each ends with the message's {@link
+ * LeaseChanges}, if it has any.
  */
 public final class MessageRecord implements Encodable {
   private static final int LEASED = 0;
@@ -140,7 +141,11 @@ public final class MessageRecord implements Encodable {
   public void encode(Encoder out) {
     Invariant.check(kind != ABSENT, "an absent record cannot be written");
     boolean skips = skipped != 0 && (kind == MOVING || kind == MOVED);
-    out.u8(kind | (broughtBy == null ? 0 : NAMES_A_MOVE) | (skips ? SKIPS : 0) | (keepsAClaim() ? KEEPS_A_CLAIM : 0));
+    out.u8(
+        kind
+            | (broughtBy == null ? 0 : NAMES_A_MOVE)
+            | (skips ? SKIPS : 0)
+            | (keepsAClaim() ? KEEPS_A_CLAIM : 0));
     if (broughtBy != null) out.value(broughtBy);
     if (skips) out.number(skipped);
     if (keepsAClaim()) out.number(keptClaim).number(sinceMillis);
@@ -259,7 +264,9 @@ public final class MessageRecord implements Encodable {
     move(pinned.target(), pinned.isRedrive()).numbered(sameNumber).skipping(sameSkipped);
   }
 
-  /** A redrive that is part of no task. It is acknowledged as it begins, so no receipt outlasts it. */
+  /**
+   * A redrive that is part of no task. It is acknowledged as it begins, so no receipt outlasts it.
+   */
   public void redriveById(Part newTarget) {
     move(newTarget, /* isRedrive= */ true).cause = Cause.BY_ID;
     forgetClaim();
@@ -291,7 +298,9 @@ public final class MessageRecord implements Encodable {
     return this;
   }
 
-  /** Ends a move: visible once any delay is over, under its old claim or one that has no receipt. */
+  /**
+   * Ends a move: visible once any delay is over, under its old claim or one that has no receipt.
+   */
   @CanIgnoreReturnValue
   public MessageRecord undoMove(long nowMillis) {
     if (!keepsAClaim()) return newClaim(nowMillis).renew(nowMillis, 0);

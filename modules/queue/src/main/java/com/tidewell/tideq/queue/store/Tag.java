@@ -1,8 +1,8 @@
 package com.tidewell.tideq.queue.store;
 
-import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.SentTag;
+import com.tidewell.tideq.base.SleepTag;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
@@ -67,12 +67,12 @@ public final class Tag {
     return (tag & MOVED_BIT) != 0;
   }
 
-  /** 0 for one of the {@code Sleepers}. */
   /** A short delay or a long one. */
   public static long delayMillis(long tag) {
     return (delaySeconds(tag) + SleepTag.seconds(tag)) * 1000L;
   }
 
+  /** 0 for one of the {@code Sleepers}. */
   public static int delaySeconds(long tag) {
     return SentTag.delaySeconds(tag);
   }

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.queue.move;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
@@ -23,6 +21,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves whose target is no queue, is not one yet, or does not answer. */
 class MoveTargetsTest {

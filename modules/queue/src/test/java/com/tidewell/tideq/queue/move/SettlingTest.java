@@ -1,7 +1,5 @@
 package com.tidewell.tideq.queue.move;
 
-import com.tidewell.tideq.queue.store.Spaces;
-import com.tidewell.tideq.state.StateStore;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.queue.store.Spaces;
+import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Inbox;
 import java.util.Collections;
 import java.util.List;

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.queue.search;
 
-import com.tidewell.tideq.api.Rules;
-import org.junit.jupiter.params.provider.CsvSource;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
@@ -12,6 +10,7 @@ import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Removal.Outcome;
+import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RemovalTest {
