@@ -21,7 +21,7 @@ All stored requests of a hash thus have one number, so the four that the table k
 | Refuse every second request under a doubtful ID | Forks that send equal heartbeats would fail with no fault at all. |
 | Refuse every second request from Kotlin | Clones that start minutes apart were told apart before, and would now fail. |
 
-**Before the upgrade is finalized,** an entry must store what it stores on 0.3.0. Its answer is no part of the state, though, so a new leader refuses where an old one merges. The retry under a shared ID is still stored again.
+**Before the upgrade is finalized,** an entry must store what it stores on 0.3.0. Its answer is no part of the state, though, so a new leader refuses where an old one merges. The retry under a shared ID would still be stored again, so the gateway looks it up first.
 No old tag can match a silent repeat and still tell it from the node's own, so the gateway looks Kotlin's send up first.
 We first gave that send a doubtful tag. An independent test of the fix then had a silent repeat overlap its first copy: both passed the look-up, and up to 39 of 40 were stored twice, where 0.3.0 doubled none.
 It now keeps the tag of 0.3.0 until the upgrade is finalized, so no case is worse than before. Two clones' sends that overlap are merged until then. `RetriesTest.beforeThenTwoCopiesThatBothPassTheLookUpAreStoredOnce` failed before.

@@ -168,6 +168,17 @@ class RetriesTest {
   }
 
   @Test
+  void beforeThenADoubtfulRetryIsLookedUpFirstSinceALookUpIsJudgedByTheNewRule() {
+    var old = TestNode.unfinalized();
+    old.call("CreateQueue", "{'QueueName':'jobs'}");
+
+    for (int number = 1; number <= 2; number++) old.call("SendMessage", SEND, attempt(CPP, number));
+
+    assertThat(old.shards.calls)
+        .hasExactlyElementsOfTypes(Call.Send.class, Call.FindSends.class, Call.Send.class);
+  }
+
+  @Test
   void beforeThenTwoCopiesThatBothPassTheLookUpAreStoredOnce() {
     var old = TestNode.unfinalized();
     old.call("CreateQueue", "{'QueueName':'jobs'}");

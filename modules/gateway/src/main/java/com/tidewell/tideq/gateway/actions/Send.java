@@ -95,9 +95,9 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     payload.sentWallMillis = exchange.wallMillis();
     payload.sender = exchange.account();
     draft.settleDedupId(dedupsByContent(route));
-    entry.mustNotMerge =
+    entry.needsLookUpFirst =
         payload.dedupId.isEmpty()
-            && exchange.invocation().hasTrustedTagInDoubt(exchange.backend().version());
+            && exchange.invocation().needsLookUpFirst(exchange.backend().version());
     if (payload.dedupId.isEmpty()) setUnnamedKey(entry, route.subject(0));
     else keys.namedSend(route.subject(0), payload, dedupsPerGroup(route), draft.key);
     return route.partFor(draft.key.low());
@@ -187,7 +187,8 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
       var entry = entry(i);
       if (entry.failure == null
           && entry.mayBeResent
-          && (entry.obstacle != null || entry.mustNotMerge || overQuota() != null)) return false;
+          && (entry.obstacle != null || entry.needsLookUpFirst || overQuota() != null))
+        return false;
     }
     return !route.wasWidened() && !mayHoldKeysOfOtherScope(route);
   }
@@ -244,15 +245,15 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     return admitted.isEmpty()
         ? lookedUp
         : lookedUp
-            .thenCompose(_ -> refuseDoubtfulMerges(part, admitted))
+            .thenCompose(_ -> refuseThoseInDoubt(part, admitted))
             .thenCompose(_ -> store(part, admitted));
   }
 
-  /** Before version 8 a shard would acknowledge them, though they may be a clone's. */
-  private CompletableFuture<Void> refuseDoubtfulMerges(Part part, List<SendEntry> some) {
+  /** Before version 8 a shard would merge them with a clone's, or store them again. */
+  private CompletableFuture<Void> refuseThoseInDoubt(Part part, List<SendEntry> some) {
     var keys =
         some.stream()
-            .filter(entry -> entry.mustNotMerge)
+            .filter(entry -> entry.needsLookUpFirst)
             .map(entry -> Invariant.present(entry.carried, "a message").message().key())
             .toList();
     if (keys.isEmpty()) return CompletableFuture.allOf();

@@ -23,8 +23,8 @@ final class SendEntry extends RequestEntry {
   /** Whether an earlier request may have stored it. */
   boolean mayBeResent;
 
-  /** Whether its shard would take a clone's message for that. */
-  boolean mustNotMerge;
+  /** Whether its shard would have to guess at that. */
+  boolean needsLookUpFirst;
 
   /** Why the queue would not store it now, if it {@link #mayBeResent}. */
   @Nullable SqsException obstacle;

@@ -120,8 +120,14 @@ public final class Invocation {
   /**
    * Whether a shard would merge a send with a clone's. No other old tag stops its silent repeat.
    */
-  public boolean hasTrustedTagInDoubt(ClusterVersion version) {
+  private boolean hasTrustedTagInDoubt(ClusterVersion version) {
     return sdk == Sdk.FORMERLY_TRUSTED && !version.atLeast(ClusterVersion.V8);
+  }
+
+  /** Whether an entry of this version could merge or double a send that a look-up would refuse. */
+  public boolean needsLookUpFirst(ClusterVersion version) {
+    return hasTrustedTagInDoubt(version)
+        || (isRetry() && !unique() && !version.atLeast(ClusterVersion.V8));
   }
 
   private long trustedTag() {
