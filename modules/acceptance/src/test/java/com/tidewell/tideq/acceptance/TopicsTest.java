@@ -3,9 +3,16 @@ package com.tidewell.tideq.acceptance;
 import static com.tidewell.tideq.acceptance.Publisher.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.Client;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.Invocation;
+import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -176,6 +183,40 @@ class TopicsTest {
 
     assertThat(app.drain("billing")).containsExactly("paid", "{\"kind\":\"paid\"}");
     assertRefused("NotFound", () -> app.subscription(arn));
+  }
+
+  @Test
+  void aLateRetryOfSubscribeNamesNoSubscriptionThatItDidNotAskFor(DevCluster cluster)
+      throws Exception {
+    var attributes = Map.of("RawMessageDelivery", "false");
+    var request =
+        Map.of(
+            "TopicArn",
+            topic,
+            "Protocol",
+            "sqs",
+            "Endpoint",
+            tenant.arn("billing"),
+            "Attributes",
+            attributes);
+    var call =
+        new Call(
+                tenant.credentials(),
+                Actions.sns("Subscribe"),
+                JsonMapper.shared().writeValueAsBytes(request))
+            .withInvocation(Invocation.first());
+    var retry = call.nextAttempt();
+    try (var client = new Client(1, ClusterFile.read(cluster.clusterFile()).trust())) {
+      Function<Call, Outcome.Answered> ask =
+          each -> (Outcome.Answered) client.connection(cluster.endpoint(1)).call(each).join();
+      String arn = ask.apply(call).json().path("SubscriptionArn").asString();
+      assertThat(ask.apply(retry).json().path("SubscriptionArn").asString()).isEqualTo(arn);
+
+      app.sns().unsubscribe(r -> r.subscriptionArn(arn));
+      assertThat(ask.apply(retry.nextAttempt()).status()).isEqualTo(503);
+      app.subscribe(topic, "billing");
+      assertThat(ask.apply(retry.nextAttempt().nextAttempt()).status()).isEqualTo(503);
+    }
   }
 
   @Test

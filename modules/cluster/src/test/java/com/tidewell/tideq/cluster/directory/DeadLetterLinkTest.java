@@ -8,12 +8,19 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadLetterLinkTest {
   private final TestCluster cluster = new TestCluster(61, 3, 4);
@@ -98,6 +105,39 @@ class DeadLetterLinkTest {
     cluster.feedAll();
     cluster.simulation.runFor(5_000);
     assertThat(cluster.drain(2, source)).containsExactly("poison");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMessageThatHadToBeAskedAboutKeepsItsTurnAmongGroups(boolean fifo) {
+    var rules = new Rules(fifo, 345_600, 120_000, null);
+    var settings =
+        QueueSettings.plain(rules, 30, 1024)
+            .withDeadLetter("gone", new Rules.DeadLetter(Part.NOWHERE, 1));
+    Queue source = cluster.on(1, node -> node.directory().create(ACCOUNT, "jobs", settings));
+    sendInGroup(source, 1, "poison");
+    cluster.finish(cluster.call(2, source, new Call.Receive(1, 0, 0, 1, false)));
+    for (int i = 0; i < 200; i++) sendInGroup(source, 2 + i % 50, "sound");
+
+    var bodies = new ArrayList<String>();
+    for (int attempt = 2; attempt < 12; attempt++)
+      bodies.addAll(
+          TestCluster.bodies(
+              cluster.finish(
+                  cluster.call(2, source, new Call.Receive(1, 600, 0, attempt, false)))));
+
+    assertThat(bodies).contains("poison");
+  }
+
+  private void sendInGroup(Queue queue, long group, String body) {
+    var key = cluster.sendOf(body).messages().getFirst().key();
+    cluster.finish(
+        cluster.call(
+            2,
+            queue,
+            new Call.Send(
+                List.of(
+                    new Call.Outgoing(key, 0, group * 0x9E3779B97F4A7C15L, Bytes.utf8(body))))));
   }
 
   @Test

@@ -57,8 +57,13 @@ final class SubscriptionActions {
                       "Attributes", "Subscription already exists with different attributes");
                 }))
         .thenApply(changed -> {
-          // A retry may come after the subscription has ended.
-          var made = Subscriptions.ofQueue(changed.settings(), name).orElse(wanted);
+          // A retry may come after its subscription has ended, and must not make it again.
+          var made =
+              Subscriptions.ofQueue(changed.settings(), name)
+                  .filter(found -> found.has(attributes))
+                  .orElseThrow(() ->
+                      SqsError.UNAVAILABLE.because(
+                          "An earlier attempt subscribed the queue, but that subscription has been ended or changed since. List the topic's subscriptions."));
           return out -> out.text(ARN, made.arn(topic, region));
         });
   }
