@@ -46,3 +46,16 @@ A batch that its source disowned was at first told to try again. If that source 
 ## What remains
 
 A node of version 7 asks nobody. If a target's leader is paused with an attempt in its socket, and the upgrade is finalized with that node named as gone, it can take the attempt before it learns of the new version.
+
+## Where else two clocks meet
+
+We searched for the uses of the wall clock from `stream` to `gateway`, and of `CallLimits` and the cluster's clock. These compare two clocks. The verdicts are from reading, and none was staged. The roll call and the detection of rollbacks were not examined.
+
+| Place | The two clocks | Verdict |
+|---|---|---|
+| `Mover.askTarget` gives up a move that has no body | The sender's, and its target's log time | Exact from version 8, as above. |
+| `Deadlines`, against the dedup window | The gateway's, and log time | Sound. The deadline and the key's life are both in the shard's log time, so a pause stretches both. |
+| `QueueAttributes.mayHoldKeysOfOtherScope` | The wall clocks of the node that changed the scope, and of the one that takes a resend | It allows for the half hour by which two serving nodes can differ. |
+| `SendTraces.mayHaveStored` | The same, after a grant is withdrawn | Open. A stored send's retry can get a final refusal. |
+| `RecentCalls` and `NoteMeter` | The wall clocks of the node that drops a note, and of the one that checks a signature | They hold while the lead of the first and the client's together stay under 15 minutes. |
+| `Redrive.shutsOut` | Two leaders' wall clocks | Open for tasks of version 6 alone. |

@@ -25,7 +25,8 @@ The recovery of such a source waits for its target's shard, and logs that. To se
 | Message 1 is redriven unseen by the survivor's state store, and deleted in its target. | That happens to message 2. The target has one number, a revision that the survivor never saw. | Keep both in the source. |
 | A leader of 0.2.0 moves message 2 and purges 1, seconds after the survivor's stream fell behind. | The state store was leaderless for six minutes, so its clock is that far behind the stream's. Then the stream falls behind, and 1 is moved. Six minutes later its record is retired, 2 is moved, and the queue is purged. Both log times end as in the first history. The wall clocks have stepped back, and the survivor has restarted. | Keep both. |
 
-A source whose stream was current has freed the body within seconds, and then no disk has it.
+A source whose stream was current has freed the body within seconds, and then no disk has it. Two tests in `UndoneFormerMovesTest` show that loss and the second row, and are expected to fail.
+This build could make its own old-form moves only while every replica of both shards is level. That would stop dead letters during each restart of a rolling upgrade, and do nothing for the moves that 0.2.0 made. It was not built.
 
 ## A recent purge returned
 

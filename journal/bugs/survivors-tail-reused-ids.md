@@ -1,6 +1,6 @@
 # An accepted loss gave one ID to two messages
 
-**Fixed.**
+**Fixed** for queues. A topic's tail has an open fault, below.
 
 **Found by** an independent test of recovery, on three real nodes.
 
@@ -23,3 +23,12 @@ That entry now skips 2^24 numbers for each term since the leader's last entry. T
 FIFO sequence numbers jump at a change of leader. A skip is 16 ms' worth of the numbers that a restore takes from the clock.
 
 **Test.** `TailOfAShardTest`. All three stories failed before, each with three seeds.
+
+## Open: a publish in the tail
+
+A topic numbers its copies by sequence number, which does not skip, and a queue keeps only the highest that it has taken. So a publish in the tail passes for the lost one that had its number. If its client repeats it within five minutes, that is acknowledged, and no queue that had the lost one gets it.
+`TailOfAShardTest.publishInTheTailIsNotTakenForALostOneThatWasDelivered` is expected to fail.
+
+Numbering by serial does not help, since the tail's are the lower ones. A floor for each span of serials would. It costs a row for ever for each topic, queue and term, and copies that are under way at the upgrade must keep their old floor. It was not built.
+
+From reading, sequence numbers can also mislead a state store that survives from the newer history beside a stream from the older one. That takes two different survivors, or a cut of one group alone.

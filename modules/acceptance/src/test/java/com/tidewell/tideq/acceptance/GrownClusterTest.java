@@ -56,7 +56,13 @@ class GrownClusterTest {
       assertThat(cluster.run("shard", "accept-loss", "catalog", "--gone=1,2", "--yes").fails())
           .contains("Nodes [4] are in the cluster file");
 
-      cluster.run("shard", "accept-loss", "catalog", "--gone=1,2,4", "--yes").succeeds();
+      var withAFifth =
+          cluster.run("shard", "accept-loss", "catalog", "--gone=1,2,4", "--node-count=5", "--yes");
+      assertThat(withAFifth.fails()).contains("has the 4 nodes [1, 2, 3, 4]");
+
+      cluster
+          .run("shard", "accept-loss", "catalog", "--gone=1,2,4", "--node-count=4", "--yes")
+          .succeeds();
     }
   }
 

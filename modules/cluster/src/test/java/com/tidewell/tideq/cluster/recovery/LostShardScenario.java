@@ -9,7 +9,10 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.api.topic.Addressee;
+import com.tidewell.tideq.api.topic.Publication;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.TestCluster;
 import java.util.List;
 import java.util.Set;
@@ -186,5 +189,15 @@ abstract class LostShardScenario {
 
   final boolean succeeds(CompletableFuture<?> call) {
     return cluster.finish(call.handle((_, refusal) -> refusal == null));
+  }
+
+  /** What a topic is sent for one copy to that queue. */
+  final Call.Send publish(String body, String to) {
+    var addressees = List.of(new Addressee(queue(to).parts().getFirst(), ACCOUNT, 0, true));
+    var out = new Encoder(64);
+    Publication.begin(out, 0, addressees);
+    var key = cluster.sendOf(body).messages().getFirst().key();
+    var payload = out.raw(Bytes.utf8(body)).toBytes();
+    return new Call.Send(List.of(new Call.Outgoing(key, Publication.tagFor(addressees), payload)));
   }
 }

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.topic.Topics;
+import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -12,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The survivor of a loss was cut off as leader, and holds entries that never committed. The lost
  * majority had others in their place.
  */
-class TailOfAShardTest extends LostShardScenario {
+class TailOfAShardTest extends UndoneMovesScenario {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void sendInTheTailDoesNotGetTheIdOfALostOne(long seed) {
@@ -59,6 +63,22 @@ class TailOfAShardTest extends LostShardScenario {
 
     assertThat(List.of(drain(lost), drain(healthy)))
         .containsExactly(List.of("order B"), List.of("order A"));
+  }
+
+  @Test
+  @KnownBug("After an accepted loss, a repeated publish can reach no queue")
+  void publishInTheTailIsNotTakenForALostOneThatWasDelivered() {
+    lost = queueOn(SHARD, Topics.entryName("events"), TestCluster.SETTINGS);
+    var unanswered = publish("event B", healthy);
+    cutOffNodeOneAmid(unanswered);
+    call(lost, publish("event A", healthy));
+    awaitVisible(healthy, 1);
+
+    recoverFromNodeOne();
+    call(lost, unanswered);
+    cluster.simulation.runFor(30_000);
+
+    assertThat(drain(healthy)).containsExactly("event A", "event B");
   }
 
   private void cutOffNodeOneAmid(Call<?> call) {

@@ -1,16 +1,10 @@
 package com.tidewell.tideq.cluster.recovery;
 
-import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.topic.Addressee;
-import com.tidewell.tideq.api.topic.Publication;
 import com.tidewell.tideq.api.topic.Topics;
-import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.TestCluster;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,14 +32,5 @@ class UndoneCopiesTest extends UndoneMovesScenario {
     cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
     assertThat(drain(lost)).isEmpty();
     assertThat(call(topic, new Call.Count()).visible()).isZero();
-  }
-
-  private Call.Send publish(String body, String to) {
-    var addressees = List.of(new Addressee(queue(to).parts().getFirst(), ACCOUNT, 0, true));
-    var out = new Encoder(64);
-    Publication.begin(out, 0, addressees);
-    var key = cluster.sendOf(body).messages().getFirst().key();
-    var payload = out.raw(Bytes.utf8(body)).toBytes();
-    return new Call.Send(List.of(new Call.Outgoing(key, Publication.tagFor(addressees), payload)));
   }
 }

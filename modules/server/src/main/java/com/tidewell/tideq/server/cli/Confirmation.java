@@ -1,9 +1,11 @@
 package com.tidewell.tideq.server.cli;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.tidewell.tideq.server.UserException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The {@code --yes} option, and the question that is asked without it. */
@@ -14,6 +16,12 @@ final class Confirmation {
   /** Returns only if the user has agreed. Typing the name shows that it is the one meant. */
   void require(String consequence, String name) {
     require(() -> consequence, name);
+  }
+
+  /** What the user types, or null if nobody is to be asked. */
+  @Nullable String ask(String question) {
+    if (given || !Terminal.isInteractive()) return null;
+    return requireNonNullElse(requireNonNull(System.console()).readLine("%s ", question), "");
   }
 
   /** For a consequence that takes a call to find out, which may itself be refused. */

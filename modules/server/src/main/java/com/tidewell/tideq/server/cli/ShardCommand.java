@@ -1,5 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.server.UserException;
@@ -8,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,18 +86,29 @@ final class ShardCommand extends Subcommand {
               description =
                   "Nodes that are down and will never return with their data. Two that do could serve old state.")
           @Nullable List<Integer> gone,
+      @Option(
+              names = "--node-count",
+              paramLabel = "N",
+              description =
+                  "For the catalog: how many nodes the cluster has, up or down. It asks if this and --yes are left out.")
+          @Nullable String nodeCount,
       @Mixin Confirmation confirmation,
       @Mixin Output output) {
     List<Integer> goneNodes = Objects.requireNonNullElse(gone, List.of());
     var preview = tideq().admin("PreviewLoss", Map.of("shard", shard, "goneNodes", goneNodes));
-    if (shard.equals("catalog")) requireNoneForgotten(goneNodes);
+    if (shard.equals("catalog"))
+      requireNoneForgotten(
+          goneNodes,
+          nodeCount != null
+              ? nodeCount
+              : confirmation.ask("How many nodes does the cluster have, up or down?"));
     remnants(preview).toString().lines().forEach(output::note);
     if (!shard.equals("catalog"))
       output.note(
           "Sends that the kept stream lacks are lost. Dead letters and redriven messages are moved"
               + " again. Receives, counts and purges get 503 until every other shard is up."
               + " A lost publish may have reached only some of its queues. Topics deliver again what a queue"
-              + " has lately lost, which a worker may have had.");
+              + " has lately lost, which a worker may still hold.");
     var keep =
         preview
             .path("replicas")
@@ -110,10 +124,13 @@ final class ShardCommand extends Subcommand {
   }
 
   /** The nodes that run cannot miss one that joined after their copies were made. */
-  private void requireNoneForgotten(List<Integer> goneNodes) {
-    var known = new HashSet<>(goneNodes);
-    for (var node : tideq().admin("ListNodes", Map.of()).path("nodes"))
+  private void requireNoneForgotten(List<Integer> goneNodes, @Nullable String nodeCount) {
+    var known = new TreeSet<>(goneNodes);
+    var removed = new HashSet<Integer>();
+    for (var node : tideq().admin("ListNodes", Map.of()).path("nodes")) {
       known.add(node.path("id").asInt());
+      if (node.path("role").asString().equals("removed")) removed.add(node.path("id").asInt());
+    }
     var forgotten =
         tideq().cluster().nodes().stream()
             .map(ClusterFile.Node::id)
@@ -123,6 +140,13 @@ final class ShardCommand extends Subcommand {
         forgotten.isEmpty(),
         "Nodes %s are in the cluster file but not in this copy of the catalog, and may have a newer one. Start them and wait until 'tideq nodes list' shows them, or name them as gone."
             .formatted(forgotten));
+    if (nodeCount == null) return;
+    var count = Ints.tryParse(nodeCount.strip());
+    var members = Sets.difference(known, removed);
+    UserException.require(
+        count != null && count == members.size(),
+        "This copy of the catalog has the %d nodes %s, and you count '%s'. A node that it lacks may have a newer one: start that, or name it as gone."
+            .formatted(members.size(), members, nodeCount.strip()));
   }
 
   private static Table remnants(JsonNode preview) {
