@@ -1,7 +1,9 @@
 package com.tidewell.tideq.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,26 @@ public interface Backups {
    */
   record Outcome(String tenant, String queue, Result result, String remark) {}
 
+  /** The settings that a queue comes back with, and what to tell the operator of them. */
+  record Screened(QueueSettings settings, String remark) {}
+
+  /** The rules about a queue's documents, which only the gateway can read. */
+  interface Screen {
+    /** Whether whoever has that account could use a queue with those settings. */
+    default boolean favours(QueueSettings settings, long account) {
+      return false;
+    }
+
+    /**
+     * Throws {@link RejectedException} if the queue cannot come back now.
+     *
+     * @param holders gives the tenant that has an account, or had it last
+     */
+    default Screened admit(Queue saved, LongFunction<Optional<Tenant>> holders) {
+      return new Screened(saved.settings(), "");
+    }
+  }
+
   /** Tenants come before queues. It works from this node's copy if the catalog has no majority. */
   CompletableFuture<Saved> save(Cursor after);
 
@@ -50,5 +72,9 @@ public interface Backups {
    * Restore the pages in their order, {@linkplain BackupPage#inStage stage by stage}. A rehearsal
    * changes nothing.
    */
-  CompletableFuture<List<Outcome>> restore(BackupPage page, boolean rehearsal);
+  CompletableFuture<List<Outcome>> restore(BackupPage page, boolean rehearsal, Screen screen);
+
+  default CompletableFuture<List<Outcome>> restore(BackupPage page, boolean rehearsal) {
+    return restore(page, rehearsal, new Screen() {});
+  }
 }

@@ -24,8 +24,8 @@ public final class Tables {
   private static final Codec<Integer> ID =
       new Codec<>((out, id) -> out.signed(id), in -> Math.toIntExact(in.signed()));
 
-  /** Each tenant's account, by the tenant's name. */
-  public final Table<String, Long> tenants = new Table<>(1, TEXT, NUMBER);
+  /** Each tenant's account, by the tenant's name. A row is written once, as its tenant is made. */
+  public final Table<String, Long> tenants = new Table<>(1, TEXT, NUMBER).keepingRevisions();
 
   public final Table<Long, Tenant> accounts =
       new Table<>(2, NUMBER, new Codec<Tenant>(Encoder::value, Tenant::decode)).keepingRevisions();

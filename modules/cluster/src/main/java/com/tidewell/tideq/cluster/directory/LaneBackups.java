@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
@@ -20,6 +21,7 @@ import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -30,15 +32,15 @@ final class LaneBackups implements Backups {
   private final Loop loop;
   private final Catalog catalog;
   private final Tables tables;
-  private final TenantIndex index;
+
   private final QueueChanges changes;
   private final BackupReader reader;
 
-  LaneBackups(Loop loop, Catalog catalog, TenantIndex index, QueueChanges changes) {
+  LaneBackups(Loop loop, Catalog catalog, QueueChanges changes) {
     this.loop = loop;
     this.catalog = catalog;
     this.tables = catalog.tables();
-    this.index = index;
+
     this.changes = changes;
     reader = new BackupReader(catalog);
   }
@@ -59,7 +61,8 @@ final class LaneBackups implements Backups {
   }
 
   @Override
-  public CompletableFuture<List<Outcome>> restore(BackupPage page, boolean rehearsal) {
+  public CompletableFuture<List<Outcome>> restore(
+      BackupPage page, boolean rehearsal, Screen screen) {
     CompletableFuture<Boolean> prepared =
         Job.start(
             loop,
@@ -70,10 +73,14 @@ final class LaneBackups implements Backups {
     return prepared.thenCompose(_ -> {
       var outcomes = new ArrayList<CompletableFuture<Outcome>>();
       for (var saved : page.tenants())
-        outcomes.add(attempt(saved.tenant().name(), "", job -> restore(job, saved, rehearsal)));
+        outcomes.add(
+            attempt(saved.tenant().name(), "", job -> restore(job, saved, rehearsal, screen)));
       for (var saved : page.queues())
         outcomes.add(
-            attempt(saved.tenant(), saved.queue().name(), job -> restore(job, saved, rehearsal)));
+            attempt(
+                saved.tenant(),
+                saved.queue().name(),
+                job -> restore(job, saved, rehearsal, screen)));
       return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
           .thenApply(_ -> outcomes.stream().map(CompletableFuture::join).toList());
     });
@@ -98,17 +105,22 @@ final class LaneBackups implements Backups {
     };
   }
 
-  private void restore(Job<Verdict> job, BackupPage.SavedTenant saved, boolean rehearsal) {
+  private void restore(
+      Job<Verdict> job, BackupPage.SavedTenant saved, boolean rehearsal, Screen screen) {
     long asOf = catalog.revision();
     var tenant = saved.tenant();
     // No backup knows of a later revocation, so someone must look before its keys work again.
     var restored = new Verdict(Result.RESTORED, "It is suspended. Check its keys, and resume it.");
     if (isPresent(tenant.name(), tenant.account())) {
       job.succeed(new Verdict(Result.PRESENT, missingKeys(saved)));
-    } else if (!isFree(tenant.name(), tenant.account())) {
+      return;
+    }
+    var legacy =
+        Legacies.of(tenant, tables, settings -> screen.favours(settings, tenant.account()));
+    if (!isFree(tenant.name(), tenant.account())) {
       job.reject("Another tenant has its name or its account.");
-    } else if (index.queuesOf(tenant.account()) > 0) {
-      job.reject("Its old queues are still being deleted. Restore again in a while.");
+    } else if (legacy.isPresent()) {
+      job.reject("%s", legacy.get());
     } else if (rehearsal) {
       job.succeed(restored);
     } else {
@@ -124,7 +136,7 @@ final class LaneBackups implements Backups {
           edits,
           _ -> {
             if (isPresent(tenant.name(), tenant.account())) job.succeed(restored);
-            else restore(job, saved, false);
+            else restore(job, saved, false, screen);
           });
     }
   }
@@ -135,7 +147,8 @@ final class LaneBackups implements Backups {
     return ids.isEmpty() ? "" : "These keys stay revoked: " + String.join(", ", ids) + ".";
   }
 
-  private void restore(Job<Verdict> job, BackupPage.SavedQueue saved, boolean rehearsal) {
+  private void restore(
+      Job<Verdict> job, BackupPage.SavedQueue saved, boolean rehearsal, Screen screen) {
     var queue = saved.queue();
     var name = QueueName.of(queue);
     var known = tables.queues.get(name);
@@ -144,15 +157,30 @@ final class LaneBackups implements Backups {
       job.reject("Its tenant was not restored.");
     } else if (hasOwner && known != null && known.phase() != QueueEntry.Phase.DELETING) {
       job.succeed(new Verdict(Result.PRESENT, changesSince(queue, known.queue())));
-    } else if (rehearsal) {
-      job.succeed(new Verdict(Result.RESTORED, ""));
     } else {
+      create(job, queue, rehearsal, screen);
+    }
+  }
+
+  private void create(Job<Verdict> job, Queue queue, boolean rehearsal, Screen screen) {
+    Screened admitted;
+    try {
+      admitted = screen.admit(queue, account -> Optional.ofNullable(tables.accounts.get(account)));
+    } catch (RejectedException refused) {
+      job.fail(refused);
+      return;
+    }
+    var restored = new Verdict(Result.RESTORED, admitted.remark());
+    if (rehearsal) {
+      job.succeed(restored);
+    } else {
+      var name = QueueName.of(queue);
       var _ =
           Job.<Queue>start(
-                  loop, creation -> changes.create(creation, name, detached(queue.settings())))
+                  loop, creation -> changes.create(creation, name, detached(admitted.settings())))
               .whenComplete((_, failure) -> {
                 if (failure instanceof RuntimeException refused) job.fail(refused);
-                else job.succeed(new Verdict(Result.RESTORED, ""));
+                else job.succeed(restored);
               });
     }
   }

@@ -87,7 +87,7 @@ public final class LaneDirectory {
   }
 
   public Backups backups() {
-    return new LaneBackups(loop, catalog, tenantIndex, changes);
+    return new LaneBackups(loop, catalog, changes);
   }
 
   public ChangeSteps steps() {

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.AdminKeys;
-import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
@@ -11,7 +10,6 @@ import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
-import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.retry.ChangeAttempt;
 import com.tidewell.tideq.cluster.retry.RecentCalls;
@@ -167,35 +165,19 @@ public final class LaneTenants implements Tenants {
       Predicate<QueueSettings> grantsIt,
       ChangeAttempt attempt) {
     long asOf = catalog.revision();
-    var inherited = inheritedGrant(tenant, grantsIt);
+    var legacy = Legacies.of(tenant, tables, grantsIt);
     if (key.equals(tables.keys.get(key.id()))) {
       job.succeed(tenant);
     } else if (tables.tenants.get(tenant.name()) != null || withAccount(tenant.account()) != null) {
       job.refuse(Refusal.TENANT_EXISTS);
-    } else if (index.queuesOf(tenant.account()) > 0) {
-      job.reject(
-          "The queues of the account's last tenant are still being deleted. Try again later.");
-    } else if (inherited != null) {
-      job.reject(
-          "The queue %s of account %012d still grants access to this account's last tenant. Have that withdrawn, or use another account ID.",
-          inherited.name(), inherited.account());
+    } else if (legacy.isPresent()) {
+      job.reject("%s", legacy.get());
     } else {
       var edits =
           List.of(
               tables.tenants.put(tenant.name(), tenant.account()), tables.keys.put(key.id(), key));
       write(job, asOf, tenant, edits, attempt, _ -> create(job, tenant, key, grantsIt, attempt));
     }
-  }
-
-  /** A queue that was shared with the account's last tenant, unless this is that tenant again. */
-  private @Nullable Queue inheritedGrant(Tenant tenant, Predicate<QueueSettings> grantsIt) {
-    var last = tables.accounts.get(tenant.account());
-    if (last == null || last.name().equals(tenant.name())) return null;
-    return tables.queues.sorted().values().stream()
-        .map(QueueEntry::queue)
-        .filter(queue -> grantsIt.test(queue.settings()))
-        .findFirst()
-        .orElse(null);
   }
 
   @Override

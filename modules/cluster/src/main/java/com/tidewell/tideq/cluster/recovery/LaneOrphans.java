@@ -146,7 +146,8 @@ public final class LaneOrphans implements Orphans {
     String name = wish.nameFor(owner == null ? "" : owner.name());
     var account = tables.tenants.get(tenant);
     if (tenant.isEmpty()) {
-      job.reject("The orphan's tenant is not known. Restore that from a backup, or name one.");
+      job.reject(
+          "The orphan's tenant is not known, as none has had its account since it was made. Find out whose it was, and name that one.");
     } else if (!orphan.tenant().isEmpty() && !orphan.tenant().equals(tenant)) {
       job.reject("The orphan belongs to the tenant %s, and goes to no other.", orphan.tenant());
     } else if (account == null) {

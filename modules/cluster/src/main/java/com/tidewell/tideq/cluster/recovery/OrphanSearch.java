@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -114,11 +115,19 @@ public final class OrphanSearch {
   private Orphan orphan(List<Held> parts) {
     var first = parts.getFirst().subject;
     var owner = first.owner();
-    var tenant = owner == null ? null : catalog.tables().accounts.get(owner.account());
+
     return new Orphan(
         parts.stream().map(Held::part).toList(),
         owner,
-        tenant != null && tenant.state() != Tenant.State.REMOVED ? tenant.name() : "",
+        owner == null ? "" : tenantOf(owner.account(), first.subject()),
         first.rules());
+  }
+
+  /** Empty unless a tenant has had the account ever since the subject was made. */
+  private String tenantOf(long account, long subject) {
+    var tenant = catalog.tables().accounts.get(account);
+    if (tenant == null || tenant.state() == Tenant.State.REMOVED) return "";
+    long since = catalog.tables().tenants.revisionOf(tenant.name());
+    return since < QueueEntry.revisionOf(subject) ? tenant.name() : "";
   }
 }

@@ -84,6 +84,17 @@ class OrphansTest {
   }
 
   @Test
+  void aLaterTenantWithTheAccountIsNotTakenForItsOwner() {
+    cluster.on(1, node -> node.tenants().remove("acme"));
+    cluster.simulation.runFor(20_000);
+    var key = new TenantKey("heir", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(1, node -> node.tenants().create(new Tenant("stranger", ACCOUNT), key));
+
+    assertThat(onTheSoundShard()).map(each -> each.orphan().tenant()).containsOnly("");
+    assertThatThrownBy(() -> restore(4, null, null)).hasMessageContaining("whose it was");
+  }
+
+  @Test
   void oneIsDeleted() {
     int before = list().total();
 

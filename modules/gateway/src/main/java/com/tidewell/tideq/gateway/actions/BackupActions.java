@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.tenancy.Vault;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
@@ -65,12 +66,15 @@ final class BackupActions {
     return backups(exchange)
         .restore(
             params.has("stage") ? wanted.inStage(stage) : wanted,
-            params.integer("rehearse", 0, 1, 0) == 1)
+            params.integer("rehearse", 0, 1, 0) == 1,
+            screen(exchange))
         .thenApply(outcomes ->
             out -> {
               out.structures(
                   "outcomes", "outcome", outcomes.stream().map(BackupActions::outcome).toList());
               out.number("entries", page.tenants().size() + page.queues().size());
+              out.texts(
+                  "holders", "holder", page.tenants().stream().map(BackupActions::holder).toList());
               later.ifPresent(next -> out.number("nextStage", next));
               if (place != null) {
                 out.text("after", place.start());
@@ -87,6 +91,31 @@ final class BackupActions {
         params.integer("pageBytes", 1, Integer.MAX_VALUE),
         params.integer("offset", 0, Integer.MAX_VALUE),
         base64(params, "piece"));
+  }
+
+  /**
+   * A page of queues does not say whose their partners' accounts were, so the caller passes it on.
+   */
+  private static String holder(BackupPage.SavedTenant saved) {
+    return QueueName.accountId(saved.tenant().account()) + "=" + saved.tenant().name();
+  }
+
+  private static RestoreScreen screen(Exchange exchange) {
+    var backend = exchange.backend();
+    var params = exchange.params();
+    String holders =
+        params.has("keepGrantsOf") ? params.bytesOrEmpty("keepGrantsOf").toString() : null;
+    try {
+      return new RestoreScreen(
+          backend.version(),
+          alias -> backend.tenants().masterKeyInUse(alias) != null,
+          holders == null
+              ? null
+              : Splitter.on(',').omitEmptyStrings().withKeyValueSeparator('=').split(holders));
+    } catch (IllegalArgumentException _) {
+      throw Params.invalid(
+          "keepGrantsOf", "It must be the earlier pages' 'holders', with commas between.");
+    }
   }
 
   private static Vault foreign(Params params) {

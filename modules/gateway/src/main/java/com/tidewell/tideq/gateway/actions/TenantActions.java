@@ -12,11 +12,9 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.api.retry.CallStamp;
-import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.settings.Limits;
-import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
@@ -50,10 +48,7 @@ final class TenantActions {
                 .create(
                     new Tenant(name, account),
                     key,
-                    settings ->
-                        Policy.of(settings).favours(account)
-                            || QueueLink.in(settings).stream()
-                                .anyMatch(link -> link.account() == account),
+                    settings -> Sharing.favours(settings, account),
                     issuing(exchange, name)));
   }
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.policy;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.List;
+import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -95,6 +96,11 @@ public final class AccessPolicy {
         || statements.stream()
             .flatMap(statement -> statement.conditions().stream())
             .anyMatch(condition -> condition.names(id));
+  }
+
+  /** For each statement, the IDs of the accounts that it may let in, or patterns of them. */
+  public List<Set<String>> grantees() {
+    return statements.stream().map(Statement::grantees).toList();
   }
 
   /** Whether it only grants whole actions to named accounts, with no conditions. */

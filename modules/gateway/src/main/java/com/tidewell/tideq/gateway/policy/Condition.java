@@ -46,6 +46,11 @@ record Condition(List<Value> values, boolean negated, boolean needsSource, boole
     return needsSource && !holdsIfAbsent;
   }
 
+  /** The accounts, or patterns of them, whose topics alone can meet it. Empty if any may. */
+  List<String> sourceAccounts() {
+    return needsSource && !negated ? values.stream().map(Value::account).toList() : List.of();
+  }
+
   boolean names(String account) {
     return values.stream().anyMatch(value -> value.account().equals(account));
   }

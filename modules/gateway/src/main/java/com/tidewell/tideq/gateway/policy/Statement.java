@@ -2,8 +2,10 @@ package com.tidewell.tideq.gateway.policy;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
@@ -91,6 +93,23 @@ record Statement(
                 + action
                 + (shares ? "' cannot be granted to another account." : "' does not apply here."));
     }
+  }
+
+  /** The accounts that it may let in, by their keys or their topics. Some may be patterns. */
+  Set<String> grantees() {
+    if (!allows) return Set.of();
+    var accounts = new TreeSet<>(principals);
+    if (accounts.removeAll(List.of(ANYONE, AccessRequest.TOPICS))) {
+      accounts.addAll(
+          conditions.stream()
+              .map(Condition::sourceAccounts)
+              .filter(sources -> !sources.isEmpty())
+              .min(
+                  Comparator.comparing(
+                      sources -> !sources.stream().allMatch(ACCOUNT.asMatchPredicate())))
+              .orElse(List.of(ANYONE)));
+    }
+    return ImmutableSet.copyOf(accounts);
   }
 
   boolean isPlainGrant(Resource resource) {

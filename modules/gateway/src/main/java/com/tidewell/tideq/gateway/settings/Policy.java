@@ -10,10 +10,14 @@ import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A queue's {@code Policy} attribute. */
@@ -120,6 +124,23 @@ public final class Policy {
     return Map.of(ATTRIBUTE, kept.isEmpty() ? "" : policy.toString());
   }
 
+  /**
+   * Without the statements that may let in any of those {@linkplain AccessPolicy#grantees
+   * grantees}.
+   */
+  public static QueueSettings withoutGrantsTo(Set<String> barred, QueueSettings settings) {
+    String text = settings.documents().get(ATTRIBUTE);
+    var stays =
+        of(settings).grantees().stream().map(each -> Collections.disjoint(each, barred)).toList();
+    if (text == null || !stays.contains(false)) return settings;
+    var policy = stored(text);
+    var all = statements(policy);
+    var kept = policy.putArray("Statement");
+    IntStream.range(0, all.size()).filter(stays::get).mapToObj(all::get).forEach(kept::add);
+    return settings.with(draft ->
+        draft.documents.compute(ATTRIBUTE, (_, _) -> kept.isEmpty() ? null : policy.toString()));
+  }
+
   /** Throws unless all of it can be enforced on that resource. */
   public static void check(String text, Resource resource, ClusterVersion version) {
     var policy = Documents.parse(ATTRIBUTE, text);
@@ -133,15 +154,36 @@ public final class Policy {
     } catch (InvalidPolicyException e) {
       throw invalid(e.reason());
     }
+    checkVariables(statements, version);
+  }
+
+  private static void checkVariables(List<JsonNode> statements, ClusterVersion version) {
     // A node of 0.3.0 would fail every call that reads it.
     if (!version.atLeast(ClusterVersion.V8) && statements.stream().anyMatch(Policy::hasVariable))
       throw invalid("It has a variable in an ARN. " + ClusterVersion.REMEDY);
   }
 
   static void check(String text, QueueName queue, ClusterVersion version) {
-    var resource = new Resource(queue.arn(""), "sqs", ACTIONS, SHAREABLE);
-    check(text, resource, version);
-    var statements = statements(Documents.parse(ATTRIBUTE, text));
+    check(text, resourceOf(queue), version);
+    checkVersion(text, queue, version);
+  }
+
+  private static Resource resourceOf(QueueName queue) {
+    return new Resource(queue.arn(""), "sqs", ACTIONS, SHAREABLE);
+  }
+
+  /**
+   * It is free of the limits on a request's documents, which an earlier release may have lacked.
+   */
+  private static ObjectNode stored(String text) {
+    return (ObjectNode) JsonMapper.shared().readTree(text);
+  }
+
+  /** For a policy that some release has admitted. Throws unless every node can enforce it. */
+  public static void checkVersion(String text, QueueName queue, ClusterVersion version) {
+    var resource = resourceOf(queue);
+    var statements = statements(stored(text));
+    checkVariables(statements, version);
     // 0.2.0 would pass over a denial for the owner, and fail every partner's call.
     if (!version.atLeast(ClusterVersion.V7)
         && !(AccessPolicy.of(text).hasOnlyPlainGrants(resource) && namesOnly(statements, queue)))

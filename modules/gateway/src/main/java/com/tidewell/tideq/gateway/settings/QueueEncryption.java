@@ -1,6 +1,7 @@
 package com.tidewell.tideq.gateway.settings;
 
 import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.encryption.MasterKey;
 import com.tidewell.tideq.gateway.wire.SqsException;
@@ -32,6 +33,11 @@ public final class QueueEncryption {
   public static @Nullable String operatorsAliasIn(Map<String, String> attributes) {
     String alias = attributes.getOrDefault(KEY, "");
     return alias.isEmpty() || alias.equals(MasterKey.DEFAULT_ALIAS) ? null : alias;
+  }
+
+  /** Whether it keeps an attribute that only a cluster which encrypts can take. */
+  public static boolean isAskedFor(QueueSettings settings) {
+    return settings.documents().containsKey(KEY) || settings.documents().containsKey(REUSE_PERIOD);
   }
 
   public static SqsException noSuchAlias() {

@@ -72,7 +72,12 @@ public final class Subscriptions {
   }
 
   public static QueueSettings remove(QueueSettings topic, Subscription subscription) {
-    var changed = topic.with(draft -> draft.documents.remove(key(subscription.queue())));
+    return removeAll(topic, List.of(subscription));
+  }
+
+  public static QueueSettings removeAll(QueueSettings topic, List<Subscription> ended) {
+    var changed =
+        topic.with(draft -> ended.forEach(each -> draft.documents.remove(key(each.queue()))));
     return withoutUnusedLinks(changed, in(changed).toList());
   }
 

@@ -18,6 +18,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -93,6 +94,11 @@ final class CatalogCommand extends Subcommand {
               paramLabel = "FILE",
               description = "The founding.yaml of the backup's cluster, if that is not this one.")
           @Nullable Path founding,
+      @Option(
+              names = "--keep-grants",
+              description =
+                  "Share queues and topics with other tenants as the backup does, even if that was withdrawn since.")
+          boolean keepGrants,
       @Option(names = "--dry-run", description = "Only say what would be done.") boolean dryRun,
       @Mixin Confirmation confirmation,
       @Mixin Output output)
@@ -102,15 +108,36 @@ final class CatalogCommand extends Subcommand {
     if (tenant != null) request.put("tenant", tenant);
     if (founding != null) request.put("vaultKey", vaultKey(founding));
 
+    if (keepGrants) request.put("keepGrantsOf", holders(backup, request));
     // The rehearsal also proves every page sound before anything is changed.
     var plan = run(backup, request, true, output);
     UserException.require(
         tenant == null || !plan.isEmpty(), "the backup has no tenant " + tenant + ".");
     if (!dryRun && plan.restoresAnything())
-      confirmation.require("creates " + plan.restored(), "restore");
+      confirmation.require(
+          "creates "
+              + plan.restored()
+              + (keepGrants ? "" : ", shared with no other tenant (see --keep-grants)"),
+          "restore");
     var report = dryRun ? plan : run(backup, request, false, output);
     output.print(report.toJson(), _ -> report);
     return report.isComplete() ? 0 : 1;
+  }
+
+  /** Whose each account was. The tenants' pages come first. */
+  private String holders(Backup backup, Map<String, Object> options) {
+    var holders = new LinkedHashSet<String>();
+    try (var client = connect()) {
+      for (String page : backup.pages) {
+        var request = new HashMap<>(options);
+        request.putAll(Map.of("rehearse", 1, "page", page));
+        call(client, "RestoreCatalog", request)
+            .path("holders")
+            .forEach(holder -> holders.add(holder.asString()));
+        if (holders.size() >= backup.tenants) break;
+      }
+    }
+    return String.join(",", holders);
   }
 
   private RestoreReport run(

@@ -1,0 +1,85 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.api.Backups;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.topic.Topics;
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.gateway.settings.SettingsEditor;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RestoreScreenTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          6 | KmsMasterKeyId | alias/pay
+          6 | Policy | {'Statement':{'Effect':'Deny','Principal':'*','Action':'sqs:PurgeQueue'}}
+          7 | Policy | {'Statement':{'Effect':'Deny','Principal':'*','Action':'*','Resource':'arn:aws:sqs:${r}:*:*'}}
+          """)
+  void whatAnOlderNodeWouldGetWrongWaitsForTheNextVersion(int version, String name, String value) {
+    var queue = queue("jobs", name, value);
+
+    assertThatThrownBy(() -> admit(version, queue)).hasMessageContaining(ClusterVersion.REMEDY);
+    assertThat(admit(version + 1, queue).settings()).isEqualTo(queue.settings());
+  }
+
+  @Test
+  void soDoesATopic() {
+    assertThatThrownBy(() ->
+            admit(ClusterVersion.V6, queue(Topics.entryName("events"), "Note:DisplayName", "x")))
+        .hasMessageContaining(ClusterVersion.REMEDY);
+  }
+
+  @Test
+  void anAliasWithNoKeyIsNamed() {
+    assertThat(admit(ClusterVersion.V7, queue("jobs", "KmsMasterKeyId", "alias/pay")).remark())
+        .contains("alias/pay");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true  | 'ArnLike':{'aws:SourceArn':'arn:aws:sns:*:000000000007:*'}
+          true  | 'ArnLike':{'aws:SourceArn':'arn:aws:sns:*:*:a'},'StringEquals':{'aws:SourceAccount':'000000000007'}
+          false | 'ArnLike':{'aws:SourceArn':'arn:aws:sns:*:*:a'}
+          false | 'StringEquals':{'aws:SourceAccount':['000000000007','000000000008']}
+          false | 'StringNotEquals':{'aws:SourceAccount':'000000000007'}
+          false | 'Bool':{'aws:SecureTransport':'true'}
+          """)
+  void aGrantToTopicsStaysOnlyIfAllAreTheOwners(boolean stays, String conditions) {
+    String policy =
+        "{'Statement':{'Effect':'Allow','Principal':{'Service':'sns.amazonaws.com'},'Action':'*','Condition':{"
+            + conditions
+            + "}}}";
+
+    var restored = admit(ClusterVersion.V7, queue("jobs", "Policy", policy));
+
+    assertThat(restored.settings().documents().containsKey("Policy")).isEqualTo(stays);
+    assertThat(restored.remark().isEmpty()).isEqualTo(stays);
+  }
+
+  private static Backups.Screened admit(int version, Queue queue) {
+    return new RestoreScreen(new ClusterVersion(version), _ -> false, null)
+        .admit(queue, _ -> Optional.empty());
+  }
+
+  private static Queue queue(String name, String document, String text) {
+    var settings =
+        SettingsEditor.defaults(false)
+            .with(draft -> draft.documents.put(document, text.replace('\'', '"')));
+    return new Queue(1, 7, name, 1, List.of(new Part(0, 64)), List.of(), settings, 0, 0);
+  }
+}
