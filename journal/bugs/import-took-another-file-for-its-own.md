@@ -11,4 +11,4 @@ The search for the same mistake found that two lines with one `MessageId` and bo
 
 **Test.** `InterruptedTransferTest.theNextFileOfANameIsNotTakenForOneThatHadARefusedLine`, which fails on 0.3.0.
 
-**Cost.** To split a refused line in two, above lines that were sent, makes it another file. Put the second half at the end.
+**Cost.** A line that is added above those sent makes it another file, [unless it takes a refused line's place](transfer-notes-trusted-too-far.md).

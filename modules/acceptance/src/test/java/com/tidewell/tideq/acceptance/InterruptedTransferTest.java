@@ -231,6 +231,103 @@ class InterruptedTransferTest {
   }
 
   @Test
+  void anExportWritesAgainWhatARemovedFileHad() throws Exception {
+    String url = tenant.createQueue("jobs");
+    tenant.send(url, "job");
+    tenant.set(
+        url,
+        "Policy",
+        "{\"Statement\":[{\"Effect\":\"Deny\",\"Principal\":\"*\",\"Action\":\"sqs:DeleteMessage\"}]}");
+    assertThat(tideq("export", "jobs", "--to", file).fails()).contains("DeleteMessage");
+    tenant.set(url, "Policy", "");
+    Files.delete(file);
+
+    tideq("export", "jobs", "--to", file).succeeds();
+
+    assertThat(Files.readAllLines(file)).hasSize(1);
+  }
+
+  @Test
+  void aSecondImportOfAFileSharesNoDedupIdWithTheFirst() throws Exception {
+    String url = tenant.createQueue("jobs");
+    Files.writeString(file, "{\"MessageId\":\"1\",\"Body\":\"job\"}");
+
+    tideq("import", "jobs", "--from", file).succeeds();
+    Files.delete(dir.resolve("backlog.jobs.progress"));
+    tideq("import", "jobs", "--from", file).succeeds();
+
+    assertThat(drain(url)).containsExactly("job", "job");
+  }
+
+  @Test
+  void aRefusedLineMayBeSplit() throws Exception {
+    String url = tenant.createQueue("jobs");
+    Object[] words = {"import", "jobs", "--from", file, "--workers", 1};
+    write(List.of("a", REFUSED, "d"));
+    assertThat(tideq(words).fails()).contains("line 2");
+
+    write(List.of("a", "b", "c", "d"));
+    tideq(words).succeeds();
+
+    assertThat(drain(url)).containsExactlyInAnyOrder("a", "b", "c", "d");
+  }
+
+  @Test
+  void deadLettersOfALostReceiveAreReportedThoughItsRetrySucceeded() throws Exception {
+    tenant.createQueue("jobs");
+    try (var other = new OtherService()) {
+      other.visible.addAll(BODIES);
+      other.losesLastReceive = true;
+
+      assertThat(tideq("import", "jobs", "--from", other.url("jobs"), "--workers", 1).fails())
+          .contains("the newest 10");
+    }
+  }
+
+  @Test
+  void aRepeatedAnswerSettlesNoNewDoubt() throws Exception {
+    write(List.of("job"));
+    try (var other = new OtherService()) {
+      String url = other.url("jobs");
+      environment.put("TIDEQ_ENDPOINT", url.substring(0, url.indexOf("/1234")));
+      other.stallsAt = "job";
+      assertThat(named(tideq("import", url, "--from", file))).containsExactly("line 1");
+      other.stallsAt = "";
+      other.losesAnswerOnce.add("job");
+
+      for (int run = 0; run < 2; run++)
+        assertThat(named(tideq("import", url, "--from", file, "--arrived", "none")))
+            .containsExactly("line 1");
+
+      assertThat(other.visible).containsExactly("job");
+    }
+  }
+
+  @Test
+  void anExportBlamesNobodyForItsOwnUnconfirmedDeleteById() throws Exception {
+    String url = queueWithOneReceive();
+    try (var link = new LossyLink(tenant.endpoints().getFirst())) {
+      environment.put("TIDEQ_ENDPOINT", link.endpoint());
+      tenant.createQueue("target.fifo");
+      Object[] words = {
+        "export", "jobs.fifo", "--to", link.endpoint() + "/" + tenant.accountId() + "/target.fifo"
+      };
+      for (String step : List.of("SendMessageBatch", "DeleteMessageById")) {
+        link.losesAnswerAt = step;
+        link.lost.set(0);
+        var killed = start(words);
+        DevCluster.await("an answer is lost", () -> link.lost.get() > 0);
+        killed.destroyForcibly().waitFor();
+      }
+
+      link.losesAnswerAt = "";
+      tideq(words).succeeds();
+    }
+    assertThat(drain("target.fifo")).isEqualTo(BODIES);
+    assertThat(tenant.counts(url)).containsOnly(0);
+  }
+
+  @Test
   void aSendThatAQueueWithNoDedupIdsDidNotConfirmIsNamedAndNotRepeated() throws Exception {
     String url = tenant.createQueue("jobs");
     String id = tenant.send(url, "job");

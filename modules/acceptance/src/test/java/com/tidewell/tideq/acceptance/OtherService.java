@@ -37,6 +37,11 @@ final class OtherService implements AutoCloseable {
   /** The bodies whose next batch is stored, and not answered. */
   final Set<String> losesAnswerOnce = ConcurrentHashMap.newKeySet();
 
+  /** If set, the next receive is not answered, and its messages become dead letters. */
+  volatile boolean losesLastReceive;
+
+  private int deadLetters;
+
   volatile boolean takesDeletes = true;
   volatile String lastSignature = "";
   private final HttpServer server;
@@ -63,7 +68,15 @@ final class OtherService implements AutoCloseable {
     var answer = JSON.createObjectNode();
     int status = 200;
     switch (headers.getFirst("X-Amz-Target")) {
-      case "AmazonSQS.ReceiveMessage" -> receive(answer);
+      case "AmazonSQS.ReceiveMessage" -> {
+        receive(answer);
+        if (losesLastReceive) {
+          losesLastReceive = false;
+          deadLetters += inFlight.size();
+          inFlight.clear();
+          throw new IOException("hangs up");
+        }
+      }
       case "AmazonSQS.SendMessageBatch" -> {
         var bodies = request.findValuesAsString("MessageBody");
         if (bodies.contains(stallsAt)) {
@@ -84,6 +97,13 @@ final class OtherService implements AutoCloseable {
               .put("FifoQueue", Boolean.toString(isFifo(request)))
               .put("ApproximateNumberOfMessages", Integer.toString(visible.size()))
               .put("ApproximateNumberOfMessagesNotVisible", Integer.toString(inFlight.size()));
+    }
+    if (answer.path("Attributes") instanceof ObjectNode attributes) {
+      if (losesLastReceive)
+        attributes.put(
+            "RedrivePolicy", "{\"deadLetterTargetArn\":\":dead\",\"maxReceiveCount\":1}");
+      if (request.path("QueueUrl").asString().endsWith("/dead"))
+        attributes.removeAll().put("ApproximateNumberOfMessages", Integer.toString(deadLetters));
     }
     try (exchange) {
       exchange.sendResponseHeaders(status, 0);

@@ -78,12 +78,15 @@ public final class BlockingClient implements AutoCloseable {
    * for calls that are safe to repeat.
    */
   public JsonNode insist(Credentials credentials, String target, Object request) {
-    return insist(credentials, target, request, PATIENCE);
+    return insist(credentials, target, request, PATIENCE, () -> {});
   }
 
-  /** The same, but it makes no retry later than {@code patience} after its start. */
+  /**
+   * The same, but it makes no retry later than {@code patience} after its start, and tells of each
+   * attempt that it repeats though it may have taken effect.
+   */
   public JsonNode insist(
-      Credentials credentials, String target, Object request, Duration patience) {
+      Credentials credentials, String target, Object request, Duration patience, Runnable onDoubt) {
     long endNanos = System.nanoTime() + patience.toNanos();
     boolean wasInDoubt = false;
     if (chosen == null) chosen = choose(credentials);
@@ -93,7 +96,10 @@ public final class BlockingClient implements AutoCloseable {
       LockSupport.parkNanos(REPEAT_PAUSE.toNanos());
       chosen = choose(credentials);
       if (System.nanoTime() > endNanos) return resultOf(target, outcome, wasInDoubt);
-      wasInDoubt |= outcome.mayHaveTakenEffect();
+      if (outcome.mayHaveTakenEffect()) {
+        wasInDoubt = true;
+        onDoubt.run();
+      }
     }
   }
 

@@ -41,6 +41,8 @@ class BlockingClientTest {
   private static CallFailedException failureOf(BlockingClient client, Duration patience) {
     return catchThrowableOfType(
         CallFailedException.class,
-        () -> client.insist(new Credentials("a", "b"), Actions.sqs("Any"), Map.of(), patience));
+        () ->
+            client.insist(
+                new Credentials("a", "b"), Actions.sqs("Any"), Map.of(), patience, () -> {}));
   }
 }

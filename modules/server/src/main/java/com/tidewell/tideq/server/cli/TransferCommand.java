@@ -55,7 +55,7 @@ abstract class TransferCommand extends Subcommand implements Callable<Integer> {
       split = "\\s*[,\\s]\\s*",
       splitSynopsisLabel = ",",
       description =
-          "Of the messages that the last run left in doubt, those that reached the target. The rest are sent again.")
+          "Of the messages that a run without this option named as in doubt, those that reached the target. The rest are sent again.")
   private @Nullable Set<String> arrived;
 
   @Spec private @Nullable CommandSpec spec;
@@ -93,6 +93,7 @@ abstract class TransferCommand extends Subcommand implements Callable<Integer> {
         int status = run(own, progress, crew);
         var doubts = Doubts.describe(progress, noun());
         doubts.forEach(output::note);
+        if (arrived == null) Doubts.ask(progress);
         return doubts.isEmpty() ? status : 1;
       }
     } finally {

@@ -123,6 +123,9 @@ final class DeadLetters implements AutoCloseable {
 
   private void move(RemoteQueue holder, Parcel parcel) throws IOException {
     target.store(List.of(parcel));
+    // Its old receipt is void, and that must not read as the work of another.
+    progress.note(
+        List.of(progress.noteOf(parcel)), note -> note.withReceipt("", note.isLastReceive()));
     var revision = parcel.message().path("Revision");
     var _ =
         holder.call("DeleteMessageById", Map.of("MessageId", parcel.name(), "Revision", revision));

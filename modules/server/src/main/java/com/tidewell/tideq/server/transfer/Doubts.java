@@ -67,20 +67,32 @@ public final class Doubts {
     return ids;
   }
 
-  /** Takes it that those named are in the target, and that the others in doubt are not. */
+  /** Takes it that those named are in the target, and that the others asked about are not. */
   public static void settle(Progress progress, Set<String> arrived) throws IOException {
     var names = progress.notes(_ -> true).stream().map(Note::name).toList();
-    var doubts = progress.notes(Note::isInDoubt);
-    if (doubts.isEmpty()) return;
+    var answered =
+        progress.notes(note ->
+            note.stage() == Note.Stage.ASKED
+                || (note.isInDoubt() && arrived.contains(note.name())));
+    if (answered.isEmpty()) return;
     for (String name : arrived)
       UserException.require(
           names.contains(name), "--arrived names '" + name + "', which is not in doubt.");
     progress.note(
-        doubts,
+        answered,
         note ->
             note.at(
                 arrived.contains(note.name()) ? Note.Stage.STORED : Note.Stage.UNSENT,
                 note.sinceMillis()));
+  }
+
+  /**
+   * Lets the next answer settle them. A command that has an answer never asks, or to repeat it
+   * would settle doubts that nobody has looked into.
+   */
+  public static void ask(Progress progress) throws IOException {
+    progress.note(
+        progress.notes(Note::isInDoubt), note -> note.at(Note.Stage.ASKED, note.sinceMillis()));
   }
 
   /** Lines for the user, who calls each message a {@code noun}. Empty if none is in doubt. */
@@ -91,8 +103,8 @@ public final class Doubts {
     if (lines.isEmpty()) return lines;
     lines.addFirst("These are in doubt. They were sent, and may or may not have arrived:");
     lines.add(
-        "Run the same command again soon: it settles what the target can still tell. If it names"
-            + " them again, find out which the target or its workers have had, and add"
+        "Run the command again soon, with no --arrived: it settles what the target can still tell."
+            + " If it names them again, find out which the target or its workers have had, and add"
             + " --arrived A,B,C or --arrived none. The rest are then sent again.");
     return lines;
   }

@@ -69,14 +69,29 @@ public final class Drain {
     var sameness = Sameness.of(from, to);
     UserException.require(sameness != Sameness.ONE, "those are one and the same queue.");
     if (sameness == Sameness.BOTH_EMPTY) return;
+    requireOwn(progress, from, to.identity());
     new Drain(from, new QueueTarget(to, progress, crew), progress, crew).run(to.identity());
   }
 
   public static void toFile(RemoteQueue from, Path file, Progress progress, Crew crew)
       throws IOException {
+    String path = file.toAbsolutePath().normalize().toString();
+    requireOwn(progress, from, path);
     try (var target = new FileTarget(file, progress)) {
-      new Drain(from, target, progress, crew).run(file.toAbsolutePath().normalize().toString());
+      new Drain(from, target, progress, crew).run(path);
     }
+  }
+
+  private static @Nullable Header headerOf(Progress progress) {
+    return progress.header(Header.class, "source", "target", "deadLetters");
+  }
+
+  /** A target corrects the notes as it opens, so this comes first. */
+  private static void requireOwn(Progress progress, RemoteQueue from, String target) {
+    var header = headerOf(progress);
+    UserException.require(
+        header == null || (header.source.equals(from.identity()) && header.target.equals(target)),
+        progress + " is of a transfer with another source or target.");
   }
 
   private void run(String targetIdentity) throws IOException {
@@ -98,14 +113,11 @@ public final class Drain {
   }
 
   private Header begin(String targetIdentity) throws IOException {
-    var header = progress.header(Header.class, "source", "target", "deadLetters");
+    var header = headerOf(progress);
     if (header == null) {
       long dead = deadLetters == null ? DeadLetters.UNKNOWN : deadLetters.count();
       header = new Header(from.identity(), targetIdentity, dead);
     } else {
-      UserException.require(
-          header.source.equals(from.identity()) && header.target.equals(targetIdentity),
-          progress + " is of a transfer with another source or target.");
       mayHaveLostReceive = true;
       needsRescue = canRescue();
     }
@@ -150,7 +162,8 @@ public final class Drain {
     long startNanos = System.nanoTime();
     unansweredNanos.put(worker, startNanos);
     try {
-      return source.receive(canRescue() ? OVERDUE : BlockingClient.PATIENCE);
+      return source.receive(
+          canRescue() ? OVERDUE : BlockingClient.PATIENCE, () -> mayHaveLostReceive = true);
     } catch (CallFailedException e) {
       if (e.mayHaveTakenEffect()) mayHaveLostReceive = true;
       if (!canRescue() || !e.outcome().isRetryable()) throw from.explained(e);

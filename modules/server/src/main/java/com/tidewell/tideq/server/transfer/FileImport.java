@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 
 /**
@@ -87,22 +88,29 @@ public final class FileImport {
 
   /**
    * Reads the chunk that was under way. The lines that it had not sent may have been mended or
-   * taken out. If any other is missing, or has moved in a way which that does not explain, this is
-   * another file, whose equal lines are other messages.
+   * taken out, and a refused one split. If any other is missing, or has moved in a way which that
+   * does not explain, this is another file, whose equal lines are other messages.
    */
   private List<Parcel> resume(MessageLines lines) throws IOException {
     var sent = new HashSet<>(start.later);
     progress.notes(note -> note.stage() != Stage.UNSENT).forEach(note -> sent.add(note.dedupId()));
     var chunk = read(lines, sent);
     var found = new ArrayList<Note>();
+    var refused = new TreeSet<Long>();
+    for (var note : progress.notes(each -> each.stage() == Stage.UNSENT))
+      refused.add(Long.parseLong(note.name()));
+    long lastLine = 0;
     long takenOut = 0;
     for (var parcel : chunk) {
       var note = progress.noteOf(parcel);
       if (start.later.contains(parcel.dedupId())) {
         found.add(note.at(Stage.STORED, 0));
       } else if (sent.contains(parcel.dedupId())) {
-        long movedUp = Long.parseLong(note.name()) - Long.parseLong(parcel.name());
-        require(movedUp >= takenOut, OTHER_LINES);
+        long line = Long.parseLong(note.name());
+        long movedUp = line - Long.parseLong(parcel.name());
+        require(line > lastLine, OTHER_LINES);
+        require(movedUp >= takenOut || !refused.subSet(lastLine, line).isEmpty(), OTHER_LINES);
+        lastLine = line;
         takenOut = movedUp;
         found.add(note.named(parcel.name()));
       }

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -41,7 +42,14 @@ final class FileTarget implements Target, Closeable {
     lines = new MessageLines(file, "", /* namesByContent= */ false);
     UserException.require(channel.tryLock() != null, "another export is writing to " + file);
     endLastLine();
-    for (var parcel = lines.next(); parcel != null; parcel = lines.next()) remember(parcel);
+    // The file alone says what it has: it may have been removed or replaced since the last run.
+    var lacked = new HashMap<String, Note>();
+    progress.notes(Note::isStored).forEach(note -> lacked.put(note.dedupId(), note));
+    for (var parcel = lines.next(); parcel != null; parcel = lines.next()) {
+      remember(parcel);
+      lacked.remove(parcel.dedupId());
+    }
+    progress.note(lacked.values(), note -> note.at(Note.Stage.UNSENT, 0));
     appended = new AppendedFile(channel);
   }
 

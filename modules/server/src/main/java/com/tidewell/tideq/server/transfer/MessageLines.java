@@ -34,7 +34,8 @@ final class MessageLines implements Closeable {
   private long chunkStart;
 
   /**
-   * With {@code namesByContent}, lines of one MessageId and body differ by group and attributes.
+   * With {@code namesByContent}, lines of one MessageId and body differ by run, group and
+   * attributes.
    */
   MessageLines(Path file, String run, boolean namesByContent) throws IOException {
     this.namesByContent = namesByContent;
@@ -82,7 +83,8 @@ final class MessageLines implements Closeable {
     String id = message.path("MessageId").asString("");
     if (id.isEmpty()) id = nameOf(line);
     else if (namesByContent)
-      id += "\n" + message.at("/Attributes/MessageGroupId") + message.path("MessageAttributes");
+      id +=
+          "\n" + run + message.at("/Attributes/MessageGroupId") + message.path("MessageAttributes");
     return Parcel.of(Long.toString(count), label, id, message);
   }
 

@@ -27,6 +27,8 @@ record Note(
     UNSENT,
     /** A send may have reached the target. */
     IN_DOUBT,
+    /** In doubt, and not sent since the user was asked about it. */
+    ASKED,
     STORED
   }
 
@@ -35,7 +37,8 @@ record Note(
   }
 
   Note at(Stage next, long millis) {
-    return next == stage ? this : new Note(dedupId, name, next, millis, receipt, isLastReceive);
+    boolean goesOn = next == stage || (stage == Stage.ASKED && next == Stage.IN_DOUBT);
+    return new Note(dedupId, name, next, goesOn ? sinceMillis : millis, receipt, isLastReceive);
   }
 
   Note named(String newName) {
@@ -51,7 +54,7 @@ record Note(
   }
 
   boolean isInDoubt() {
-    return stage == Stage.IN_DOUBT;
+    return stage == Stage.IN_DOUBT || stage == Stage.ASKED;
   }
 
   /** A clock that was set back by more than a correction tells nothing of the note's age. */

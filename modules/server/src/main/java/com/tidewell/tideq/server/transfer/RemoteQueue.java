@@ -101,15 +101,16 @@ public final class RemoteQueue implements AutoCloseable {
   /** For a call that is safe to repeat. */
   JsonNode call(String action, Map<String, ?> members) {
     try {
-      return insist(action, members, BlockingClient.PATIENCE);
+      return insist(action, members, BlockingClient.PATIENCE, () -> {});
     } catch (CallFailedException e) {
       throw explained(e);
     }
   }
 
   /** See {@link BlockingClient#insist}. */
-  JsonNode insist(String action, Map<String, ?> members, Duration patience) {
-    return withClient(client -> client.insist(key, Actions.sqs(action), on(members), patience));
+  JsonNode insist(String action, Map<String, ?> members, Duration patience, Runnable onDoubt) {
+    return withClient(
+        client -> client.insist(key, Actions.sqs(action), on(members), patience, onDoubt));
   }
 
   /** See {@link BlockingClient#call}. */

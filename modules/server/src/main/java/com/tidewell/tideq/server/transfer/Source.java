@@ -50,8 +50,8 @@ final class Source {
   }
 
   /** Takes a batch, and notes its receipts. */
-  List<Parcel> receive(Duration patience) throws IOException {
-    var messages = queue.insist("ReceiveMessage", RECEIVE, patience).path("Messages");
+  List<Parcel> receive(Duration patience, Runnable onLostAnswer) throws IOException {
+    var messages = queue.insist("ReceiveMessage", RECEIVE, patience, onLostAnswer).path("Messages");
     var parcels = messages.valueStream().map(Parcel::fromQueue).toList();
     progress.note(
         parcels,
