@@ -206,8 +206,7 @@ record QueueDirectory(
             entry.queue().account() == account
                 && entry.queue().name().startsWith(prefix)
                 && Topics.isTopic(entry.queue().name()) == Topics.isTopic(prefix))
-        .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
-        .filter(entry -> !index.topicLinks().isStillClosed(entry))
+        .filter(index.topicLinks()::isListed)
         .map(QueueEntry::queue);
   }
 

@@ -64,13 +64,17 @@ final class TopicLinks {
     };
   }
 
-  /** Whether it is a new queue that a publish could still pass by. */
-  boolean isStillClosed(QueueEntry entry) {
+  /** A creation or a deletion shows only once no publish can be addressed as before it. */
+  boolean isListed(QueueEntry entry) {
     var name = QueueName.of(entry.queue());
-    return entry.mayBeNew()
-        && topicsAfter(name, FIRST)
-            .flatMap(topic -> Stream.ofNullable(entries.get(topic)))
-            .anyMatch(topic -> standing(topic, name) != Standing.IN_FORCE);
+    if (entry.phase() == QueueEntry.Phase.DELETING) return !areInForceTo(name);
+    return !entry.mayBeNew() || areInForceTo(name);
+  }
+
+  private boolean areInForceTo(QueueName queue) {
+    return topicsAfter(queue, FIRST)
+        .flatMap(topic -> Stream.ofNullable(entries.get(topic)))
+        .allMatch(topic -> standing(topic, queue) == Standing.IN_FORCE);
   }
 
   /** Whether one of the topic's links was already out of date as that version was written. */

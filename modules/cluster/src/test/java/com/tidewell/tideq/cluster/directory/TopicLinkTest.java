@@ -68,6 +68,19 @@ class TopicLinkTest {
   }
 
   @Test
+  void aDeletedQueueIsListedUntilItsTopicKnowsOfIt() {
+    subscribeToATopicThatGoesDown();
+
+    assertThat(cluster.refusal(1, node -> node.directory().delete(ACCOUNT, "billing")))
+        .isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(listed()).extracting(Queue::name).containsExactly("billing");
+
+    cluster.feedAll();
+    cluster.simulation.runFor(15_000);
+    assertThat(listed()).isEmpty();
+  }
+
+  @Test
   void changesOfManyQueuesShareTheWritesOfTheirTopic() {
     var queues = IntStream.range(0, 120).mapToObj(i -> cluster.create(1, "q" + i)).toList();
     createTopic(queues);
