@@ -16,7 +16,7 @@ import java.util.List;
  * <p>The revision of the write that begins a change becomes the queue's version, and the subject of
  * a new part. Revisions never repeat, so neither do those, and no counter is contended for.
  */
-public record QueueEntry(Phase phase, Queue queue) implements Encodable {
+public record QueueEntry(Phase phase, Queue queue) implements Encodable, Table.Sharing<QueueEntry> {
   /** Written for a version or a subject that is to be the revision of the write. */
   public static final long THIS_REVISION = 0;
 
@@ -56,6 +56,21 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
     var phase = in.choice(Phase.values());
     var queue = Queue.decode(in);
     return new QueueEntry(phase, queue.version() == THIS_REVISION ? at(revision, queue) : queue);
+  }
+
+  /** Calls that wait keep older versions alive, and no budget counts those. */
+  @Override
+  public QueueEntry sharingWith(QueueEntry former) {
+    var known = former.queue.settings().documents();
+    if (known.isEmpty()) return this;
+    var shared =
+        queue
+            .settings()
+            .with(draft ->
+                known.forEach((name, text) -> {
+                  if (draft.documents.remove(name, text)) draft.documents.put(name, text);
+                }));
+    return new QueueEntry(phase, queue.withSettings(shared, queue.modifiedSeconds()));
   }
 
   /** What the queue becomes when a change to it begins at that revision. */

@@ -22,6 +22,12 @@ public final class Table<K extends Comparable<K>, V> {
   /** The binary form of keys or of values. A value's must not be empty. */
   record Codec<T>(BiConsumer<Encoder, T> write, Function<Decoder, T> read) {}
 
+  /** A value that can be large. */
+  interface Sharing<V> {
+    /** An equal value, which uses parts of the one that it replaces. */
+    V sharingWith(V former);
+  }
+
   /** Told of each change on the home loop, once readers can see it. */
   @FunctionalInterface
   public interface Listener<K, V> {
@@ -79,7 +85,7 @@ public final class Table<K extends Comparable<K>, V> {
   public Edit put(K key, V value) {
     var out = new Encoder(64);
     writeValue.accept(out, value);
-    return new Edit(encode(key), out.toBytes());
+    return new Edit(encode(key), out.toBytes().compact());
   }
 
   public List<Edit> putAll(SortedMap<K, V> entries) {
@@ -105,8 +111,7 @@ public final class Table<K extends Comparable<K>, V> {
   void show(CatalogEntry entry) {
     K key = keys.read.apply(new Decoder(entry.key().slice(1, entry.key().length() - 1)));
     V before = hashed.get(key);
-    V after =
-        entry.isRemoval() ? null : readValue.apply(new Decoder(entry.value()), entry.revision());
+    V after = entry.isRemoval() ? null : read(entry, before);
     if (revisions != null) revisions.put(key, entry.revision());
     if (after == null) {
       sorted.remove(key);
@@ -116,6 +121,14 @@ public final class Table<K extends Comparable<K>, V> {
       hashed.put(key, after);
     }
     for (var listener : listeners) listener.changed(key, before, after);
+  }
+
+  @SuppressWarnings("unchecked") // A value shares with its own kind.
+  private V read(CatalogEntry entry, @Nullable V former) {
+    V value = readValue.apply(new Decoder(entry.value()), entry.revision());
+    return former != null && value instanceof Sharing<?> sharing
+        ? ((Sharing<V>) sharing).sharingWith(former)
+        : value;
   }
 
   private Bytes encode(K key) {

@@ -41,6 +41,20 @@ class LargeEntryTest {
         .isEqualTo(Refusal.NO_SUCH_QUEUE);
   }
 
+  @Test
+  void itsVersionsShareTheDocumentsThatHaveNotChanged() {
+    cluster.on(1, node -> node.directory().create(ACCOUNT, "jobs", ofSize(100)));
+    String before = cluster.lookUp(1, "jobs").settings().documents().get("Ballast");
+
+    cluster.on(
+        1,
+        node ->
+            node.directory()
+                .update(ACCOUNT, "jobs", old -> old.with(draft -> draft.waitSeconds = 9)));
+
+    assertThat(cluster.lookUp(1, "jobs").settings().documents().get("Ballast")).isSameAs(before);
+  }
+
   private void assertRejected(CompletableFuture<Queue> change) {
     Throwable failure = cluster.finish(change.handle((_, thrown) -> thrown));
     assertThat(failure).hasMessageContaining("2097152 bytes");
