@@ -65,7 +65,9 @@ public sealed interface Command extends Encodable
     DATED_APPEND,
     DATED_PROBE,
     /** From format 8, for a {@link WakeOne} that keeps its start. */
-    WAKE_EARLY;
+    WAKE_EARLY,
+    /** From format 8, for a {@link KeepTime} that merges no outages. */
+    PLACE_OUTAGE;
 
     private static final Kind[] ALL = values();
   }
@@ -242,10 +244,11 @@ public sealed interface Command extends Encodable
   }
 
   /** See {@link SleepClock}. */
-  record KeepTime(long sinceMillis, long elapsedMillis) implements Command {
+  record KeepTime(long sinceMillis, long elapsedMillis, boolean merges) implements Command {
     @Override
     public void encode(Encoder out) {
-      out.choice(Kind.KEEP_TIME).number(sinceMillis).number(elapsedMillis);
+      out.choice(merges ? Kind.KEEP_TIME : Kind.PLACE_OUTAGE);
+      out.number(sinceMillis).number(elapsedMillis);
     }
   }
 
@@ -295,7 +298,8 @@ public sealed interface Command extends Encodable
       case INDEX_LABELS -> new IndexLabels(in.number());
       case WAKE -> new Wake(in.number(), in.number());
       case WAKE_ONE, WAKE_EARLY -> new WakeOne(in.number(), in.number(), kind == Kind.WAKE_EARLY);
-      case KEEP_TIME -> new KeepTime(in.number(), in.number());
+      case KEEP_TIME, PLACE_OUTAGE ->
+          new KeepTime(in.number(), in.number(), kind == Kind.KEEP_TIME);
       case TICK -> new Tick();
     };
   }

@@ -46,13 +46,16 @@ public final class Sleep {
 
   /** Saves the time, and counts what log time has missed since the last such call as slept. */
   public void keepTime(Consumer<StreamOutcome> done) {
-    stream.submit(clock().measure(context.loop().nowMillis()), Replica.NO_DEADLINE, done);
+    boolean merges = !stream.replica().version().atLeast(ClusterVersion.V8);
+stream.submit(clock().measure(context.loop().nowMillis(), merges),
+        Replica.NO_DEADLINE,
+        done);
   }
 
   /** The command's proposer may have restarted in an outage that this replica has seen whole. */
-  void timeKept(long logMillis) {
+  void timeKept(Command.KeepTime applied, long logMillis) {
     long nowMillis = context.loop().nowMillis();
-    var own = clock().measure(nowMillis);
+    var own = clock().measure(nowMillis, applied.merges());
     clock().mark(logMillis, nowMillis);
     if (clock().uncountedMillis(own, logMillis) >= WORTH_TELLING_MILLIS) tell(own, TRIES);
   }
@@ -62,7 +65,10 @@ public final class Sleep {
     long beganMillis = context.loop().nowMillis() - measured.elapsedMillis();
     Supplier<Command.KeepTime> untilNow =
         () ->
-            new Command.KeepTime(measured.sinceMillis(), context.loop().nowMillis() - beganMillis);
+            new Command.KeepTime(
+                measured.sinceMillis(),
+                context.loop().nowMillis() - beganMillis,
+                measured.merges());
     Consumer<StreamOutcome> done =
         outcome -> {
           if (outcome instanceof StreamOutcome.Failed && tries > 1) tell(untilNow.get(), tries - 1);

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.stream;
 
 import com.google.common.collect.Lists;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -39,7 +40,7 @@ final class SleepClock {
 
   private final Pages table;
 
-  /** Replicated. They are in order, and none overlaps another. */
+  /** Replicated. They are in the order of their beginnings. From version 8 they may overlap. */
   private final List<Outage> outages = new ArrayList<>();
 
   private final List<Long> beginnings = Lists.transform(outages, Outage::sinceMillis);
@@ -60,8 +61,11 @@ final class SleepClock {
   }
 
   /** From the last mark until now. */
-  Command.KeepTime measure(long loopMillis) {
-    return new Command.KeepTime(markMillis, markMillis == 0 ? 0 : loopMillis - markedAtMillis);
+  Command.KeepTime measure(long loopMillis, boolean merges) {
+    return new Command.KeepTime(
+        markMillis,
+        markMillis == 0 ? 0 : loopMillis - markedAtMillis,
+        merges);
   }
 
   /** Call it once the entry with that time has been applied. */
@@ -72,37 +76,76 @@ final class SleepClock {
 
   /** How much of a measurement that ends at that log time this clock lacks. */
   long uncountedMillis(Command.KeepTime measured, long logMillis) {
-    long beganMillis = measured.sinceMillis() + aheadAfter(countOverBy(measured.sinceMillis()));
-    return beganMillis + measured.elapsedMillis() - at(logMillis);
+    long sinceMillis = measured.sinceMillis();
+    int earlier = measured.merges() ? countOverBy(sinceMillis) : countBefore(sinceMillis);
+    return sinceMillis + aheadAfter(earlier) + measured.elapsedMillis() - at(logMillis);
   }
 
-  /** The outages that it overlaps may be the same one, so they become one with it. */
   void apply(Command.KeepTime measured, long logMillis) {
     long sinceMillis = measured.sinceMillis();
     long moreMillis = uncountedMillis(measured, logMillis);
     if (sinceMillis == 0 || sinceMillis > logMillis || moreMillis < LEAST_OUTAGE_MILLIS) return;
+    if (measured.merges()) merge(sinceMillis, logMillis, moreMillis);
+    else place(sinceMillis, logMillis, moreMillis);
+    while (outages.size() > MOST_OUTAGES) mergeOldest();
+    table.put(RowKind.OUTAGES.key(), new Encoder(64).list(outages).toBytes());
+  }
+
+  /**
+   * An outage that began earlier and overlaps this one may be the same, so it gives up as much.
+   * That goes to the beginning of time, where it shortens no sleep and lets no reading fall.
+   */
+  private void place(long sinceMillis, long untilMillis, long moreMillis) {
+    long leftMillis = moreMillis;
+    for (int i = countBefore(sinceMillis) - 1; i >= 0; i--) {
+      if (outages.get(i).untilMillis < sinceMillis) continue;
+      long givenMillis = Math.min(leftMillis, aheadAfter(i + 1) - aheadAfter(i));
+      shift(i, -givenMillis);
+      leftMillis -= givenMillis;
+    }
+    if (leftMillis < moreMillis) add(0, 0, moreMillis - leftMillis);
+    add(sinceMillis, untilMillis, moreMillis);
+  }
+
+  private void add(long sinceMillis, long untilMillis, long millis) {
+    int place = countBefore(sinceMillis);
+    int through = countBefore(sinceMillis + 1);
+    var outage = new Outage(sinceMillis, untilMillis, aheadAfter(through));
+    outages.subList(place, through).clear();
+    outages.add(place, outage);
+    shift(place, millis);
+  }
+
+  private void shift(int from, long millis) {
+    outages
+        .subList(from, outages.size())
+        .replaceAll(old -> new Outage(old.sinceMillis, old.untilMillis, old.aheadMillis + millis));
+  }
+
+  /** As version 7 does. The outages that it overlaps become one with it. */
+  private void merge(long sinceMillis, long logMillis, long moreMillis) {
     var overlapped = outages.subList(countOverBy(sinceMillis), outages.size());
     if (!overlapped.isEmpty())
       sinceMillis = Math.min(sinceMillis, overlapped.getFirst().sinceMillis);
     var outage = new Outage(sinceMillis, logMillis, aheadAfter(outages.size()) + moreMillis);
     overlapped.clear();
     outages.add(outage);
-    if (outages.size() > MOST_OUTAGES) mergeOldest();
-    table.put(RowKind.OUTAGES.key(), new Encoder(64).list(outages).toBytes());
   }
 
   private void mergeOldest() {
-    long sinceMillis = outages.removeFirst().sinceMillis;
+    var first = outages.removeFirst();
     var second = outages.getFirst();
-    outages.set(0, new Outage(sinceMillis, second.untilMillis, second.aheadMillis));
+    long untilMillis = Math.max(first.untilMillis, second.untilMillis);
+    outages.set(0, new Outage(first.sinceMillis, untilMillis, second.aheadMillis));
   }
 
   /**
    * Log time stands still in an outage, so an entry with the time of its end may be from before it.
    */
   private int countOverBy(long logMillis) {
-    int begun = countBefore(logMillis);
-    return begun > 0 && outages.get(begun - 1).untilMillis >= logMillis ? begun - 1 : begun;
+    int count = 0;
+    while (count < outages.size() && outages.get(count).untilMillis < logMillis) count++;
+    return count;
   }
 
   private int countBefore(long logMillis) {

@@ -72,7 +72,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
         command,
         outcome == null || (outcome instanceof StreamOutcome.Done done && !done.duplicate()));
     append.forgetBody();
-    if (command instanceof Command.KeepTime) sleep.timeKept(timeMillis);
+    if (command instanceof Command.KeepTime kept) sleep.timeKept(kept, timeMillis);
     if (waiter == null) return;
     if (outcome == null) waiter.stored(context.index().subject(append.subject).last, false);
     else waiter.decided(outcome);
