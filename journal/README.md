@@ -21,6 +21,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Features
 
+- [A transfer notes each message before it sends it](notes-before-sends.md)
 - [Topics](topics.md), their [filter policies](filter-policies.md) and their [cost](topic-costs.md)
 - [Fair queues](fair-queues.md)
 - [Long delays](long-delays.md)
@@ -55,6 +56,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Dead letters and redrives
 
+- [Confirming moves](confirming-moves.md)
 - [Moving messages between queues](moving-messages.md)
 - [One record for a move task](one-record-for-a-move-task.md)
 - [A dead-letter queue that is created again](dead-letter-queues-by-name.md)
@@ -92,6 +94,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Catalog, placement and routing
 
+- [Links between queues](links-between-queues.md)
 - [Every read of the catalog comes from a local copy](catalog-copies.md)
 - [Moving replicas](moving-replicas.md)
 - [Balancing by measured load](balancing-by-weight.md)
@@ -137,6 +140,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Overload and budgets
 
+- [Work whose cost a tenant chooses](bounded-work.md)
 - [Admission by the length of a turn, in place of pacing](admission.md)
 - [A bounded share for handshakes](handshakes.md)
 - [Credit in place of limits and resends](credit.md)
@@ -168,6 +172,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Security and operations
 
+- [Each form names its version](a-third-version.md)
+- [What a restore shares](what-a-restore-shares.md)
 - [Hosts that differ from ours](real-hosts.md)
 - [Containers, and a node for tests](containers.md)
 - [Securing the two ports](securing-links.md)

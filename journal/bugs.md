@@ -4,44 +4,37 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
-- [In one seed, a healthy queue answered nothing for a second](the-last-checks-of-0.3.0.md#open-seed-803337)
+- [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
+- [A shard that recovered beside a dead one doubled and missed moved messages](bugs/loss-beside-an-outage.md)
+- [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
+- [A purge needs the shard of its name's former queue](bugs/purge-needs-the-former-shard.md)
+- [A repeat was refused before its trace was looked for](bugs/refused-before-its-trace-was-sought.md)
+- [A retried receive on a smaller node gets only some of its messages](bugs/replay-on-a-smaller-node.md)
+- [An accepted loss gave one ID to two messages](bugs/survivors-tail-reused-ids.md)
 - [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bugs/dead-source-holds-up-a-task.md)
 - [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](breaking-the-recovery.md#open)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
-- [A node that only offered its bodies stayed unready](bugs/drained-node-stayed-unready.md)
-- [The example worker waited on a hung node for longer than its lease](bugs/example-worker-outwaited-lease.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
-- [A late change of visibility won once four more had followed its retry](bugs/fifth-change-forgets.md)
-- [Forks that all created one queue under one ID waited in line to write a note](bugs/forks-queued-for-one-note.md)
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
 - [What the harness and the simulator left out](bugs/harness-blind-spots.md)
-- [With no invocation ID, a change that the network held undid a newer one](bugs/held-change-with-no-id.md)
-- [A deletion that was given up ran 40 s later](bugs/late-catalog-write.md)
 - [Markers of deleted queues stay for ever](bugs/markers-stay.md)
-- [Starting a move task needed the catalog's majority](bugs/move-task-needed-the-catalog.md)
 - [A node that had woken refused new heartbeats as late](bugs/new-change-refused-after-pause.md)
 - [A new leader of the catalog let a full tenant send again](bugs/new-leader-cleared-a-full-mark.md)
-- [Pages could take every open file](bugs/pages-took-the-open-files.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
 - [With no ID, a slow client's change gets 503 after a faster client made the same one](bugs/slow-clock-change-refused.md)
 - [Five failures of earlier builds that were never explained](bugs/stalls-of-earlier-builds.md)
 - [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
 - [The cluster's tidying after a widening stopped a queue with one shard down](bugs/tidying-stopped-a-wide-queue.md)
-- [Calls that reach no shard were not slowed](bugs/unrouted-calls-took-no-turns.md)
 - [A queue that was widened unasked needs all its shards](bugs/widened-queue-needs-all-shards.md)
-- [After `env`, boto3 could not connect to a balancer with its own certificate](bugs/env-replaced-the-roots.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bugs/volumes-of-an-old-release.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
-- [With a visibility timeout of 0 and no added key, a payload that was altered on disk can become a dead letter](encryption-at-rest.md#a-receive-that-cannot-decrypt)
-- [A retried receive with a timeout of 0 is not replayed once a master key has been added](the-last-independent-check.md#what-it-found)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 - While 60,000 queues were being set up on 27 nodes, one node stalled, and one call then got an immediate 503 from every node for 55 s. Not traced.
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/internals/placement.md#deadlines); not traced.
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
 - When most nodes are near the limit of their links, [leads can keep moving for minutes](toward-100000-seeds.md#shares-that-all-fall). `BalancingTest`'s case of full links fails with one of 8 seeds.
-- `tideq queue set` cannot remove a policy that denies its owner everything, since it first asks for the queue's URL or attributes. `SetQueueAttributes` from an SDK can.
 
 ## Limits
 
@@ -54,10 +47,84 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bugs/named-receive-has-no-order.md)
 - [A receive was empty while a message waited](bugs/empty-while-a-message-waited.md)
 - [Three retries that no node can recognise](bugs/retries-that-no-header-tells.md)
-- [The SDKs for PHP and Kotlin stored a send twice when a node died](bugs/silent-resends.md)
 
 ## Fixed
 
+- [The oldest age was that of a message which was gone](bugs/age-of-a-gone-message.md)
+- [A backlog that had filled the disks could not be delivered](bugs/backlog-locked-a-full-disk.md)
+- [A metrics token was refused after `bearer` in lower case](bugs/bearer-in-lower-case.md)
+- [Readable messages behind unreadable ones were not reached](bugs/behind-unreadable-messages.md)
+- [A tenant's ordinary busy queue was paced for minutes](bugs/busy-queue-paced.md)
+- [After a change of address, no client could call a node](bugs/certificates-lacked-new-hosts.md)
+- [`remove` said "reached no node" of a delete that it had made](bugs/cli-said-reached-no-node.md)
+- [After a cold copy was restored, no cluster file worked](bugs/cold-copy-left-no-working-cluster-file.md)
+- [The console's search and notices misled](bugs/console-search-and-notices.md)
+- [One tenant's policies stalled every node](bugs/costly-policies-stalled-nodes.md)
+- [A dead letter's receive count fell from 2,500 to 2,048](bugs/dead-letter-count-fell.md)
+- [A wide queue's retried receive got other messages](bugs/deposed-leader-denied-a-claim.md)
+- [A receive answered "empty" when it did not know](bugs/empty-while-in-doubt.md)
+- [After an accepted loss, deleted and purged arrivals came again](bugs/ended-arrivals-came-again.md)
+- [The example worker exited in an outage](bugs/example-worker-exited-in-an-outage.md)
+- [An export left messages in both its target and the dead-letter queue](bugs/export-dead-lettered-its-copies.md)
+- [An export into its own source never ended](bugs/export-into-itself.md)
+- [A move that came back voided its message's receipt](bugs/failed-move-voided-a-receipt.md)
+- [A redrive that came back ended its message's delay](bugs/failed-redrive-ended-a-delay.md)
+- [One delayed FIFO message held back every group](bugs/fifo-delay-held-every-group.md)
+- [A FIFO group was never delivered again after a failed redrive](bugs/fifo-group-never-delivered.md)
+- [Filters dropped events that they match in SNS](bugs/filters-dropped-events.md)
+- [A healthy queue's `CreateQueue` got 503 for another shard's outage](bugs/healthy-queue-needed-dead-shard.md)
+- [A killed import doubled lines that had long been confirmed](bugs/import-repeated-finished-batches.md)
+- [An import exited with 0, and left lines out](bugs/import-took-another-file-for-its-own.md)
+- [Ctrl-C during a stall made an export double messages](bugs/interrupted-export-doubled.md)
+- [A late packet from a restarted node failed a call in a sound cluster](bugs/late-first-frame-makes-a-gap.md)
+- [A late receive claimed jobs for nobody](bugs/late-receive-claimed-for-nobody.md)
+- [A long delay was late by a whole outage once a paused follower returned](bugs/long-delay-late-by-an-outage.md)
+- [Changing many queues of a large topic ran nodes out of memory](bugs/mending-a-large-topic.md)
+- [A quiet group waited behind a backlog that was moved to its queue](bugs/moved-messages-were-not-fair.md)
+- [A policy of 0.2.0 locked its queue after the upgrade](bugs/old-policy-locked-its-queue.md)
+- [One call ended a small node](bugs/one-call-ended-a-small-node.md)
+- [One subscriber's filter made a topic refuse its owner's publishes](bugs/one-filter-refused-every-publish.md)
+- [A restored orphan stored a resend again](bugs/orphan-forgot-dedup-ids.md)
+- [An orphan went to a later tenant with its account](bugs/orphan-went-to-a-stranger.md)
+- [A retried receive with a timeout of 0 got other messages](bugs/own-release-ended-the-replay.md)
+- [Creations side by side passed the quota of queues](bugs/parallel-creations-passed-the-quota.md)
+- [Acknowledged publishes reached no queue](bugs/publish-passed-a-new-queue.md)
+- [`PurgeQueueInProgress`, though nothing was purged](bugs/purge-in-progress-but-none-made.md)
+- [A purge took a message whose redrive had been acknowledged](bugs/purge-took-a-redriven-message.md)
+- [A purged message was delivered after its target had been paused](bugs/purged-message-outlasted-a-pause.md)
+- [`queue set` could not remove a policy that denies everything](bugs/queue-set-could-not-undo-a-policy.md)
+- [A repeated delete by ID got 404](bugs/removal-forgotten-with-its-epoch.md)
+- [A restore passed the version gate](bugs/restore-passed-the-version-gate.md)
+- [A restore brought back a withdrawn grant](bugs/restore-revived-a-grant.md)
+- [A restored policy let in a stranger](bugs/restored-policy-let-in-a-stranger.md)
+- [A message was delivered past `maxReceiveCount` while its queue was restored](bugs/restored-source-had-no-target.md)
+- [A restored tenant inherited another's grant](bugs/restored-tenant-inherited-a-grant.md)
+- [A retried `Subscribe` named another's subscription, or an invented one](bugs/retried-subscribe-named-another.md)
+- [After a rotation of the admin key, a loss could not be accepted](bugs/rotated-admin-key-barred-recovery.md)
+- [A rotation took the master key in use off every node](bugs/rotation-dropped-the-master-key.md)
+- [A search matched the hidden name of a copy's topic](bugs/search-matched-a-hidden-topic.md)
+- [After a loss, a batch with several stale copies of one message never arrived](bugs/stale-copies-fought-for-a-note.md)
+- [Two structured publishes became one](bugs/structured-publishes-merged.md)
+- [A move task took messages that were hidden at its start, and left others](bugs/task-took-hidden-messages.md)
+- [A topic could outgrow its nodes and its backups](bugs/topics-had-no-size-limit.md)
+- [A transfer's new notes brought two losses, and smaller faults](bugs/transfer-notes-trusted-too-far.md)
+- [Two of 100,000 seeds failed for faults of the simulator](bugs/two-false-alarms-of-the-simulator.md)
+- [Two sends were acknowledged, and one was stored](bugs/two-sends-one-stored.md)
+- [Unlisted differences from SNS](bugs/unlisted-differences-from-sns.md)
+- [Publishes were lost after a listing had left a deleted queue out](bugs/unlisted-queue-lost-publishes.md)
+- [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
+- [Copies that waited for a deleted queue were dropped, despite a `RedrivePolicy`](bugs/waiting-copies-dropped.md)
+- [The SDKs for PHP and Kotlin stored a send twice when a node died](bugs/silent-resends.md)
+- [After `env`, boto3 could not connect to a balancer with its own certificate](bugs/env-replaced-the-roots.md)
+- [With no invocation ID, a change that the network held undid a newer one](bugs/held-change-with-no-id.md)
+- [Calls that reach no shard were not slowed](bugs/unrouted-calls-took-no-turns.md)
+- [Pages could take every open file](bugs/pages-took-the-open-files.md)
+- [Starting a move task needed the catalog's majority](bugs/move-task-needed-the-catalog.md)
+- [A deletion that was given up ran 40 s later](bugs/late-catalog-write.md)
+- [Forks that all created one queue under one ID waited in line to write a note](bugs/forks-queued-for-one-note.md)
+- [A late change of visibility won once four more had followed its retry](bugs/fifth-change-forgets.md)
+- [The example worker waited on a hung node for longer than its lease](bugs/example-worker-outwaited-lease.md)
+- [A node that only offered its bodies stayed unready](bugs/drained-node-stayed-unready.md)
 - [`accept-loss` saw no loss in a shard that could elect nobody](toward-100000-seeds.md#a-majority-that-would-not-vote)
 - [Metrics counted a long-delayed message twice while it was redriven](the-last-independent-check.md#what-it-found)
 - [After a failover, long delays could end early by its length](long-delays.md#the-clock)

@@ -69,10 +69,12 @@ class ManualTest {
         mark.matcher(Files.readString(test)).results().forEach(found -> shown.add(found.group(1)));
     }
 
+    String readme = Files.readString(README);
     var listed =
-        Files.readAllLines(README.resolveSibling("docs/known-issues.md")).stream()
-            .filter(line -> line.startsWith("### "))
-            .map(heading -> heading.substring("### ".length()));
+        Pattern.compile("(?m)^- \\*\\*(.+?)\\.\\*\\*")
+            .matcher(readme.substring(readme.indexOf("## Known issues")))
+            .results()
+            .map(found -> found.group(1));
     assertThat(listed).isNotEmpty().containsExactlyInAnyOrderElementsOf(shown);
   }
 }

@@ -47,9 +47,7 @@ public final class Sleep {
   /** Saves the time, and counts what log time has missed since the last such call as slept. */
   public void keepTime(Consumer<StreamOutcome> done) {
     boolean merges = !stream.replica().version().atLeast(ClusterVersion.V8);
-stream.submit(clock().measure(context.loop().nowMillis(), merges),
-        Replica.NO_DEADLINE,
-        done);
+    stream.submit(clock().measure(context.loop().nowMillis(), merges), Replica.NO_DEADLINE, done);
   }
 
   /** The command's proposer may have restarted in an outage that this replica has seen whole. */

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.stream;
 
 import com.google.common.collect.Lists;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -63,9 +62,7 @@ final class SleepClock {
   /** From the last mark until now. */
   Command.KeepTime measure(long loopMillis, boolean merges) {
     return new Command.KeepTime(
-        markMillis,
-        markMillis == 0 ? 0 : loopMillis - markedAtMillis,
-        merges);
+        markMillis, markMillis == 0 ? 0 : loopMillis - markedAtMillis, merges);
   }
 
   /** Call it once the entry with that time has been applied. */
