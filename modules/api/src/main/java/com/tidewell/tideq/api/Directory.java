@@ -64,7 +64,10 @@ public interface Directory {
         .thenApply(first -> first.stream().filter(queue -> queue.name().equals(name)).findAny());
   }
 
-  /** Completes once no publish can be addressed under an earlier policy or delay of the queue's. */
+  /**
+   * The queue with a policy and a delay that no later publish can be behind. While a change of
+   * those is pending, it gives the former ones if they are known, and else waits.
+   */
   CompletableFuture<Queue> whenTopicsFollow(Queue queue);
 
   /** The queue that has this subject, as far as this node's copy knows. */

@@ -143,12 +143,13 @@ public final class ChangeSteps {
       ChangeAttempt attempt,
       LongConsumer next) {
     var name = QueueName.of(queue);
-    var edits = List.of(queues.put(name, QueueEntry.begin(phase, queue)));
+    var former = queues.get(name);
+    var edits =
+        List.of(queues.put(name, links.withTermsOf(former, QueueEntry.begin(phase, queue))));
     Runnable write =
         () ->
             attempt.write(
                 job, asOf, edits, phase == QueueEntry.Phase.DELETING ? queue : null, next);
-    var former = queues.get(name);
     // The new version would not know that the links to a pending one are not yet in force.
     if (phase == QueueEntry.Phase.CONFIGURING && former != null && former.phase() == phase)
       links.awaitLinksTo(job, name, write);

@@ -99,7 +99,9 @@ final class QueueChanges {
     var entry = queues.get(name);
     var deletion = recent.lastDeletion(name);
     Runnable again = () -> create(job, name, settings, checkExisting, attempt, waitedOut);
-    if (entry != null && entry.phase() != QueueEntry.Phase.SETTLED) {
+    if (entry != null && !attempt.hasSucceeded() && matchesAsShown(entry, checkExisting)) {
+      job.succeed(entry.queue());
+    } else if (entry != null && entry.phase() != QueueEntry.Phase.SETTLED) {
       steps.finish(job, entry, again);
     } else if (attempt.hasSucceeded()) {
       link(job, entry == null ? newQueue(name, List.of(), settings) : entry.queue());
@@ -147,6 +149,18 @@ final class QueueChanges {
         settings,
         now,
         now);
+  }
+
+  /** Such a creation takes its place before the pending change, and so needs no topic. */
+  private static boolean matchesAsShown(QueueEntry entry, Consumer<QueueSettings> check) {
+    var terms = entry.formerTerms();
+    if (terms == null) return false;
+    try {
+      check.accept(terms.appliedTo(entry.queue()).settings());
+      return true;
+    } catch (RuntimeException differs) {
+      return false;
+    }
   }
 
   private void adopt(Job<Queue> job, Queue existing, Consumer<QueueSettings> check) {

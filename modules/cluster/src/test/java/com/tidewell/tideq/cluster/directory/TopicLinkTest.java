@@ -51,6 +51,26 @@ class TopicLinkTest {
   }
 
   @Test
+  void aQueueWhoseTopicFailsAmidANewDelayIsShownAndDeclaredWithItsFormerOne() {
+    var topic = createTopic(List.of(cluster.create(1, "billing")));
+    var directory = cluster.node(1).backend(1).directory();
+    var changing = change(1, "billing", draft -> draft.delaySeconds = 9);
+    cluster.simulation.runUntil(() -> directory.known(ACCOUNT, "billing") == null);
+    for (int id : cluster.running()) {
+      cluster.starve(id, Groups.stream(shardOf(topic)));
+      cluster.starve(id, Groups.state(shardOf(topic)));
+    }
+    assertThat(cluster.refusal(changing)).isEqualTo(Refusal.UNAVAILABLE);
+
+    assertThat(shownDelay()).isZero();
+    cluster.create(2, "billing");
+
+    cluster.feedAll();
+    cluster.simulation.runFor(15_000);
+    assertThat(shownDelay()).isEqualTo(9);
+  }
+
+  @Test
   void aNewQueueIsNeitherListedNorOpenUntilItsTopicKnowsOfIt() {
     var topic = createTopic(List.of(cluster.create(1, "billing")));
     cluster.on(1, node -> node.directory().delete(ACCOUNT, "billing"));
@@ -110,6 +130,12 @@ class TopicLinkTest {
   private Queue createTopic(List<Queue> queues) {
     return cluster.on(
         1, node -> node.directory().create(ACCOUNT, TOPIC, LinkedQueues.topicOf(queues)));
+  }
+
+  private int shownDelay() {
+    var route = cluster.lookUp(2, "billing");
+    Queue shown = cluster.on(2, node -> node.directory().whenTopicsFollow(route));
+    return shown.settings().delaySeconds();
   }
 
   private List<Queue> listed() {

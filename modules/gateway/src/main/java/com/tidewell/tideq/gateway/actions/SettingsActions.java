@@ -39,10 +39,10 @@ final class SettingsActions {
               : completedFuture(queue);
       return counts.thenCombine(
           inForce,
-          (total, _) -> {
+          (total, shown) -> {
             var attributes =
                 QueueAttributes.select(
-                    names, queue, exchange.region(), total, exchange.context().backend().version());
+                    names, shown, exchange.region(), total, exchange.context().backend().version());
             return out -> out.textMap(MapShape.ATTRIBUTES, attributes);
           });
     };
