@@ -1,6 +1,6 @@
 # A new leader of the catalog let a full tenant send again
 
-**Fixed,** unless that leader too has started since the shard went down, or another shard was down first. Nothing was lost.
+**Fixed,** at the second attempt. Nothing was lost.
 
 **Found by** reading [the fix that caused it](dead-shard-stopped-the-meter.md), and then shown in simulation. It was not shown on real processes.
 
@@ -8,13 +8,12 @@
 
 **Cause.** Only the leader knew what a full tenant held in each part. The next took a silent part for empty.
 
-**Fix.** The catalog's other replicas count the tenants that are marked full too, and write nothing. One that has had no whole count keeps none, so as leader it still waits a round before it clears a mark.
+**A fix that failed.** The catalog's other replicas counted full tenants too, in memory. That did nothing for a leader that had started since. An independent tester then showed, on real processes, that a follower kept no count if another of the tenant's shards was down first.
+A third gap came from reading: nothing was remembered of a tenant below its quota, so one at 99% on a dead shard could store 100% more.
 
-**Rejected.** Keeping the mark while any part is silent, which refuses a tenant for an empty queue on a dead shard. And storing the counts in the catalog: a write for each change of them, and a new table.
+**Fix.** The counts are in the catalog, by shard, for every tenant with a quota. They are written with each mark, and once they are off by a sixteenth of the quota. That answers what had spoken against it, a write for each change. The followers count nothing.
+A mark with no counts, as before version 8, stays while any part is silent.
 
-**Test.** `StorageMeterTest.aNewLeaderKnowsWhatAFullTenantHoldsOnADeadShard` failed before, with the bytes on the dead shard. With them on a sound one it holds that the mark still goes.
+**Test.** In `StorageMeterTest`, these failed before: `aLeaderThatHasStartedSinceKnowsItToo`, `aNewLeaderKnowsItThoughAnotherShardWasDownFirst` and `whatATenantBelowItsQuotaHoldsOnADeadShardCountsToo`.
 
-**Cost.** A full tenant's queues are counted three times a round instead of once.
-
-**A second gap is open.** An independent tester of the fix showed it on real processes: if another of the tenant's shards was down first, a follower never has a whole count, so no restart is needed.
-It should keep a count whose bytes reach the limit, which is untried. `StorageMeterTest.aLeaderThatHasStartedSinceKnowsItToo` is expected to fail, and shows the first gap only.
+**Cost.** A new table. While one part gives no count, its tenant's count for that whole shard cannot fall. Until an upgrade is finalized, a full tenant with any queue on a dead shard stays full.

@@ -104,7 +104,7 @@ public final class LaneDirectory {
             loop, catalog, index, tenantIndex, changes, routes, links, sources, holds, queues)
         .start();
     new NoteMeter(loop, catalog).start();
-    new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
+    new StorageMeter(loop, catalog, tenantIndex, router).round();
   }
 
   /** Tries once to add parts to a queue that has not changed and has no larger backlog. */

@@ -211,12 +211,6 @@ public final class LaneTenants implements Tenants {
             named(job, name, tenant -> update(job, tenant.account(), change, attempt)));
   }
 
-  /** For the cluster's own changes, which mostly find nothing to do. */
-  void update(Job<Tenant> job, long account, UnaryOperator<Tenant> change) {
-    var tenant = withAccount(account);
-    if (tenant != null && change.apply(tenant).equals(tenant)) job.succeed(tenant);
-    else update(job, account, change, recent.unnoted());
-  }
 
   /** It writes even what is so already, to stop the write of an older call that was given up. */
   private void update(

@@ -1,24 +1,34 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Tenant;
-import com.tidewell.tideq.base.Gather;
-import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.cluster.catalog.Catalog;
-import com.tidewell.tideq.cluster.catalog.QueueEntry;
-import com.tidewell.tideq.cluster.routing.Router;
-import com.tidewell.tideq.cluster.rpc.Job;
-import com.tidewell.tideq.queue.Engine;
-import java.util.HashMap;
-import java.util.Map;
+import com.tidewell.tideq.cluster.catalog.StoredBytes;
+import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.Tables;
+import com.tidewell.tideq.base.ClusterVersion;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Map;
+import java.util.HashMap;
+import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Call;
 /**
- * On the catalog's leader, adds up the bytes of each tenant that has a limit on them, and writes to
- * the catalog only when one crosses it. A tenant with no limit costs nothing. The other replicas
- * add up only full tenants, so that the next leader knows what those hold on a shard that is down.
+ * On the catalog's leader, adds up the bytes of each tenant that has a limit on them, and marks those
+ * that are full. The counts are kept in the catalog, so that any later leader knows what a tenant
+ * holds on a shard that is down. A tenant with no limit costs nothing.
  */
 final class StorageMeter {
   private static final long REST_MILLIS = 2_000;
@@ -29,76 +39,63 @@ final class StorageMeter {
 
   private static final long PAGE_GAP_MILLIS = 20;
 
-  /** One tenant's bytes in one round. A part that gives no count has what it had last. */
+  /** Counts are written with a mark, and once they are off by one such share of the limit. */
+  private static final int SHARES = 16;
+
+  /** One tenant's bytes in one round, by shard. */
   private static final class Tally {
-    /** Null unless this node has found the tenant full in the last round. */
-    private final @Nullable Map<Part, Long> earlier;
+    final SortedMap<Integer, Long> counted = new TreeMap<>();
 
-    private final Map<Part, Long> byPart = new HashMap<>();
-    private boolean hasGap;
+    /** The shards of the parts that gave no count. */
+    final Set<Integer> silent = new TreeSet<>();
 
-    Tally(@Nullable Map<Part, Long> earlier) {
-      this.earlier = earlier;
-    }
-
-    void add(Part part, long bytes) {
-      if (bytes > 0) byPart.put(part, bytes);
-    }
-
-    void addSilent(Part part) {
-      if (earlier == null) hasGap = true;
-      else add(part, earlier.getOrDefault(part, 0L));
-    }
-
-    /** A new leader's first round may fall into a failover, so its gaps clear no mark. */
-    boolean fills(Tenant tenant) {
-      long limitBytes = (long) tenant.quotas().storedMb() << 20;
-      long bytes = byPart.values().stream().mapToLong(Long::longValue).sum();
-      return limitBytes > 0 && (bytes >= limitBytes || (tenant.full() && hasGap));
+    StoredBytes filledInFrom(StoredBytes kept) {
+      var all = new TreeMap<>(counted);
+      silent.forEach(shard -> all.merge(shard, kept.on(shard), Math::max));
+      return new StoredBytes(all);
     }
   }
 
   private final Loop home;
   private final Catalog catalog;
+  private final Tables tables;
   private final TenantIndex index;
-  private final LaneTenants tenants;
   private final Router router;
 
-  /** By account, the bytes of the parts that held any. */
-  private final Map<Long, Map<Part, Long>> ofFullTenants = new HashMap<>();
-
-  StorageMeter(Loop home, Catalog catalog, TenantIndex index, LaneTenants tenants, Router router) {
+  StorageMeter(Loop home, Catalog catalog, TenantIndex index, Router router) {
     this.home = home;
     this.catalog = catalog;
+    this.tables = catalog.tables();
     this.index = index;
-    this.tenants = tenants;
     this.router = router;
   }
 
   void round() {
-    ofFullTenants.keySet().removeIf(account -> !isMeasuredHere(account));
+    if (catalog.isLeader()) forgetUnmetered();
     measureAfter(-1);
   }
 
-  private boolean isMeasuredHere(long account) {
-    if (!catalog.isHosted() || !index.metered().contains(account)) return false;
-    var tenant = tenants.withAccount(account);
-    return catalog.isLeader() || (tenant != null && tenant.full());
+  private void forgetUnmetered() {
+    write(
+        tables.storedBytes.sorted().keySet().stream()
+            .filter(account -> !index.metered().contains(account))
+            .limit(PAGE_QUEUES)
+            .map(tables.storedBytes::remove)
+            .toList());
   }
 
   private void measureAfter(long lastAccount) {
-    var account = catalog.isHosted() ? index.metered().higher(lastAccount) : null;
-    while (account != null && !isMeasuredHere(account)) account = index.metered().higher(account);
+    var account = catalog.isLeader() ? index.metered().higher(lastAccount) : null;
     if (account == null) {
       home.schedule(REST_MILLIS, this::round);
     } else {
-      measure(account, "", new Tally(ofFullTenants.get(account)));
+      measure(account, "", new Tally());
     }
   }
 
   private void measure(long account, String afterName, Tally tally) {
     var page =
-        catalog.tables().queuesOf(account, afterName).values().stream()
+        tables.queuesOf(account, afterName).values().stream()
             .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
             .map(QueueEntry::queue)
             .limit(PAGE_QUEUES)
@@ -117,7 +114,7 @@ final class StorageMeter {
   /** Tenants are measured in turn, so to wait for a shard that is down would hold up all. */
   private void count(Part part, Tally tally, Runnable done) {
     if (router.hasStalled(part)) {
-      tally.addSilent(part);
+      tally.silent.add(part.shard());
       done.run();
       return;
     }
@@ -127,19 +124,35 @@ final class StorageMeter {
         new Call.Count(),
         PATIENCE_MILLIS,
         reply -> {
-          if (reply instanceof Reply.Counts counts) tally.add(part, counts.storedBytes());
-          else tally.addSilent(part);
+          if (reply instanceof Reply.Counts counts) tally.counted.merge(part.shard(), counts.storedBytes(), Long::sum);
+          else tally.silent.add(part.shard());
           done.run();
         });
   }
 
   private void judge(long account, Tally tally) {
-    var known = tenants.withAccount(account);
-    boolean leads = catalog.isLeader();
-    if (known != null && tally.fills(known) && (leads || !tally.hasGap))
-      ofFullTenants.put(account, tally.byPart);
-    else ofFullTenants.remove(account);
-    if (leads)
-      tenants.update(Job.detached(home), account, tenant -> tenant.withFull(tally.fills(tenant)));
+    var tenant = tables.accounts.get(account);
+    if (tenant == null || !index.metered().contains(account) || !catalog.isLeader()) return;
+    long limitBytes = (long) tenant.quotas().storedMb() << 20;
+    var kept = Objects.requireNonNullElse(tables.storedBytes.get(account), StoredBytes.NONE);
+    // A mark from before version 8 has no counts, so the silent shards may hold everything.
+    boolean isUnexplained = tenant.full() && kept.total() < limitBytes;
+    if (isUnexplained && !tally.silent.isEmpty()) return;
+
+    var found = tally.filledInFrom(kept);
+    boolean full = found.total() >= limitBytes;
+    var edits = new ArrayList<Edit>();
+    if (full != tenant.full()) edits.add(tables.accounts.put(account, tenant.withFull(full)));
+    if (catalog.version().atLeast(ClusterVersion.V8)
+        && (!edits.isEmpty() || isUnexplained || found.distanceTo(kept) >= limitBytes / SHARES))
+      edits.add(tables.storedBytes.put(account, found));
+    write(edits);
+  }
+
+  /** The next round makes up for one that fails. */
+  private void write(List<Edit> edits) {
+    if (edits.isEmpty()) return;
+    Job<Boolean> job = Job.detached(home);
+    catalog.write(job, catalog.revision(), edits, _ -> job.succeed(true));
   }
 }

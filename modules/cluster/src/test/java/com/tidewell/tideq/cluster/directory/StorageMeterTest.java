@@ -22,7 +22,7 @@ class StorageMeterTest {
   private static final int SOUND = 0;
   private static final int DOOMED = 1;
 
-  private final TestCluster cluster = new TestCluster(1, 6, 2);
+  private TestCluster cluster = new TestCluster(1, 6, 2);
   private int queues;
 
   @Test
@@ -88,7 +88,7 @@ class StorageMeterTest {
   }
 
   @Test
-  @KnownBug("A tenant that is over its storage quota can send again while its shard is down")
+  
   void aLeaderThatHasStartedSinceKnowsItToo() {
     var tenant = tenant(1);
     fill(queueOn(DOOMED, tenant));
@@ -100,6 +100,40 @@ class StorageMeterTest {
     cluster.simulation.runFor(30_000);
 
     assertThat(isFull(tenant)).isTrue();
+  }
+
+  @Test
+  void whatATenantBelowItsQuotaHoldsOnADeadShardCountsToo() {
+    var tenant = tenant(1);
+    var sound = queueOn(SOUND, tenant);
+    store(queueOn(DOOMED, tenant), 60);
+    cluster.simulation.runFor(5_000);
+    killDoomedShard();
+    cluster.kill(1, 2, 3);
+    cluster.start(1, 2, 3);
+    cluster.simulation.runFor(30_000);
+    assertThat(isFull(tenant)).isFalse();
+
+    store(sound, 60);
+
+    cluster.eventually(5_000, () -> isFull(tenant));
+  }
+
+  @Test
+  void aNewLeaderKnowsItThoughAnotherShardWasDownFirst() {
+    cluster = new TestCluster(1, 9, 3);
+    var tenant = tenant(1);
+    var doomed = queueOn(DOOMED, tenant);
+    queueOn(2, tenant);
+    cluster.kill(8, 9);
+    fill(doomed);
+    cluster.eventually(15_000, () -> isFull(tenant));
+    killDoomedShard();
+
+    cluster.kill(cluster.leader(Groups.CATALOG_SHARD));
+    cluster.simulation.runFor(30_000);
+
+    assertThat(cluster.on(7, node -> node.tenants().describe(tenant.name())).tenant().full()).isTrue();
   }
 
   private void killDoomedShard() {
@@ -128,7 +162,11 @@ class StorageMeterTest {
   }
 
   private void fill(Queue queue) {
-    IntStream.range(0, 110).forEach(_ -> cluster.send(1, queue, "x".repeat(10_000)));
+    store(queue, 110);
+}
+
+private void store(Queue queue, int messages) {
+IntStream.range(0, messages).forEach(_ -> cluster.send(1, queue, "x".repeat(10_000)));
   }
 
   private void delete(Tenant tenant, Queue queue) {
