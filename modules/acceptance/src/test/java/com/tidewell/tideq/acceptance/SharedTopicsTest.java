@@ -1,5 +1,10 @@
 package com.tidewell.tideq.acceptance;
 
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Credentials;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.tidewell.tideq.acceptance.Publisher.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,6 +117,69 @@ class SharedTopicsTest {
     ownersApp.awaitDeliveries(topic);
 
     assertThat(ownersApp.drain("failed")).contains("waiting").doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aSuspendedPartnersQueueTakesNoCopyUntilItIsResumed(DevCluster cluster) throws Exception {
+    admit(topic);
+    owner.createQueue("billing");
+    ownersApp.subscribe(topic, "billing");
+    String arn = ownersApp.subscribe(topic, partner.arn("inbox"));
+    cluster.admin("SuspendTenant", Map.of("name", partner.name()));
+
+    for (String body : List.of("first", "second")) {
+      ownersApp.publish(topic, body);
+      owner.take("billing");
+    }
+
+    assertThat(ownersApp.subscription(arn)).containsEntry("MessagesWaiting", "2").containsEntry("Obstacle", "suspended");
+    cluster.tideq("tenant", "resume", partner.name());
+    ownersApp.awaitDeliveries(topic);
+    assertThat(partnersApp.drain("inbox")).containsExactly("first", "second");
+  }
+
+  @Test
+  void aSuspendedPartnersQueueCannotBeSubscribed(DevCluster cluster) {
+    admit(topic);
+    cluster.admin("SuspendTenant", Map.of("name", partner.name()));
+
+    assertThatThrownBy(() -> ownersApp.subscribe(topic, partner.arn("inbox"))).hasMessageContaining("suspended");
+    assertThat(ownersApp.sns().listSubscriptionsByTopic(r -> r.topicArn(topic)).subscriptions()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"suspended", "does not allow"})
+  void suspensionAndDenialBindTheCallsOnASubscription(String refusal, DevCluster cluster) {
+    letThePartner("Subscribe");
+    String arn = partnersApp.subscribe(topic, "inbox");
+    if (refusal.equals("suspended")) {
+      cluster.admin("SuspendTenant", Map.of("name", owner.name()));
+    } else {
+      String denial = "{\"Statement\":{\"Effect\":\"Deny\",\"Principal\":\"*\",\"Action\":\"sns:*\"}}";
+      ownersApp.sns().setTopicAttributes(r -> r.topicArn(topic).attributeName("Policy").attributeValue(denial));
+    }
+
+    assertThatThrownBy(() -> partnersApp.sns().setSubscriptionAttributes(r -> r.subscriptionArn(arn).attributeName("RawMessageDelivery").attributeValue("false")))
+        .hasMessageContaining(refusal);
+    assertThatThrownBy(() -> partnersApp.sns().unsubscribe(r -> r.subscriptionArn(arn))).hasMessageContaining(refusal);
+  }
+
+  @Test
+  void aKeyWithAPrefixIsShownOnlyTheQueuesThatHaveIt(DevCluster cluster) {
+    admit(topic);
+    ownersApp.subscribe(topic, partner.arn("inbox"));
+    for (String name : List.of("fraud-watch", "invoices-due")) {
+      owner.createQueue(name);
+      ownersApp.subscribe(topic, name);
+    }
+    var made = cluster.admin("CreateKey", Map.of("tenant", owner.name(), "prefix", "invoices"));
+    var key = new Credentials(made.path("accessKey").asString(), made.path("secretKey").asString());
+
+    try (var client = new BlockingClient(cluster.file())) {
+      var listed = client.call(key, "AmazonSNS.ListSubscriptionsByTopic", Map.of("TopicArn", topic));
+
+      assertThat(listed.findValuesAsString("Endpoint")).containsExactly(owner.arn("invoices-due"));
+    }
   }
 
   private List<String> publishUntilThePartnerIsFull(DevCluster cluster, String arn)

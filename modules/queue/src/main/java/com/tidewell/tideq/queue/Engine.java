@@ -41,10 +41,9 @@ public interface Engine {
     boolean isGone(long subject);
 
     /**
-     * Whether the queue subscribes to that topic of another tenant's, and its own tenant has spent
-     * its quota of stored bytes.
+     * Whether the queue subscribes to that topic of another tenant's, and its own tenant is suspended or has spent its quota of stored bytes.
      */
-    default boolean isSubscriberOverQuota(long topic, long queue) {
+    default boolean isSubscriberOnHold(long topic, long queue) {
       return false;
     }
 

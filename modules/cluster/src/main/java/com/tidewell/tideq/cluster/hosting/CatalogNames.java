@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.Loop;
@@ -42,13 +43,13 @@ record CatalogNames(Loop loop, Catalog catalog, Tables tables, Topology topology
 
   /** A tenant's own topic never waits, or what it holds could keep the tenant full for good. */
   @Override
-  public boolean isSubscriberOverQuota(long topicSubject, long queueSubject) {
+  public boolean isSubscriberOnHold(long topicSubject, long queueSubject) {
     var topic = index.withSubject(topicSubject);
     var queue = index.withSubject(queueSubject);
     if (topic == null || queue == null || topic.account() == queue.account()) return false;
     var tenant = tables.accounts.get(queue.account());
     return tenant != null
-        && tenant.full()
+        && (tenant.full() || tenant.state() == Tenant.State.SUSPENDED)
         && QueueLink.find(topic.settings(), queue.account(), queue.name()) != null;
   }
 

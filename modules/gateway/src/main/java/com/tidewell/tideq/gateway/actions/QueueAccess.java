@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.wire.SqsException;
+import com.tidewell.tideq.gateway.policy.AccessPolicy;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.QueueSettings;
@@ -35,14 +37,30 @@ final class QueueAccess {
     if (isGuest && !Policy.of(queue.settings()).grantsTo(exchange.account()))
       throw QueueName.notFound();
     check(exchange, queue.settings(), queue.account(), action);
-    if (isGuest) exchange.useGrantOf(queue.account());
+    checkStandingOf(exchange, queue.account());
   }
 
   static void check(Exchange exchange, QueueSettings settings, long owner, String action) {
     var request = AccessRequest.byAccount(exchange.account(), action, exchange.isSecure());
     if (Policy.of(settings).permits(request, owner)) return;
     if (owner == exchange.account() && managesOnlyThePolicy(exchange)) return;
-    throw SqsError.ACCESS_DENIED.because("The queue's policy does not allow " + action + ".");
+    throw denied(action);
+  }
+
+  /** For a call on a subscription. Its parties need no grant, but are bound by all the rest. */
+  static void checkParty(Exchange exchange, QueueSettings topic, long owner) {
+    var request = AccessRequest.byAccount(exchange.account(), exchange.action(), exchange.isSecure());
+    if (Policy.of(topic).decide(request) == AccessPolicy.Decision.DENY) throw denied(exchange.action());
+    checkStandingOf(exchange, owner);
+  }
+
+  /** For every use of a queue or topic, whatever allows it. */
+  static void checkStandingOf(Exchange exchange, long owner) {
+    if (owner != exchange.account()) exchange.useGrantOf(owner);
+  }
+
+  private static SqsException denied(String action) {
+    return SqsError.ACCESS_DENIED.because("The queue's policy does not allow " + action + ".");
   }
 
   /** For an action that only an owner can call. */

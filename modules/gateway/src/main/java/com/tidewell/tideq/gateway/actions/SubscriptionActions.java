@@ -144,11 +144,14 @@ final class SubscriptionActions {
         Routes.unchecked(exchange, arn.topic().entry(), step), notFound());
   }
 
-  /** The tenants at its two ends may see it and end it, whatever the topic's policy says by now. */
+  /** The tenants at its two ends may see it and end it, even once their grant is withdrawn. */
   private static Optional<Subscription> find(
       Exchange exchange, SubscriptionArn arn, QueueSettings topic) {
     var found = Subscriptions.withId(topic, arn.id());
-    found.map(Subscription::queue).ifPresent(queue -> checkParty(exchange, arn.topic(), queue));
+    if (found.isPresent()) {
+      checkParty(exchange, arn.topic(), found.get().queue());
+      QueueAccess.checkParty(exchange, topic, arn.topic().account());
+    }
     return found;
   }
 
@@ -160,9 +163,9 @@ final class SubscriptionActions {
   }
 
   private static void checkParty(Exchange exchange, TopicName topic, QueueName queue) {
-    if (queue.account() == exchange.account()) exchange.checkPrefix(queue);
-    else if (topic.account() != exchange.account())
-      throw SqsError.SNS_AUTHORIZATION.because("Either the topic or the queue must be your own.");
+    if (queue.account() != exchange.account() && topic.account() != exchange.account())
+throw SqsError.SNS_AUTHORIZATION.because("Either the topic or the queue must be your own.");
+exchange.checkPrefix(queue);
   }
 
   private static CompletableFuture<List<Queue>> findDeadLetterQueue(
@@ -190,6 +193,7 @@ final class SubscriptionActions {
             name,
             queue -> {
               if (!isOwn && !Audience.isAdmitted(topic, queue)) throw refusal;
+QueueAccess.checkStandingOf(exchange, queue.account());
               return exchange.shards().confirmed(queue, queue);
             }),
         refusal);

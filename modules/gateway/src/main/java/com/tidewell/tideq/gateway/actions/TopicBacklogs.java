@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.Backend;
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Directory;
@@ -19,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** What waits in a topic, in the attributes that Tideq adds to those of SNS. */
-record TopicBacklogs(Directory directory, Queue topic, Map<Part, Backlog> byQueue) {
+record TopicBacklogs(Backend backend, Queue topic, Map<Part, Backlog> byQueue) {
   /** The shard's answer also confirms the route. */
   static CompletableFuture<TopicBacklogs> of(Exchange exchange, Queue topic) {
     return exchange
@@ -27,7 +29,7 @@ record TopicBacklogs(Directory directory, Queue topic, Map<Part, Backlog> byQueu
         .call(topic, topic.parts().getFirst(), new Call.ListBacklogs())
         .thenApply(reply ->
             new TopicBacklogs(
-                exchange.context().backend().directory(),
+                exchange.backend(),
                 topic,
                 reply.backlogs().stream().collect(Collectors.toMap(Backlog::queue, each -> each))));
   }
@@ -42,12 +44,18 @@ record TopicBacklogs(Directory directory, Queue topic, Map<Part, Backlog> byQueu
             topic.settings(), subscription.queue().account(), subscription.queue().name());
     var backlog = link == null ? null : byQueue.get(link.part());
     var shown = describe(backlog == null ? List.of() : List.of(backlog));
-    var queue = link == null ? null : directory.queueOf(link.part().subject());
+    var queue = link == null ? null : backend.directory().queueOf(link.part().subject());
     if (queue == null) shown.put("Obstacle", "deleted");
     else if (!Audience.isAdmitted(TopicName.of(topic), queue)) shown.put("Obstacle", "denied");
+else if (isSuspended(queue.account())) shown.put("Obstacle", "suspended");
     else if (backlog != null && backlog.obstacle() != Backlog.Obstacle.NONE)
       shown.put("Obstacle", Ascii.toLowerCase(backlog.obstacle().name()));
     return shown;
+  }
+
+  private boolean isSuspended(long account) {
+    var tenant = backend.tenants().withAccount(account);
+    return tenant != null && tenant.state() == Tenant.State.SUSPENDED;
   }
 
   private static SortedMap<String, String> describe(Collection<Backlog> backlogs) {

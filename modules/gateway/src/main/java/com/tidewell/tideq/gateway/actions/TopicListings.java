@@ -102,7 +102,7 @@ final class TopicListings {
                 .thenCompose(backlogs ->
                     Turns.map(
                         exchange,
-                        Subscriptions.from(topic.settings(), from.queue)
+                        inScope(exchange, Subscriptions.from(topic.settings(), from.queue))
                             .limit(PAGE_SIZE + 1)
                             .toList(),
                         each -> item(exchange, topic, each, backlogs.of(each))))
@@ -112,10 +112,13 @@ final class TopicListings {
   private static Stream<Item> ofCaller(Exchange exchange, Queue topic, Place from) {
     if (!exchange.caller().scope().covers(TopicName.of(topic).name())) return Stream.empty();
     String first = QueueName.of(topic).equals(from.topic) ? from.queue.name() : "";
-    return Subscriptions.from(topic.settings(), new QueueName(exchange.account(), first))
-        .takeWhile(each -> each.queue().account() == exchange.account())
-        .filter(each -> exchange.caller().scope().covers(each.queue().name()))
-        .map(each -> item(exchange, topic, each, Map.of()));
+    var own = Subscriptions.from(topic.settings(), new QueueName(exchange.account(), first))
+        .takeWhile(each -> each.queue().account() == exchange.account());
+    return inScope(exchange, own).map(each -> item(exchange, topic, each, Map.of()));
+  }
+
+  private static Stream<Subscription> inScope(Exchange exchange, Stream<Subscription> all) {
+    return all.filter(each -> exchange.caller().scope().covers(each.queue().name()));
   }
 
   private static Item item(

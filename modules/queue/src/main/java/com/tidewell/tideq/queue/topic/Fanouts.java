@@ -146,8 +146,8 @@ public final class Fanouts {
     }
 
     @Override
-    public boolean isOverQuota(Part queue) {
-      return shard.names().isSubscriberOverQuota(view.subject(), queue.subject());
+    public boolean isOnHold(Part queue) {
+      return shard.names().isSubscriberOnHold(view.subject(), queue.subject());
     }
 
     @Override

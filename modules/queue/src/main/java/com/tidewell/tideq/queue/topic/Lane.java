@@ -98,7 +98,7 @@ final class Lane {
     cursor.settle(topic.floor(), 0);
     if (!cursor.hasWaiting()) {
       sending = false;
-    } else if (topic.isOverQuota(cursor.queue)) {
+    } else if (topic.isOnHold(cursor.queue)) {
       pause(Obstacle.FULL);
     } else if (obstacle != Obstacle.NONE || topic.memory().isSilent(cursor.queue.shard())) {
       probe();

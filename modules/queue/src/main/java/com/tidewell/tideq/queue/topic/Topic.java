@@ -39,8 +39,8 @@ public interface Topic {
 
   void call(Part queue, Call<?> call, Consumer<Reply> done);
 
-  /** Whether copies for that queue must wait until its tenant is under its quota. */
-  boolean isOverQuota(Part queue);
+  /** Whether copies for that queue must wait until its tenant is active, and under its quota. */
+  boolean isOnHold(Part queue);
 
   /** Sets the heap that the topic's tenant is charged for. */
   void charge(long bytes);
