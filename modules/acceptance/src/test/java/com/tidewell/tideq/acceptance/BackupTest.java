@@ -70,6 +70,26 @@ class BackupTest {
     }
   }
 
+  @Test
+  void theStatusNamesAnAliasThatARestoreHasLeftWithoutItsKey() throws Exception {
+    var backup = dir.resolve("catalog.json");
+    var founding = dir.resolve("founding.yaml");
+    String name;
+    try (var old = DevCluster.start(1, "--shards", "1"); var tenant = new Tenant(old)) {
+      var key = old.tideq("encryption", "new-key", "--alias", "alias/pay");
+      old.tideq("encryption", "use", key.path("keyId").asString());
+      tenant.createQueue("pay", "KmsMasterKeyId", "alias/pay");
+      name = tenant.name();
+      old.run("catalog", "backup", backup).succeeds();
+      Files.copy(old.clusterFile().resolveSibling("founding.yaml"), founding);
+    }
+    try (var fresh = DevCluster.start(1, "--shards", "1")) {
+      fresh.run("catalog", "restore", backup, "--founding", founding, "--tenant", name, "--yes").succeeds();
+
+      assertThat(fresh.admin("Status", Map.of()).path("problems").toString()).contains("alias/pay");
+    }
+  }
+
   private static void copy(Path from, Path to) throws IOException {
     try (var files = Files.walk(from)) {
       for (var file : files.toList()) Files.copy(file, to.resolve(from.relativize(file)));

@@ -48,6 +48,17 @@ class ShutOutTest {
     }
   }
 
+  @Test
+  void aCommandThatEndsAKeyFailsAndNamesTheNodesThatHaveNotConfirmedIt() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "1")) {
+      String key = cluster.admin("CreateKey", Map.of("tenant", "dev")).path("accessKey").asString();
+      cluster.stop(3);
+
+      assertThat(cluster.run("key", "revoke", key).fails()).contains("nodes [3] have not confirmed");
+      cluster.run("tenant", "suspend", "dev", "--gone", "3").succeeds();
+    }
+  }
+
   private static void assertPollEnds(
       DevCluster cluster, JsonNode key, String url, Runnable shutOut, SqsClient owner)
       throws InterruptedException {

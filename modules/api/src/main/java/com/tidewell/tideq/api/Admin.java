@@ -160,4 +160,13 @@ public interface Admin {
    * @return how many
    */
   CompletableFuture<Long> deleteLostMessages(int shard);
+
+  /**
+   * Waits a few seconds for every node to have all changes that this one knows of. Gives those that
+   * have not confirmed it, and so may still go by earlier keys.
+   */
+  CompletableFuture<List<Integer>> awaitEveryNode(Set<Integer> goneNodes);
+
+  /** The aliases of master keys that queues name, as far as this node's copy knows. */
+  List<String> namedAliases();
 }

@@ -373,4 +373,16 @@ final class FakeCatalog implements Directory, Admin {
   private static <T> CompletableFuture<T> found(@Nullable T value, Refusal ifAbsent) {
     return value == null ? failedFuture(new RefusedException(ifAbsent)) : completedFuture(value);
   }
+
+  
+
+  @Override
+  public List<String> namedAliases() {
+    return List.of();
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> awaitEveryNode(Set<Integer> goneNodes) {
+    return CompletableFuture.completedFuture(List.of());
+  }
 }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import java.util.function.Consumer;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -31,6 +32,8 @@ final class Gossip {
   private static final long ANSWER_MILLIS = 5_000;
 
   private static final long CANVASS_STEP_MILLIS = 250;
+private static final long CONFIRM_MILLIS = 3_000;
+private static final long FIRST_LOOK_MILLIS = 10;
 
   /** Besides its neighbours and the catalog's replicas. */
   private static final int OTHERS_CANVASSED = 16;
@@ -126,7 +129,32 @@ final class Gossip {
     if (informed.add(node)) ask(node);
   }
 
+  /** Gives the members, other than those, that have not shown a copy of that revision in time. */
+  void confirm(long revision, Set<Integer> excused, Consumer<List<Integer>> done) {
+    var behind = new TreeSet<>(topology.members().stream().map(Member::id).toList());
+    behind.removeIf(node -> node == self || excused.contains(node));
+    confirm(revision, behind, loop.nowMillis() + CONFIRM_MILLIS, FIRST_LOOK_MILLIS, done);
+  }
+
+  private void confirm(long revision, Set<Integer> behind, long endMillis, long pauseMillis, Consumer<List<Integer>> done) {
+    if (behind.isEmpty() || loop.nowMillis() >= endMillis) {
+      done.accept(List.copyOf(behind));
+      return;
+    }
+    for (int node : List.copyOf(behind)) {
+      ask(node, news -> {
+        if (Math.max(news.accessRevision, news.wholeRevision) >= revision) behind.remove(node);
+      });
+    }
+    long next = Math.min(2 * pauseMillis, CANVASS_STEP_MILLIS);
+    loop.schedule(pauseMillis, () -> confirm(revision, behind, endMillis, next, done));
+  }
+
   private void ask(int node) {
+    ask(node, _ -> {});
+  }
+
+  private void ask(int node, Consumer<News> answered) {
     if (node == self) return;
     exchange.ask(
         node,
@@ -135,7 +163,9 @@ final class Gossip {
         ANSWER_MILLIS,
         news -> {
           silent.remove(node);
-          if (news != null) hear(node, news);
+          if (news == null) return;
+hear(node, news);
+answered.accept(news);
         });
   }
 

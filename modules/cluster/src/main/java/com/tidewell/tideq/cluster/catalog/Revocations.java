@@ -1,5 +1,8 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.api.Admin;
+import java.util.function.Consumer;
+import java.util.Set;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Refusal;
@@ -75,6 +78,12 @@ public final class Revocations {
     boolean works =
         isActive(tables.accounts.get(key.account())) && isActive(tables.accounts.get(use.owner()));
     return works ? null : Refusal.TENANT_SUSPENDED;
+  }
+
+  /** As {@link Admin#awaitEveryNode}. The answer comes on the home loop. */
+  public void awaitEveryNode(Set<Integer> goneNodes, Consumer<List<Integer>> silent) {
+    var known = Invariant.present(sources, "the copy");
+    home.execute(() -> known.gossip.confirm(known.copy.newestShown(), goneNodes, silent));
   }
 
   /** Has this node and that one compare their copies, since one has proved to be behind. */

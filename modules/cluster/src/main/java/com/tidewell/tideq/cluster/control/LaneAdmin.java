@@ -30,7 +30,8 @@ public final class LaneAdmin implements Admin {
   private final Catalog catalog;
   private final Tables tables;
   private final Topology topology;
-  private final Control control;
+  private final QueueIndex index;
+private final Control control;
   private final Roster roster;
   private final RecentCalls recent;
   private final Repairs repairs;
@@ -52,7 +53,8 @@ public final class LaneAdmin implements Admin {
     this.catalog = catalog;
     this.tables = catalog.tables();
     this.topology = catalog.topology();
-    this.control = control;
+    this.index = index;
+this.control = control;
     busyQueues = new BusyQueues(tables, index);
     recent = new RecentCalls(loop, catalog);
     roster = new Roster(catalog);
@@ -88,6 +90,16 @@ public final class LaneAdmin implements Admin {
                 job,
                 topology.members().stream().map(Member::id).toList(),
                 survey -> job.succeed(survey.status(topology, busyQueues.in(survey)))));
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> awaitEveryNode(Set<Integer> goneNodes) {
+    return Job.start(loop, job -> catalog.revocations().awaitEveryNode(goneNodes, silent -> job.resume(() -> job.succeed(silent))));
+  }
+
+  @Override
+  public List<String> namedAliases() {
+    return index.namedAliases();
   }
 
   @Override

@@ -1,5 +1,9 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.Optional;
+import java.util.TreeSet;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -23,7 +27,8 @@ public final class QueueIndex {
   private final Map<QueueName, QueueEntry> pending = new ConcurrentSkipListMap<>();
   private final Map<QueueName, QueueEntry> widened = new ConcurrentSkipListMap<>();
   private final NavigableMap<QueueName, QueueEntry> unidentified = new ConcurrentSkipListMap<>();
-  private final RouteTable settled = new RouteTable();
+  private final Multiset<String> aliases = ConcurrentHashMultiset.create();
+private final RouteTable settled = new RouteTable();
   private final AtomicIntegerArray partsByShard;
   private final AtomicIntegerArray widePartsByShard;
 
@@ -41,7 +46,20 @@ public final class QueueIndex {
   public static QueueIndex of(Catalog catalog) {
     var index = new QueueIndex(catalog.topology().shards(), catalog.tables().queues);
     catalog.tables().queues.listen(index::changed);
+    catalog.tables().queues.listen((_, before, after) -> {
+      aliasOf(after).ifPresent(index.aliases::add);
+      aliasOf(before).ifPresent(index.aliases::remove);
+    });
     return index;
+  }
+
+  /** Those of master keys, in order. */
+  public List<String> namedAliases() {
+    return List.copyOf(new TreeSet<>(aliases.elementSet()));
+  }
+
+  private static Optional<String> aliasOf(@Nullable QueueEntry entry) {
+    return Optional.ofNullable(entry).map(each -> each.queue().settings().documents().get("KmsMasterKeyId"));
   }
 
   public @Nullable Queue withSubject(long subject) {

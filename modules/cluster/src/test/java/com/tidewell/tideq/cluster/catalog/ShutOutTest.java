@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import java.util.Set;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +75,31 @@ class ShutOutTest {
     cluster.simulation.runFor(100);
     assertThat(knows(6, LEAKED)).isFalse();
     assertThat(knows(6, "good")).isTrue();
+  }
+
+  @Test
+  void nodeThatIsCutOffIsNamedUnlessItIsSaidToBeGone() {
+    cluster.network.isolate(6);
+    cluster.on(1, node -> node.tenants().revokeKey(LEAKED));
+
+    assertThat(silentNodes(Set.of())).containsExactly(6);
+    assertThat(silentNodes(Set.of(6))).isEmpty();
+  }
+
+  @Test
+  void nodeThatLagsIsWaitedForUntilItUsesTheNewMasterKey() {
+    cluster.network.isolate(6);
+    cluster.on(1, node -> node.tenants().useMasterKey("alias/pay", 7, null));
+    cluster.network.heal();
+    assertThat(cluster.node(6).backend(0).tenants().masterKeyInUse("alias/pay")).isNull();
+
+    assertThat(silentNodes(Set.of())).isEmpty();
+
+    assertThat(cluster.node(6).backend(0).tenants().masterKeyInUse("alias/pay")).isEqualTo(7);
+  }
+
+  private List<Integer> silentNodes(Set<Integer> gone) {
+    return cluster.on(1, node -> node.admin().awaitEveryNode(gone));
   }
 
   @Test

@@ -20,7 +20,7 @@ final class AdminActions {
     return admin
         .status()
         .thenApply(
-            status -> status(status, admin.nodes().stream().map(Admin.NodeLoad::member).toList()));
+            status -> status(status, admin.nodes().stream().map(Admin.NodeLoad::member).toList(), MasterKeyActions.aliasesWithoutKey(exchange)));
   }
 
   static CompletableFuture<Result> queueInfo(Exchange exchange) {
@@ -36,8 +36,7 @@ final class AdminActions {
     return completedFuture(node(exchange.admin().self()));
   }
 
-  private static Result status(ClusterStatus status, List<Member> members) {
-    var diagnosis = new Diagnosis(status, members);
+  private static Result status(ClusterStatus status, List<Member> members, List<String> aliasesWithoutKey) { var diagnosis = new Diagnosis(status, members, aliasesWithoutKey);
     return out -> {
       out.structures("nodes", "node", status.nodes().stream().map(AdminActions::node).toList());
       out.structure("catalog", judged(group(status.catalog()), diagnosis.ofCatalog()));

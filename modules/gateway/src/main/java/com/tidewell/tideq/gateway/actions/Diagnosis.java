@@ -101,7 +101,10 @@ final class Diagnosis {
   private final Shard catalog;
   private final List<Shard> shards = new ArrayList<>();
 
-  Diagnosis(ClusterStatus status, List<Member> members) {
+  private final List<String> aliasesWithoutKey;
+
+Diagnosis(ClusterStatus status, List<Member> members, List<String> aliasesWithoutKey) {
+this.aliasesWithoutKey = aliasesWithoutKey;
     this.members = members;
     wantedVoters =
         Math.min(
@@ -157,7 +160,8 @@ final class Diagnosis {
                 shardsThat(shard -> shard.closedQueues > 0),
                 "Wait. That takes seconds, once the catalog has a leader."),
             orphans(),
-            problem(
+aliasesWithoutKey.stream().limit(NAMES_SHOWN).map(alias -> "Queues name " + alias + ", which has no key, so they refuse sends. Give every node its master-keys, and run 'tideq encryption use KEY_ID'."),
+problem(
                 "A master key that is in use is missing, so its queues' sends and receives fail",
                 "node",
                 nodesWith(Keyring.LACKED_VITAL, 1),

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.wire.Result;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Scope;
@@ -73,6 +74,10 @@ final class Guards {
           "AddPermission",
           "RemovePermission");
 
+  /** Admin actions that end the use of a key. They are not done until every node knows. */
+  private static final Set<String> ON_EVERY_NODE =
+      Set.of("RevokeKey", "RotateKey", "SuspendTenant", "RemoveTenant", "ExpireOtherAdminKeys", "UseMasterKey");
+
   private Guards() {}
 
   /** An action that is listed nowhere here needs the right to manage. */
@@ -97,11 +102,26 @@ final class Guards {
     return Map.copyOf(
         Maps.transformEntries(
             actions,
-            (name, action) -> {
-              if (DIAGNOSING.contains(name)) return action;
+            (name, plain) -> {
+var action = ON_EVERY_NODE.contains(name) ? onEveryNode(plain) : plain;
+ if (DIAGNOSING.contains(name)) return action;
               var checked = WITHOUT_CATALOG.contains(name) ? action : withCurrentKey(action);
               return withCopy(READING.contains(name) ? checked : Audit.of(checked));
             }));
+  }
+
+  private static Action onEveryNode(Action action) {
+    return exchange -> {
+      var gone = NodeActions.goneNodes(exchange);
+      return action.run(exchange).thenCompose(result -> exchange.admin().awaitEveryNode(gone).thenApply(silent -> withSilentNodes(result, silent)));
+    };
+  }
+
+  private static Result withSilentNodes(Result result, List<Integer> silent) {
+    return out -> {
+      result.write(out);
+      out.numbers("silentNodes", "node", silent);
+    };
   }
 
   /** A node that has missed a revocation learns of it on the way to the catalog. */

@@ -100,6 +100,14 @@ final class MasterKeyActions {
         });
   }
 
+  /** Those that queues name. A restore brings no master keys with it. */
+  static List<String> aliasesWithoutKey(Exchange exchange) {
+    return exchange.admin().namedAliases().stream()
+        .filter(alias -> !alias.equals(MasterKey.DEFAULT_ALIAS))
+        .filter(alias -> exchange.backend().tenants().masterKeyInUse(alias) == null)
+        .toList();
+  }
+
   /** The vitals of those keys. */
   static List<String> heldAnywhere(List<NodeStatus> nodes) {
     return nodes.stream()

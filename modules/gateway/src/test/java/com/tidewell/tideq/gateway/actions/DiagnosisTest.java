@@ -277,7 +277,7 @@ class DiagnosisTest {
     var members =
         IntStream.range(0, zones.length)
             .mapToObj(i -> new Member(i + 1, "", "", zones[i], "", Member.Role.ACTIVE));
-    return new Diagnosis(parsed(), members.toList());
+    return new Diagnosis(parsed(), members.toList(), List.of());
   }
 
   private ClusterStatus parsed() {

@@ -73,20 +73,10 @@ final class EncryptionCommand extends Subcommand {
   @Command(description = "Encrypt new messages under that key, once every node has it.")
   void use(
       @Parameters(paramLabel = "KEY_ID") String keyId,
-      @Option(
-              names = "--gone",
-              split = ",",
-              paramLabel = "ID",
-              description = "Nodes that are down. Give them the key before they return.")
-          @Nullable List<Integer> gone,
-      @Mixin Output output)
+            @Mixin EveryNode everyNode, @Mixin Output output)
       throws InterruptedException {
     for (int look = 0; look < LOOKS && !isEverywhere(keyId); look++) Thread.sleep(LOOK_MILLIS);
-    output.print(
-        tideq()
-            .admin(
-                "UseMasterKey",
-                Map.of("keyId", keyId, "goneNodes", Objects.requireNonNullElse(gone, List.of()))),
+    everyNode.run(tideq(), "UseMasterKey", Map.of("keyId", keyId), output,
         answer ->
             "%s now stands for the key %s. Keep its earlier keys while messages need them."
                 .formatted(answer.path("alias").asString(), keyId));

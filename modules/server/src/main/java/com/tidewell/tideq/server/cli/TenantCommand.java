@@ -56,8 +56,8 @@ final class TenantCommand extends Subcommand {
   }
 
   @Command(description = "Stop all of a tenant's keys from working. Its queues stay.")
-  void suspend(@Parameters(paramLabel = "NAME") String name, @Mixin Output output) {
-    output.print(tideq().admin("SuspendTenant", Map.of("name", name)), TenantCommand::summary);
+  void suspend(@Parameters(paramLabel = "NAME") String name, @Mixin EveryNode everyNode, @Mixin Output output) {
+    everyNode.run(tideq(), "SuspendTenant", Map.of("name", name), output, TenantCommand::summary);
   }
 
   @Command(description = "Let a suspended tenant's keys work again.")
@@ -69,11 +69,11 @@ final class TenantCommand extends Subcommand {
   void remove(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin Confirmation confirmation,
-      @Mixin Output output) {
+      @Mixin EveryNode everyNode, @Mixin Output output) {
     var queues = tideq().admin("DescribeTenant", Map.of("name", name)).path("queueCount").asInt();
     confirmation.require(
         "destroys the tenant " + name + " and its " + Terminal.counted(queues, "queue"), name);
-    output.print(tideq().admin("RemoveTenant", Map.of("name", name)), TenantCommand::summary);
+    everyNode.run(tideq(), "RemoveTenant", Map.of("name", name), output, TenantCommand::summary);
   }
 
   private static Table summary(JsonNode tenant) {
