@@ -75,7 +75,8 @@ class BackupTest {
     var backup = dir.resolve("catalog.json");
     var founding = dir.resolve("founding.yaml");
     String name;
-    try (var old = DevCluster.start(1, "--shards", "1"); var tenant = new Tenant(old)) {
+    try (var old = DevCluster.start(1, "--shards", "1");
+        var tenant = new Tenant(old)) {
       var key = old.tideq("encryption", "new-key", "--alias", "alias/pay");
       old.tideq("encryption", "use", key.path("keyId").asString());
       tenant.createQueue("pay", "KmsMasterKeyId", "alias/pay");
@@ -84,7 +85,9 @@ class BackupTest {
       Files.copy(old.clusterFile().resolveSibling("founding.yaml"), founding);
     }
     try (var fresh = DevCluster.start(1, "--shards", "1")) {
-      fresh.run("catalog", "restore", backup, "--founding", founding, "--tenant", name, "--yes").succeeds();
+      fresh
+          .run("catalog", "restore", backup, "--founding", founding, "--tenant", name, "--yes")
+          .succeeds();
 
       assertThat(fresh.admin("Status", Map.of()).path("problems").toString()).contains("alias/pay");
     }

@@ -1,13 +1,11 @@
 package com.tidewell.tideq.acceptance;
 
-import com.tidewell.tideq.client.BlockingClient;
-import com.tidewell.tideq.client.Credentials;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.tidewell.tideq.acceptance.Publisher.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Credentials;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -17,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One tenant's topic, and another's queue. */
 @ExtendWith(SharedCluster.class)
@@ -132,7 +132,9 @@ class SharedTopicsTest {
       owner.take("billing");
     }
 
-    assertThat(ownersApp.subscription(arn)).containsEntry("MessagesWaiting", "2").containsEntry("Obstacle", "suspended");
+    assertThat(ownersApp.subscription(arn))
+        .containsEntry("MessagesWaiting", "2")
+        .containsEntry("Obstacle", "suspended");
     cluster.tideq("tenant", "resume", partner.name());
     ownersApp.awaitDeliveries(topic);
     assertThat(partnersApp.drain("inbox")).containsExactly("first", "second");
@@ -143,8 +145,10 @@ class SharedTopicsTest {
     admit(topic);
     cluster.admin("SuspendTenant", Map.of("name", partner.name()));
 
-    assertThatThrownBy(() -> ownersApp.subscribe(topic, partner.arn("inbox"))).hasMessageContaining("suspended");
-    assertThat(ownersApp.sns().listSubscriptionsByTopic(r -> r.topicArn(topic)).subscriptions()).isEmpty();
+    assertThatThrownBy(() -> ownersApp.subscribe(topic, partner.arn("inbox")))
+        .hasMessageContaining("suspended");
+    assertThat(ownersApp.sns().listSubscriptionsByTopic(r -> r.topicArn(topic)).subscriptions())
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -155,13 +159,24 @@ class SharedTopicsTest {
     if (refusal.equals("suspended")) {
       cluster.admin("SuspendTenant", Map.of("name", owner.name()));
     } else {
-      String denial = "{\"Statement\":{\"Effect\":\"Deny\",\"Principal\":\"*\",\"Action\":\"sns:*\"}}";
-      ownersApp.sns().setTopicAttributes(r -> r.topicArn(topic).attributeName("Policy").attributeValue(denial));
+      String denial =
+          "{\"Statement\":{\"Effect\":\"Deny\",\"Principal\":\"*\",\"Action\":\"sns:*\"}}";
+      ownersApp
+          .sns()
+          .setTopicAttributes(
+              r -> r.topicArn(topic).attributeName("Policy").attributeValue(denial));
     }
 
-    assertThatThrownBy(() -> partnersApp.sns().setSubscriptionAttributes(r -> r.subscriptionArn(arn).attributeName("RawMessageDelivery").attributeValue("false")))
+    assertThatThrownBy(() ->
+            partnersApp
+                .sns()
+                .setSubscriptionAttributes(r ->
+                    r.subscriptionArn(arn)
+                        .attributeName("RawMessageDelivery")
+                        .attributeValue("false")))
         .hasMessageContaining(refusal);
-    assertThatThrownBy(() -> partnersApp.sns().unsubscribe(r -> r.subscriptionArn(arn))).hasMessageContaining(refusal);
+    assertThatThrownBy(() -> partnersApp.sns().unsubscribe(r -> r.subscriptionArn(arn)))
+        .hasMessageContaining(refusal);
   }
 
   @Test
@@ -176,7 +191,8 @@ class SharedTopicsTest {
     var key = new Credentials(made.path("accessKey").asString(), made.path("secretKey").asString());
 
     try (var client = new BlockingClient(cluster.file())) {
-      var listed = client.call(key, "AmazonSNS.ListSubscriptionsByTopic", Map.of("TopicArn", topic));
+      var listed =
+          client.call(key, "AmazonSNS.ListSubscriptionsByTopic", Map.of("TopicArn", topic));
 
       assertThat(listed.findValuesAsString("Endpoint")).containsExactly(owner.arn("invoices-due"));
     }

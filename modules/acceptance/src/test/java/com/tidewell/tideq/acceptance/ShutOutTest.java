@@ -54,7 +54,8 @@ class ShutOutTest {
       String key = cluster.admin("CreateKey", Map.of("tenant", "dev")).path("accessKey").asString();
       cluster.stop(3);
 
-      assertThat(cluster.run("key", "revoke", key).fails()).contains("nodes [3] have not confirmed");
+      assertThat(cluster.run("key", "revoke", key).fails())
+          .contains("nodes [3] have not confirmed");
       cluster.run("tenant", "suspend", "dev", "--gone", "3").succeeds();
     }
   }

@@ -169,4 +169,7 @@ public interface Admin {
 
   /** The aliases of master keys that queues name, as far as this node's copy knows. */
   List<String> namedAliases();
+
+  /** Whether the catalog has had a loss, after which a queue can be given to another account. */
+  boolean mayHaveRestoredOrphans();
 }

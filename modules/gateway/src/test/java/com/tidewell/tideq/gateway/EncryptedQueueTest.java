@@ -1,12 +1,17 @@
 package com.tidewell.tideq.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.encryption.MasterKey;
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -136,6 +141,47 @@ class EncryptedQueueTest {
 
     assertThat(bodies(receive("jobs"))).containsExactly("sound");
     assertThat(handedBack()).hasSize(200).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anotherTenantsMessageIsServedOnlyIfItsQueueMayHaveBeenAnOrphan() {
+    create("jobs", "");
+    String id = send("jobs", "own").text("/MessageId");
+    replaceWithAStrangers();
+
+    assertThat(receive("jobs").code()).isEqualTo("KMS.InvalidStateException");
+    node.catalog.hasHadALoss = true;
+    assertThat(node.call("GetMessage", "{" + URL + "jobs','MessageId':'" + id + "'}").status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  @KnownBug("Someone who can write to data/ can move a topic's message to another tenant")
+  void norIsOneThatItsTopicNeverDeliveredHere() {
+    create("jobs", "");
+    node.call(
+        "SendMessage",
+        "{"
+            + URL
+            + "jobs','MessageBody':'a','MessageAttributes':{'xTopicArn':{'DataType':'String','StringValue':'t'}}}");
+    replaceWithAStrangers();
+
+    assertThat(bodies(receive("jobs"))).isEmpty();
+  }
+
+  /** Encrypts the first message for another account. An xTopicArn becomes a topic's mark. */
+  private void replaceWithAStrangers() {
+    var stored = node.shards.stored().getFirst().payload();
+    String plain = new String(TestNode.decrypted(stored).toArray(), ISO_8859_1);
+    var keyring = new Keyring(TestNode.SECRET);
+    var cipher = new PayloadCipher(keyring);
+    var out = new Encoder(0);
+    cipher.begin(out, keyring.keys().getFirst(), FakeCatalog.STRANGER.account());
+    int text = out.size();
+    out.raw(Bytes.wrap(plain.replace("xTopicArn", "~TopicArn").getBytes(ISO_8859_1)));
+    cipher.finish(out, 0, text, text);
+    assertThat(out.size()).isEqualTo(stored.length());
+    System.arraycopy(out.array(), 0, stored.array(), stored.offset(), out.size());
   }
 
   private void tamperWith(int index) {

@@ -374,8 +374,6 @@ final class FakeCatalog implements Directory, Admin {
     return value == null ? failedFuture(new RefusedException(ifAbsent)) : completedFuture(value);
   }
 
-  
-
   @Override
   public List<String> namedAliases() {
     return List.of();
@@ -384,5 +382,12 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public CompletableFuture<List<Integer>> awaitEveryNode(Set<Integer> goneNodes) {
     return CompletableFuture.completedFuture(List.of());
+  }
+
+  boolean hasHadALoss;
+
+  @Override
+  public boolean mayHaveRestoredOrphans() {
+    return hasHadALoss;
   }
 }

@@ -41,7 +41,8 @@ public interface Engine {
     boolean isGone(long subject);
 
     /**
-     * Whether the queue subscribes to that topic of another tenant's, and its own tenant is suspended or has spent its quota of stored bytes.
+     * Whether the queue subscribes to that topic of another tenant's, and its own tenant is
+     * suspended or has spent its quota of stored bytes.
      */
     default boolean isSubscriberOnHold(long topic, long queue) {
       return false;

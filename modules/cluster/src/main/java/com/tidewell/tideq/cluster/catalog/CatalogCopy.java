@@ -77,7 +77,13 @@ final class CatalogCopy {
     storage = nodeStorage.attach(GROUP, loop);
     entries = storage.pages(ENTRIES_TABLE);
     position = storage.pages(POSITION_TABLE);
-    List.of(tables.keys, tables.adminKeys, tables.accounts, tables.members, tables.eras, tables.masterKeys)
+    List.of(
+            tables.keys,
+            tables.adminKeys,
+            tables.accounts,
+            tables.members,
+            tables.eras,
+            tables.masterKeys)
         .forEach(table -> table.listen((_, _, _) -> accessChanged = true));
   }
 

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import java.util.function.Consumer;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +32,8 @@ final class Gossip {
   private static final long ANSWER_MILLIS = 5_000;
 
   private static final long CANVASS_STEP_MILLIS = 250;
-private static final long CONFIRM_MILLIS = 3_000;
-private static final long FIRST_LOOK_MILLIS = 10;
+  private static final long CONFIRM_MILLIS = 3_000;
+  private static final long FIRST_LOOK_MILLIS = 10;
 
   /** Besides its neighbours and the catalog's replicas. */
   private static final int OTHERS_CANVASSED = 16;
@@ -136,15 +136,22 @@ private static final long FIRST_LOOK_MILLIS = 10;
     confirm(revision, behind, loop.nowMillis() + CONFIRM_MILLIS, FIRST_LOOK_MILLIS, done);
   }
 
-  private void confirm(long revision, Set<Integer> behind, long endMillis, long pauseMillis, Consumer<List<Integer>> done) {
+  private void confirm(
+      long revision,
+      Set<Integer> behind,
+      long endMillis,
+      long pauseMillis,
+      Consumer<List<Integer>> done) {
     if (behind.isEmpty() || loop.nowMillis() >= endMillis) {
       done.accept(List.copyOf(behind));
       return;
     }
     for (int node : List.copyOf(behind)) {
-      ask(node, news -> {
-        if (Math.max(news.accessRevision, news.wholeRevision) >= revision) behind.remove(node);
-      });
+      ask(
+          node,
+          news -> {
+            if (Math.max(news.accessRevision, news.wholeRevision) >= revision) behind.remove(node);
+          });
     }
     long next = Math.min(2 * pauseMillis, CANVASS_STEP_MILLIS);
     loop.schedule(pauseMillis, () -> confirm(revision, behind, endMillis, next, done));
@@ -164,8 +171,8 @@ private static final long FIRST_LOOK_MILLIS = 10;
         news -> {
           silent.remove(node);
           if (news == null) return;
-hear(node, news);
-answered.accept(news);
+          hear(node, news);
+          answered.accept(news);
         });
   }
 

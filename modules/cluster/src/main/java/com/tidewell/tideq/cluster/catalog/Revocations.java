@@ -1,8 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.api.Admin;
-import java.util.function.Consumer;
-import java.util.Set;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Refusal;
@@ -12,8 +10,10 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Which keys and nodes this node knows to be shut out. Safe for any thread. */

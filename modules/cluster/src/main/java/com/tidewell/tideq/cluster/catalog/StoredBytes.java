@@ -1,13 +1,14 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import com.tidewell.tideq.base.Encodable;
-import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.base.Encoder;
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
-import java.util.SortedMap;
+import com.google.common.collect.Sets;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import java.util.Map;
+import java.util.SortedMap;
+
 /** What one tenant was found to hold, by shard. A shard that held nothing is left out. */
 public record StoredBytes(SortedMap<Integer, Long> byShard) implements Encodable {
   public static final StoredBytes NONE = new StoredBytes(ImmutableSortedMap.of());
@@ -37,6 +38,7 @@ public record StoredBytes(SortedMap<Integer, Long> byShard) implements Encodable
   }
 
   static StoredBytes decode(Decoder in) {
-    return new StoredBytes(ImmutableSortedMap.copyOf(in.list(from -> Map.entry(from.smallNumber(), from.number()))));
+    return new StoredBytes(
+        ImmutableSortedMap.copyOf(in.list(from -> Map.entry(from.smallNumber(), from.number()))));
   }
 }

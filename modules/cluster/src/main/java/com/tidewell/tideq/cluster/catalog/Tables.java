@@ -103,7 +103,8 @@ public final class Tables {
   public final Table<Long, Long> markers = new Table<>(21, NUMBER, NUMBER);
 
   /** By account, about what each tenant with a quota of stored bytes holds. */
-  public final Table<Long, StoredBytes> storedBytes = new Table<>(22, NUMBER, new Codec<>(Encoder::value, StoredBytes::decode));
+  public final Table<Long, StoredBytes> storedBytes =
+      new Table<>(22, NUMBER, new Codec<>(Encoder::value, StoredBytes::decode));
 
   /** By node, the cell that it is in. Empty while the cluster is one cell. */
   public final Table<Integer, Integer> cells = new Table<>(30, ID, ID);
@@ -127,7 +128,9 @@ public final class Tables {
           masterKeys,
           recentCalls,
           notePages,
-          markers, storedBytes, cells,
+          markers,
+          storedBytes,
+          cells,
           gaps,
           weights);
 

@@ -31,7 +31,7 @@ public final class LaneAdmin implements Admin {
   private final Tables tables;
   private final Topology topology;
   private final QueueIndex index;
-private final Control control;
+  private final Control control;
   private final Roster roster;
   private final RecentCalls recent;
   private final Repairs repairs;
@@ -54,7 +54,7 @@ private final Control control;
     this.tables = catalog.tables();
     this.topology = catalog.topology();
     this.index = index;
-this.control = control;
+    this.control = control;
     busyQueues = new BusyQueues(tables, index);
     recent = new RecentCalls(loop, catalog);
     roster = new Roster(catalog);
@@ -94,7 +94,12 @@ this.control = control;
 
   @Override
   public CompletableFuture<List<Integer>> awaitEveryNode(Set<Integer> goneNodes) {
-    return Job.start(loop, job -> catalog.revocations().awaitEveryNode(goneNodes, silent -> job.resume(() -> job.succeed(silent))));
+    return Job.start(
+        loop,
+        job ->
+            catalog
+                .revocations()
+                .awaitEveryNode(goneNodes, silent -> job.resume(() -> job.succeed(silent))));
   }
 
   @Override
@@ -122,6 +127,11 @@ this.control = control;
   @Override
   public Orphans orphans() {
     return orphans;
+  }
+
+  @Override
+  public boolean mayHaveRestoredOrphans() {
+    return topology.hasGaps();
   }
 
   @Override

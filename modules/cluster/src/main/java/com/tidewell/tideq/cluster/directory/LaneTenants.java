@@ -211,7 +211,6 @@ public final class LaneTenants implements Tenants {
             named(job, name, tenant -> update(job, tenant.account(), change, attempt)));
   }
 
-
   /** It writes even what is so already, to stop the write of an older call that was given up. */
   private void update(
       Job<Tenant> job, long account, UnaryOperator<Tenant> change, ChangeAttempt attempt) {

@@ -2,8 +2,6 @@ package com.tidewell.tideq.cluster.directory;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.Optional;
-import java.util.TreeSet;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -15,6 +13,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -28,7 +28,7 @@ public final class QueueIndex {
   private final Map<QueueName, QueueEntry> widened = new ConcurrentSkipListMap<>();
   private final NavigableMap<QueueName, QueueEntry> unidentified = new ConcurrentSkipListMap<>();
   private final Multiset<String> aliases = ConcurrentHashMultiset.create();
-private final RouteTable settled = new RouteTable();
+  private final RouteTable settled = new RouteTable();
   private final AtomicIntegerArray partsByShard;
   private final AtomicIntegerArray widePartsByShard;
 
@@ -46,10 +46,13 @@ private final RouteTable settled = new RouteTable();
   public static QueueIndex of(Catalog catalog) {
     var index = new QueueIndex(catalog.topology().shards(), catalog.tables().queues);
     catalog.tables().queues.listen(index::changed);
-    catalog.tables().queues.listen((_, before, after) -> {
-      aliasOf(after).ifPresent(index.aliases::add);
-      aliasOf(before).ifPresent(index.aliases::remove);
-    });
+    catalog
+        .tables()
+        .queues
+        .listen((_, before, after) -> {
+          aliasOf(after).ifPresent(index.aliases::add);
+          aliasOf(before).ifPresent(index.aliases::remove);
+        });
     return index;
   }
 
@@ -59,7 +62,8 @@ private final RouteTable settled = new RouteTable();
   }
 
   private static Optional<String> aliasOf(@Nullable QueueEntry entry) {
-    return Optional.ofNullable(entry).map(each -> each.queue().settings().documents().get("KmsMasterKeyId"));
+    return Optional.ofNullable(entry)
+        .map(each -> each.queue().settings().documents().get("KmsMasterKeyId"));
   }
 
   public @Nullable Queue withSubject(long subject) {

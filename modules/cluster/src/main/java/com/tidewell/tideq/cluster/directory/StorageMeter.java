@@ -1,34 +1,31 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.cluster.catalog.StoredBytes;
-import com.tidewell.tideq.cluster.catalog.Edit;
-import com.tidewell.tideq.cluster.catalog.Tables;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.ClusterVersion;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Objects;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.catalog.StoredBytes;
+import com.tidewell.tideq.cluster.catalog.Tables;
+import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.queue.Engine;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.HashMap;
-import com.tidewell.tideq.queue.Engine;
-import com.tidewell.tideq.cluster.rpc.Job;
-import com.tidewell.tideq.cluster.routing.Router;
-import com.tidewell.tideq.cluster.catalog.QueueEntry;
-import com.tidewell.tideq.cluster.catalog.Catalog;
-import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.base.Gather;
-import com.tidewell.tideq.api.Tenant;
-import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.api.Call;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
 /**
- * On the catalog's leader, adds up the bytes of each tenant that has a limit on them, and marks those
- * that are full. The counts are kept in the catalog, so that any later leader knows what a tenant
- * holds on a shard that is down. A tenant with no limit costs nothing.
+ * On the catalog's leader, adds up the bytes of each tenant that has a limit on them, and marks
+ * those that are full. The counts are kept in the catalog, so that any later leader knows what a
+ * tenant holds on a shard that is down. A tenant with no limit costs nothing.
  */
 final class StorageMeter {
   private static final long REST_MILLIS = 2_000;
@@ -124,7 +121,8 @@ final class StorageMeter {
         new Call.Count(),
         PATIENCE_MILLIS,
         reply -> {
-          if (reply instanceof Reply.Counts counts) tally.counted.merge(part.shard(), counts.storedBytes(), Long::sum);
+          if (reply instanceof Reply.Counts counts)
+            tally.counted.merge(part.shard(), counts.storedBytes(), Long::sum);
           else tally.silent.add(part.shard());
           done.run();
         });

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.cluster.hosting;
 
-import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;

@@ -11,7 +11,6 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +87,6 @@ class StorageMeterTest {
   }
 
   @Test
-  
   void aLeaderThatHasStartedSinceKnowsItToo() {
     var tenant = tenant(1);
     fill(queueOn(DOOMED, tenant));
@@ -133,7 +131,8 @@ class StorageMeterTest {
     cluster.kill(cluster.leader(Groups.CATALOG_SHARD));
     cluster.simulation.runFor(30_000);
 
-    assertThat(cluster.on(7, node -> node.tenants().describe(tenant.name())).tenant().full()).isTrue();
+    assertThat(cluster.on(7, node -> node.tenants().describe(tenant.name())).tenant().full())
+        .isTrue();
   }
 
   private void killDoomedShard() {
@@ -163,10 +162,10 @@ class StorageMeterTest {
 
   private void fill(Queue queue) {
     store(queue, 110);
-}
+  }
 
-private void store(Queue queue, int messages) {
-IntStream.range(0, messages).forEach(_ -> cluster.send(1, queue, "x".repeat(10_000)));
+  private void store(Queue queue, int messages) {
+    IntStream.range(0, messages).forEach(_ -> cluster.send(1, queue, "x".repeat(10_000)));
   }
 
   private void delete(Tenant tenant, Queue queue) {

@@ -19,8 +19,11 @@ final class AdminActions {
     var admin = exchange.admin();
     return admin
         .status()
-        .thenApply(
-            status -> status(status, admin.nodes().stream().map(Admin.NodeLoad::member).toList(), MasterKeyActions.aliasesWithoutKey(exchange)));
+        .thenApply(status ->
+            status(
+                status,
+                admin.nodes().stream().map(Admin.NodeLoad::member).toList(),
+                MasterKeyActions.aliasesWithoutKey(exchange)));
   }
 
   static CompletableFuture<Result> queueInfo(Exchange exchange) {
@@ -36,7 +39,9 @@ final class AdminActions {
     return completedFuture(node(exchange.admin().self()));
   }
 
-  private static Result status(ClusterStatus status, List<Member> members, List<String> aliasesWithoutKey) { var diagnosis = new Diagnosis(status, members, aliasesWithoutKey);
+  private static Result status(
+      ClusterStatus status, List<Member> members, List<String> aliasesWithoutKey) {
+    var diagnosis = new Diagnosis(status, members, aliasesWithoutKey);
     return out -> {
       out.structures("nodes", "node", status.nodes().stream().map(AdminActions::node).toList());
       out.structure("catalog", judged(group(status.catalog()), diagnosis.ofCatalog()));

@@ -103,8 +103,8 @@ final class Diagnosis {
 
   private final List<String> aliasesWithoutKey;
 
-Diagnosis(ClusterStatus status, List<Member> members, List<String> aliasesWithoutKey) {
-this.aliasesWithoutKey = aliasesWithoutKey;
+  Diagnosis(ClusterStatus status, List<Member> members, List<String> aliasesWithoutKey) {
+    this.aliasesWithoutKey = aliasesWithoutKey;
     this.members = members;
     wantedVoters =
         Math.min(
@@ -160,8 +160,13 @@ this.aliasesWithoutKey = aliasesWithoutKey;
                 shardsThat(shard -> shard.closedQueues > 0),
                 "Wait. That takes seconds, once the catalog has a leader."),
             orphans(),
-aliasesWithoutKey.stream().limit(NAMES_SHOWN).map(alias -> "Queues name " + alias + ", which has no key, so they refuse sends. Give every node its master-keys, and run 'tideq encryption use KEY_ID'."),
-problem(
+            aliasesWithoutKey.stream()
+                .limit(NAMES_SHOWN)
+                .map(alias ->
+                    "Queues name "
+                        + alias
+                        + ", which has no key, so they refuse sends. Give every node its master-keys, and run 'tideq encryption use KEY_ID'."),
+            problem(
                 "A master key that is in use is missing, so its queues' sends and receives fail",
                 "node",
                 nodesWith(Keyring.LACKED_VITAL, 1),

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.wire.Result;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,13 @@ final class Guards {
 
   /** Admin actions that end the use of a key. They are not done until every node knows. */
   private static final Set<String> ON_EVERY_NODE =
-      Set.of("RevokeKey", "RotateKey", "SuspendTenant", "RemoveTenant", "ExpireOtherAdminKeys", "UseMasterKey");
+      Set.of(
+          "RevokeKey",
+          "RotateKey",
+          "SuspendTenant",
+          "RemoveTenant",
+          "ExpireOtherAdminKeys",
+          "UseMasterKey");
 
   private Guards() {}
 
@@ -103,8 +109,8 @@ final class Guards {
         Maps.transformEntries(
             actions,
             (name, plain) -> {
-var action = ON_EVERY_NODE.contains(name) ? onEveryNode(plain) : plain;
- if (DIAGNOSING.contains(name)) return action;
+              var action = ON_EVERY_NODE.contains(name) ? onEveryNode(plain) : plain;
+              if (DIAGNOSING.contains(name)) return action;
               var checked = WITHOUT_CATALOG.contains(name) ? action : withCurrentKey(action);
               return withCopy(READING.contains(name) ? checked : Audit.of(checked));
             }));
@@ -113,7 +119,13 @@ var action = ON_EVERY_NODE.contains(name) ? onEveryNode(plain) : plain;
   private static Action onEveryNode(Action action) {
     return exchange -> {
       var gone = NodeActions.goneNodes(exchange);
-      return action.run(exchange).thenCompose(result -> exchange.admin().awaitEveryNode(gone).thenApply(silent -> withSilentNodes(result, silent)));
+      return action
+          .run(exchange)
+          .thenCompose(result ->
+              exchange
+                  .admin()
+                  .awaitEveryNode(gone)
+                  .thenApply(silent -> withSilentNodes(result, silent)));
     };
   }
 

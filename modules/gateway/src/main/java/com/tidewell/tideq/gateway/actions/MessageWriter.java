@@ -65,8 +65,12 @@ final class MessageWriter {
     writeDigits(out, member, 1_000_000_000_000_000_000L + serial, 1);
   }
 
-  /** Reads the cursor's message. It throws an SqsException if that cannot be decrypted. */
-  void open(MessagesFrame.Reader message) {
+  /**
+   * Reads the cursor's message. It throws an SqsException if that cannot be decrypted, or cannot
+   * have come to a queue of that owner.
+   */
+  void open(MessagesFrame.Reader message, long owner, Exchange exchange) {
+    long account = owner;
     var stored = message.payload();
     topicSubject = 0;
     if (stored.remaining() > 0 && stored.array()[stored.position()] == Payloads.NOTIFICATION) {
@@ -75,10 +79,19 @@ final class MessageWriter {
       topicSerial = stored.fixed64();
     }
     if (PayloadCipher.isEncrypted(stored)) {
-      cipher.decrypt(stored, decrypted);
+      account = cipher.decrypt(stored, decrypted);
       stored = plain.borrow(decrypted);
     }
     payload.read(stored, expandedBody);
+    if (account != owner && !wasPublished() && !exchange.admin().mayHaveRestoredOrphans())
+      throw PayloadCipher.changed();
+  }
+
+  private boolean wasPublished() {
+    for (attributes.open(payload.attributes); attributes.next(); ) {
+      if (attributes.name().is(Notification.TOPIC)) return true;
+    }
+    return false;
   }
 
   /**

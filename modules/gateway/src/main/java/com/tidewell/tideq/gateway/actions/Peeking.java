@@ -202,7 +202,7 @@ final class Peeking {
       var cursor = new MessagesFrame.Reader().open(frame);
       if (!cursor.next()) return;
       var writer = exchange.context().workspace().messageWriter;
-      writer.open(cursor);
+      writer.open(cursor, queue.account(), exchange);
       writer.writeContent(
           out, exchange, queue.settings().rules().fifo(), part.subject(), cursor, all);
     };

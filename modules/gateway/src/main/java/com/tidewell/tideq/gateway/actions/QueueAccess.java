@@ -1,16 +1,16 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.wire.SqsException;
-import com.tidewell.tideq.gateway.policy.AccessPolicy;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.gateway.policy.AccessPolicy;
 import com.tidewell.tideq.gateway.policy.AccessRequest;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;
 import java.util.Set;
 
@@ -49,8 +49,10 @@ final class QueueAccess {
 
   /** For a call on a subscription. Its parties need no grant, but are bound by all the rest. */
   static void checkParty(Exchange exchange, QueueSettings topic, long owner) {
-    var request = AccessRequest.byAccount(exchange.account(), exchange.action(), exchange.isSecure());
-    if (Policy.of(topic).decide(request) == AccessPolicy.Decision.DENY) throw denied(exchange.action());
+    var request =
+        AccessRequest.byAccount(exchange.account(), exchange.action(), exchange.isSecure());
+    if (Policy.of(topic).decide(request) == AccessPolicy.Decision.DENY)
+      throw denied(exchange.action());
     checkStandingOf(exchange, owner);
   }
 

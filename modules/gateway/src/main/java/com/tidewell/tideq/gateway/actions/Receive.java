@@ -418,7 +418,7 @@ final class Receive extends MessageAction {
     // It may be of the same group, and must not overtake.
     if (others != null && route().isFifo()) return others.add(message, Call.Change.UNSEEN);
     try {
-      workspace.messageWriter.open(message);
+      workspace.messageWriter.open(message, route().account(), exchange());
       return null;
     } catch (SqsException reason) {
       return (others == null ? new Unreadable(reason) : others)

@@ -164,8 +164,8 @@ final class SubscriptionActions {
 
   private static void checkParty(Exchange exchange, TopicName topic, QueueName queue) {
     if (queue.account() != exchange.account() && topic.account() != exchange.account())
-throw SqsError.SNS_AUTHORIZATION.because("Either the topic or the queue must be your own.");
-exchange.checkPrefix(queue);
+      throw SqsError.SNS_AUTHORIZATION.because("Either the topic or the queue must be your own.");
+    exchange.checkPrefix(queue);
   }
 
   private static CompletableFuture<List<Queue>> findDeadLetterQueue(
@@ -193,7 +193,7 @@ exchange.checkPrefix(queue);
             name,
             queue -> {
               if (!isOwn && !Audience.isAdmitted(topic, queue)) throw refusal;
-QueueAccess.checkStandingOf(exchange, queue.account());
+              QueueAccess.checkStandingOf(exchange, queue.account());
               return exchange.shards().confirmed(queue, queue);
             }),
         refusal);

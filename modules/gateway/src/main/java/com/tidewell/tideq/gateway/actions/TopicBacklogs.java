@@ -1,12 +1,11 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.api.Tenant;
-import com.tidewell.tideq.api.Backend;
 import com.google.common.base.Ascii;
+import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.gateway.topic.Audience;
@@ -47,7 +46,7 @@ record TopicBacklogs(Backend backend, Queue topic, Map<Part, Backlog> byQueue) {
     var queue = link == null ? null : backend.directory().queueOf(link.part().subject());
     if (queue == null) shown.put("Obstacle", "deleted");
     else if (!Audience.isAdmitted(TopicName.of(topic), queue)) shown.put("Obstacle", "denied");
-else if (isSuspended(queue.account())) shown.put("Obstacle", "suspended");
+    else if (isSuspended(queue.account())) shown.put("Obstacle", "suspended");
     else if (backlog != null && backlog.obstacle() != Backlog.Obstacle.NONE)
       shown.put("Obstacle", Ascii.toLowerCase(backlog.obstacle().name()));
     return shown;

@@ -112,8 +112,9 @@ final class TopicListings {
   private static Stream<Item> ofCaller(Exchange exchange, Queue topic, Place from) {
     if (!exchange.caller().scope().covers(TopicName.of(topic).name())) return Stream.empty();
     String first = QueueName.of(topic).equals(from.topic) ? from.queue.name() : "";
-    var own = Subscriptions.from(topic.settings(), new QueueName(exchange.account(), first))
-        .takeWhile(each -> each.queue().account() == exchange.account());
+    var own =
+        Subscriptions.from(topic.settings(), new QueueName(exchange.account(), first))
+            .takeWhile(each -> each.queue().account() == exchange.account());
     return inScope(exchange, own).map(each -> item(exchange, topic, each, Map.of()));
   }
 

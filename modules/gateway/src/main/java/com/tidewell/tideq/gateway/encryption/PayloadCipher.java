@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.encryption;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -86,16 +87,19 @@ public final class PayloadCipher {
   /**
    * Takes the rest of the input, and replaces what the encoder holds with the plain payload.
    *
+   * @return the account that it was encrypted for
    * @throws SqsException if its key is missing, or if it has been changed
    */
-  public void decrypt(Decoder in, Encoder plain) {
+  @CanIgnoreReturnValue
+  public long decrypt(Decoder in, Encoder plain) {
     int header = in.position();
     try {
       in.skip(SALT + SALT_BYTES);
       int id = in.fixed32();
       var master = keyring.withId(id);
       if (master == null) throw missing(id);
-      takeTenantsKey(master, in.number());
+      long account = in.number();
+      takeTenantsKey(master, account);
       int length = in.remaining() - AesGcm.TAG_BYTES;
       if (length <= 0) throw changed();
       int text = in.take(in.remaining());
@@ -104,6 +108,7 @@ public final class PayloadCipher {
       byte[] array = in.array();
       if (!aes.decrypt(messagesKey(array, header), array, header, text, length, plain.array(), at))
         throw changed();
+      return account;
     } catch (MalformedException _) {
       throw changed();
     }
@@ -128,7 +133,7 @@ public final class PayloadCipher {
             .formatted(MasterKey.show(id)));
   }
 
-  private static SqsException changed() {
+  public static SqsException changed() {
     return SqsError.KMS_INVALID_STATE.because(
         "A message has been changed since it was encrypted, and is not served.");
   }

@@ -24,7 +24,8 @@ final class AdminKeyCommand extends Subcommand {
               defaultValue = "3600",
               description = "How long the others go on working (${DEFAULT-VALUE}).")
           int graceSeconds,
-      @Mixin EveryNode everyNode, @Mixin Output output)
+      @Mixin EveryNode everyNode,
+      @Mixin Output output)
       throws IOException {
     UserException.require(graceSeconds >= 0, "--grace-seconds must be 0 or more");
     var _ = tideq().cluster().admin();
@@ -34,7 +35,11 @@ final class AdminKeyCommand extends Subcommand {
       var key =
           new Credentials(issued.path("accessKey").asString(), issued.path("secretKey").asString());
       file.update(cluster -> cluster.withAdmin(key));
-      everyNode.run(tideq(), "ExpireOtherAdminKeys", Map.of("graceSeconds", graceSeconds), output,
+      everyNode.run(
+          tideq(),
+          "ExpireOtherAdminKeys",
+          Map.of("graceSeconds", graceSeconds),
+          output,
           keys ->
               "%s%nOnly %s holds the new key: back it up. The metrics token has changed too."
                   .formatted(table(keys), tideq().clusterFile()));

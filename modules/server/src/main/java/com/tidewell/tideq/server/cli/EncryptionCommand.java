@@ -12,8 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -73,10 +71,15 @@ final class EncryptionCommand extends Subcommand {
   @Command(description = "Encrypt new messages under that key, once every node has it.")
   void use(
       @Parameters(paramLabel = "KEY_ID") String keyId,
-            @Mixin EveryNode everyNode, @Mixin Output output)
+      @Mixin EveryNode everyNode,
+      @Mixin Output output)
       throws InterruptedException {
     for (int look = 0; look < LOOKS && !isEverywhere(keyId); look++) Thread.sleep(LOOK_MILLIS);
-    everyNode.run(tideq(), "UseMasterKey", Map.of("keyId", keyId), output,
+    everyNode.run(
+        tideq(),
+        "UseMasterKey",
+        Map.of("keyId", keyId),
+        output,
         answer ->
             "%s now stands for the key %s. Keep its earlier keys while messages need them."
                 .formatted(answer.path("alias").asString(), keyId));

@@ -1,26 +1,38 @@
 package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.server.UserException;
-import tools.jackson.databind.JsonNode;
-import picocli.CommandLine.Option;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
 /** For a command that ends the use of a key. It fails unless every node has confirmed that. */
 final class EveryNode {
-  @Option(names = "--gone", split = ",", paramLabel = "ID", description = "Nodes that you know to be stopped, and so need not confirm it.")
+  @Option(
+      names = "--gone",
+      split = ",",
+      paramLabel = "ID",
+      description = "Nodes that you know to be stopped, and so need not confirm it.")
   private List<Integer> gone = new ArrayList<>();
 
   /** The answer is printed even so, as the change is made, and may show a secret only once. */
-  void run(Tideq tideq, String action, Map<String, ?> request, Output output, Function<JsonNode, ?> forPeople) {
+  void run(
+      Tideq tideq,
+      String action,
+      Map<String, ?> request,
+      Output output,
+      Function<JsonNode, ?> forPeople) {
     var whole = new HashMap<String, Object>(request);
     whole.put("goneNodes", gone);
     var answer = tideq.admin(action, whole);
     output.print(answer, forPeople);
     var silent = answer.path("silentNodes");
-    UserException.require(silent.isEmpty(),
-        "the change is made, but nodes [%s] have not confirmed it, and may go on using the old key. Stop them, or mend their links: they hear of it as soon as they reach another node.".formatted(Table.joined(silent)));
+    UserException.require(
+        silent.isEmpty(),
+        "the change is made, but nodes [%s] have not confirmed it, and may go on using the old key. Stop them, or mend their links: they hear of it as soon as they reach another node."
+            .formatted(Table.joined(silent)));
   }
 }

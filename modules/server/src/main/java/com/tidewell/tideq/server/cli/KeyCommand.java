@@ -47,14 +47,23 @@ final class KeyCommand extends Subcommand {
               defaultValue = "3600",
               description = "How long the old key goes on working (${DEFAULT-VALUE}).")
           int graceSeconds,
-      @Mixin EveryNode everyNode, @Mixin Output output) {
-    everyNode.run(tideq(), "RotateKey", Map.of("accessKey", accessKey, "graceSeconds", graceSeconds), output,
+      @Mixin EveryNode everyNode,
+      @Mixin Output output) {
+    everyNode.run(
+        tideq(),
+        "RotateKey",
+        Map.of("accessKey", accessKey, "graceSeconds", graceSeconds),
+        output,
         KeyCommand::issued);
   }
 
   @Command(description = "Stop a key from working, for good.")
-  void revoke(@Parameters(paramLabel = "ACCESS_KEY") String accessKey, @Mixin EveryNode everyNode, @Mixin Output output) {
-    everyNode.run(tideq(), "RevokeKey", Map.of("accessKey", accessKey), output, _ -> "Revoked " + accessKey);
+  void revoke(
+      @Parameters(paramLabel = "ACCESS_KEY") String accessKey,
+      @Mixin EveryNode everyNode,
+      @Mixin Output output) {
+    everyNode.run(
+        tideq(), "RevokeKey", Map.of("accessKey", accessKey), output, _ -> "Revoked " + accessKey);
     output.note(
         "What it granted to other tenants stays. The nodes' audit lines with its byKey list that.");
   }

@@ -56,7 +56,10 @@ final class TenantCommand extends Subcommand {
   }
 
   @Command(description = "Stop all of a tenant's keys from working. Its queues stay.")
-  void suspend(@Parameters(paramLabel = "NAME") String name, @Mixin EveryNode everyNode, @Mixin Output output) {
+  void suspend(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin EveryNode everyNode,
+      @Mixin Output output) {
     everyNode.run(tideq(), "SuspendTenant", Map.of("name", name), output, TenantCommand::summary);
   }
 
@@ -69,7 +72,8 @@ final class TenantCommand extends Subcommand {
   void remove(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin Confirmation confirmation,
-      @Mixin EveryNode everyNode, @Mixin Output output) {
+      @Mixin EveryNode everyNode,
+      @Mixin Output output) {
     var queues = tideq().admin("DescribeTenant", Map.of("name", name)).path("queueCount").asInt();
     confirmation.require(
         "destroys the tenant " + name + " and its " + Terminal.counted(queues, "queue"), name);
