@@ -1,7 +1,6 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -11,13 +10,11 @@ import com.tidewell.tideq.base.Encoder;
  * a <i>probe</i>, for when there is no room: that can only find an earlier attempt.
  *
  * <pre>
- * in the log:    | kind | subject | version | key | date, if dated | tag | checksum | body |
+ * in the log:    | kind | subject | version | key | tag | checksum | body |
  * from a caller:                            | key | tag | checksum | length, 4 bytes | body |
  * </pre>
  */
 public final class Append implements Command {
-  private static final long DATE_MASK = (1 << 21) - 1;
-
   public long subject;
   long version;
   public long keyHigh;
@@ -26,9 +23,6 @@ public final class Append implements Command {
 
   /** An entry of an earlier format must apply as it did then. */
   public Kind kind = Kind.APPEND;
-
-  /** If it is dated: a log time before its call reached a node. The log has only the low bits. */
-  long date;
 
   long tag;
   int checksum;
@@ -41,7 +35,6 @@ public final class Append implements Command {
     version = in.number();
     readKey(in);
     this.kind = kind;
-    if (isDated()) date = in.number();
     if (!isProbe()) {
       readTagAndChecksum(in);
       in.view(in.remaining(), body);
@@ -72,32 +65,18 @@ public final class Append implements Command {
   public void encode(Encoder out) {
     out.choice(kind).number(subject).number(version);
     Stream.Key.encode(out, keyHigh, keyLow, attempt);
-    if (isDated()) out.number(date & DATE_MASK);
     if (!isProbe())
       out.signed(tag).fixed32(checksum).raw(body.array(), body.position(), bodyBytes());
   }
 
   boolean isProbe() {
-    return kind == Kind.PROBE || kind == Kind.DATED_PROBE || kind == Kind.FORMER_PROBE;
+    return kind == Kind.PROBE || kind == Kind.FORMER_PROBE;
   }
 
-  /** The earliest that its call can have arrived, given the time of its entry. */
-  public long arrivedMillis(long timeMillis) {
-    long waitedMillis = isDated() ? (timeMillis - date) & DATE_MASK : Long.MAX_VALUE;
-    return timeMillis - Math.min(waitedMillis, CallLimits.UNDER_WAY_MILLIS);
-  }
-
-  private boolean isDated() {
-    return kind == Kind.DATED_APPEND || kind == Kind.DATED_PROBE;
-  }
-
-  /** The kind that stores this message, or only looks for it. */
-  Kind kindIn(ClusterVersion active, boolean asProbe) {
-    boolean isOfVersion8 = active.atLeast(ClusterVersion.V8);
-    if (isOfVersion8 && attempt == AttemptTag.ANY)
-      return asProbe ? Kind.DATED_PROBE : Kind.DATED_APPEND;
-    if (asProbe) return Kind.PROBE;
-    if (isOfVersion8 && AttemptTag.isDoubtful(attempt)) return Kind.DOUBTFUL_APPEND;
+  /** The kind that stores this message. */
+  Kind kindIn(ClusterVersion active) {
+    if (!AttemptTag.isDoubtful(attempt)) return Kind.APPEND;
+    if (active.atLeast(ClusterVersion.V8)) return Kind.DOUBTFUL_APPEND;
     return AttemptTag.isDoubtfulRetry(attempt) ? Kind.DOUBTFUL_RETRY_APPEND : Kind.APPEND;
   }
 

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
@@ -87,11 +86,6 @@ final class Appender {
       pending.keys.add(batch.append.attempt);
     }
     batch.count = count;
-    // A deadline errs early, and so does this.
-    pending.arrivedMillis =
-        (deadlineMillis == Replica.NO_DEADLINE ? replica.timeMillis() : deadlineMillis)
-            - CallLimits.UNDER_WAY_MILLIS;
-    batch.append.date = pending.arrivedMillis;
     batch.messages.borrow(messages.array(), start, length);
     batch.append.subject = subject;
     batch.append.version = version;
@@ -117,7 +111,7 @@ final class Appender {
     @Override
     public void encode(int position, Encoder out) {
       append.readMessage(messages);
-      append.kind = append.kindIn(replica.version(), isProbe);
+      append.kind = isProbe ? Command.Kind.PROBE : append.kindIn(replica.version());
       append.encode(out);
     }
   }
@@ -126,7 +120,6 @@ final class Appender {
     final LongArrayList keys = new LongArrayList(LONGS_PER_KEY);
     @Nullable AppendListener listener;
     long subject;
-    long arrivedMillis;
     int untold;
     boolean crowded;
 
@@ -172,7 +165,7 @@ final class Appender {
     private OptionalLong original(int position) {
       int at = position * LONGS_PER_KEY;
       var key = new Stream.Key(keys.getLong(at), keys.getLong(at + 1), keys.getLong(at + 2));
-      return context.state().sendKeys().findOwn(subject, key, arrivedMillis, replica.timeMillis());
+      return context.state().sendKeys().findOwn(subject, key, replica.timeMillis());
     }
 
     /** Counts one outcome as told. After the last, this may be in use for another append. */

@@ -59,11 +59,6 @@ public sealed interface Command extends Encodable
     /** From format 8, as is the next. */
     FENCE_INBOX,
     FENCED_APPEND_TO_INBOX,
-    /**
-     * From format 8, for a key with no attempt, such as a dedup ID. They say when its call arrived.
-     */
-    DATED_APPEND,
-    DATED_PROBE,
     /** From format 8, for a {@link WakeOne} that keeps its start. */
     WAKE_EARLY,
     /** From format 8, for a {@link KeepTime} that merges no outages. */
@@ -268,14 +263,7 @@ public sealed interface Command extends Encodable
   static Command decode(Decoder in, Append reused) {
     var kind = in.choice(Kind.ALL);
     return switch (kind) {
-      case APPEND,
-          DATED_APPEND,
-          DATED_PROBE,
-          DOUBTFUL_APPEND,
-          DOUBTFUL_RETRY_APPEND,
-          PROBE,
-          FORMER_APPEND,
-          FORMER_PROBE ->
+      case APPEND, DOUBTFUL_APPEND, DOUBTFUL_RETRY_APPEND, PROBE, FORMER_APPEND, FORMER_PROBE ->
           reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
       case FENCE_INBOX -> new FenceInbox();
@@ -308,8 +296,7 @@ public sealed interface Command extends Encodable
   static boolean decodeIfAppend(Decoder in, Append reused) {
     if (in.remaining() == 0) return false;
     var kind = in.choice(Kind.ALL);
-    if (kind != Kind.APPEND && kind != Kind.DATED_APPEND && kind != Kind.DOUBTFUL_APPEND)
-      return false;
+    if (kind != Kind.APPEND && kind != Kind.DOUBTFUL_APPEND) return false;
     var _ = reused.readCommand(kind, in);
     return true;
   }

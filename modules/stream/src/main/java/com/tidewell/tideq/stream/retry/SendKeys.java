@@ -2,7 +2,6 @@ package com.tidewell.tideq.stream.retry;
 
 import com.google.common.collect.Iterables;
 import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.stream.Append;
 import com.tidewell.tideq.stream.Command.Kind;
 import com.tidewell.tideq.stream.Stream;
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * attempt number, and any of them can refuse a retry in place of the others.
  */
 public record SendKeys(DedupTable recent, RetriedKeys retried) {
-  private static final long PROMISED_MILLIS =
-      Stream.DEDUP_WINDOW_MILLIS - CallLimits.UNDER_WAY_MILLIS;
-
   /**
    * The answer to an append, or null if it is to be stored. Its key has then been given that
    * sequence number.
@@ -58,16 +54,8 @@ public record SendKeys(DedupTable recent, RetriedKeys retried) {
   }
 
   /** The sequence number of a message in the window that is surely this send's own. */
-  public OptionalLong findOwn(long subject, Stream.Key send, long arrivedMillis, long nowMillis) {
+  public OptionalLong findOwn(long subject, Stream.Key send, long nowMillis) {
     var key = Scoped.of(Use.APPEND, subject, send);
-    if (key.attempt() == AttemptTag.ANY) {
-      // A key outlasts its five minutes only for the calls that were under way by then.
-      for (var entry : recent.withHash(key, nowMillis).reversed()) {
-        if (arrivedMillis - entry.timeMillis() < PROMISED_MILLIS)
-          return OptionalLong.of(entry.sequence());
-      }
-      return OptionalLong.empty();
-    }
     if (!AttemptTag.isDoubtful(key.attempt())) return recent.find(key, nowMillis);
     for (var entry :
         Iterables.concat(recent.withHash(key, nowMillis), recent.withHash(apart(key), nowMillis))) {
@@ -76,14 +64,10 @@ public record SendKeys(DedupTable recent, RetriedKeys retried) {
     return recent.find(key.ofRequest(), nowMillis);
   }
 
-  private OptionalLong findOwn(Append append, long nowMillis) {
-    return findOwn(append.subject, append.key(), append.arrivedMillis(nowMillis), nowMillis);
-  }
-
   private @Nullable Done answer(Append append, long nowMillis) {
     var retry = retried.find(Use.APPEND, append.subject, append.key(), nowMillis);
     if (retry != null) return retry;
-    var original = findOwn(append, nowMillis);
+    var original = findOwn(append.subject, append.key(), nowMillis);
     if (original.isEmpty()) return null;
     if (append.attempt == AttemptTag.RETRY)
       retried.keep(Use.APPEND, append.subject, append.key(), original.getAsLong(), nowMillis);
@@ -91,7 +75,7 @@ public record SendKeys(DedupTable recent, RetriedKeys retried) {
   }
 
   private @Nullable StreamOutcome answerInDoubt(Append append, boolean mayStore, long nowMillis) {
-    var own = findOwn(append, nowMillis);
+    var own = findOwn(append.subject, append.key(), nowMillis);
     if (own.isPresent()) return new Done(own.getAsLong(), true);
     boolean isOfVersion8 = append.kind == Kind.DOUBTFUL_APPEND;
     if (mayStore && !isOfVersion8)
