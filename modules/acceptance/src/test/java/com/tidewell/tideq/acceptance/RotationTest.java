@@ -98,7 +98,7 @@ class RotationTest {
       var known = ClusterFile.read(cluster.clusterFile()).admin();
       assertThat(errorOf(cluster, 3, known)).isEmpty();
       cluster.stop(3);
-      cluster.tideq("admin-key", "rotate");
+      cluster.tideq("admin-key", "rotate", "--gone", "3");
       for (int node : List.of(1, 2)) {
         cluster.kill(node);
         MoreFiles.deleteRecursively(

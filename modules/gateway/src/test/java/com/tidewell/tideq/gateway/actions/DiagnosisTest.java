@@ -32,7 +32,7 @@ class DiagnosisTest {
               """
                   .replace("GROUP", GROUP)
                   .replace(
-                      "LIVE", "\"up\": true, \"vitals\": {\"version\": 7, \"buildVersion\": 7}"))
+                      "LIVE", "\"up\": true, \"vitals\": {\"version\": 8, \"buildVersion\": 8}"))
           .asObject();
 
   @Test
