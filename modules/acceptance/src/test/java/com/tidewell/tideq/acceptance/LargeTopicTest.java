@@ -13,7 +13,7 @@ import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import software.amazon.awssdk.services.sns.model.InvalidParameterException;
+import software.amazon.awssdk.services.sns.model.SnsException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
@@ -39,7 +39,9 @@ class LargeTopicTest {
                     app.subscribe(topic, "q" + i, "DeliveryPolicy", DOCUMENT);
                   }
                 })
-            .isInstanceOf(InvalidParameterException.class)
+            .isInstanceOfSatisfying(
+                SnsException.class,
+                e -> assertThat(e.awsErrorDetails().errorCode()).isEqualTo("Rejected"))
             .hasMessageContaining("2097152 bytes");
 
         cluster.kill(1);

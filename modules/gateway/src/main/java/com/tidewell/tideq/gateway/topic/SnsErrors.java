@@ -36,7 +36,6 @@ public final class SnsErrors {
     return switch (error) {
       case INVALID_PARAMETER,
           MISSING_PARAMETER,
-          REJECTED,
           INVALID_ATTRIBUTE_NAME,
           INVALID_ATTRIBUTE_VALUE,
           INVALID_MESSAGE_CONTENTS ->
