@@ -43,4 +43,4 @@ A lease on the answer "no such queue" would spare most questions, but would be s
 - A queue that is created again has no route while one of its topics' shards is down. Before, its creation got 503, and it served but missed publishes.
 - A new policy or delay is not begun while such a shard is down. Before, it got 503 and took effect.
 - While a dead-letter queue is deleted, each delivery past `maxReceiveCount` takes a round trip to the catalog. With no catalog those messages wait, and other receives of that queue can take 500 ms longer.
-- A publication with any fallback takes 50 bytes for each addressee, from 25.
+- A publication with any fallback takes 58 bytes for each addressee, from 25.

@@ -130,7 +130,15 @@ public final class Node {
       routers.add(router);
       hosts.add(
           new LaneHost(
-              transport, router, raft, catalog, index, sizes, holdings, spec.matchers().get()));
+              transport,
+              router,
+              raft,
+              catalog,
+              index,
+              sizes,
+              holdings,
+              spec.matchers().get(),
+              spec.admitsTopic()));
     }
     var mender = new TopicMender(home, catalog, index, routers.getFirst());
     var directories = new ArrayList<LaneDirectory>();

@@ -1,10 +1,13 @@
 package com.tidewell.tideq.cluster;
 
 import com.tidewell.tideq.api.Matcher;
+import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -19,6 +22,7 @@ import java.util.function.Supplier;
  * @param memoryBytes what {@link NodeMemory} divides
  * @param replaceAfterMillis how long a node may be down before its replicas are rebuilt elsewhere
  * @param matchers makes one for each loop
+ * @param admitsTopic whether a queue's policy lets a topic deliver to it
  */
 public record NodeSpec(
     int id,
@@ -31,7 +35,8 @@ public record NodeSpec(
     long memoryBytes,
     long replaceAfterMillis,
     Weighing weighing,
-    Supplier<Matcher> matchers) {
+    Supplier<Matcher> matchers,
+    BiPredicate<Owner, Queue> admitsTopic) {
   public static final long DEFAULT_REPLACE_AFTER_MILLIS = 600_000;
 
   public NodeMemory memory() {

@@ -245,7 +245,8 @@ public final class TestCluster {
             memoryBytes,
             REPLACE_AFTER_MILLIS,
             WEIGHING,
-            () -> Matcher.RAW);
+            () -> Matcher.RAW,
+            (_, queue) -> !queue.settings().documents().containsKey("Policy"));
     Network dialled =
         greeter -> {
           var peers = network.join(id, process, greeter).peers(loops);

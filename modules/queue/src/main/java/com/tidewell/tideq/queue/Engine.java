@@ -11,6 +11,7 @@ import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.queue.recovery.FormerCopy;
 import com.tidewell.tideq.queue.recovery.Reconciler;
+import com.tidewell.tideq.queue.topic.Subscribers;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,8 @@ public interface Engine {
 
     /** The number of the latest loss that was accepted on that shard, or 0. */
     long latestLoss(int shard);
+
+    Subscribers subscribers();
   }
 
   /** A call that has not been answered. It is another call's once this one has been. */

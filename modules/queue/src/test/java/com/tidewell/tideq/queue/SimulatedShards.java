@@ -38,8 +38,15 @@ public final class SimulatedShards {
   public static final Rules STANDARD = new Rules(false, 345_600, 2_000_000, null);
   public static final Rules FIFO = new Rules(true, 345_600, 2_000_000, null);
 
-  private static final Engine.Names NO_NAMES =
+  public final FakeSubscribers subscribers = new FakeSubscribers();
+
+  private final Engine.Names noNames =
       new Engine.Names() {
+        @Override
+        public FakeSubscribers subscribers() {
+          return subscribers;
+        }
+
         @Override
         public int shards() {
           return 2;
@@ -309,7 +316,7 @@ public final class SimulatedShards {
             shard == 0 ? withFaults(loop, stream) : stream,
             state,
             courier,
-            NO_NAMES,
+            noNames,
             limits,
             work);
     Runnable drop =

@@ -14,6 +14,7 @@ import com.tidewell.tideq.gateway.GatewaySettings;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.gateway.tenancy.Admins;
+import com.tidewell.tideq.gateway.topic.Audience;
 import com.tidewell.tideq.server.monitor.Monitor;
 import com.tidewell.tideq.server.monitor.TenantScrapes;
 import com.tidewell.tideq.storage.FounderAddresses;
@@ -101,7 +102,8 @@ public final class NodeServer implements AutoCloseable {
             config.memoryBytes(),
             config.replaceAfterMillis(),
             Weighing.DEFAULT,
-            () -> new PayloadMatcher(keyring));
+            () -> new PayloadMatcher(keyring),
+            Audience::admits);
     var raftSettings = ShardSizes.raft(spec);
     var joined = new CompletableFuture<Mesh>();
     var security = tls.linkSecurity();

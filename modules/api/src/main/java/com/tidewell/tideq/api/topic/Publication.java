@@ -36,7 +36,7 @@ public record Publication(Bytes body) {
     out.fixed64(group).fixed32(sorted.size() | (hasFallbacks ? HAS_FALLBACKS : 0));
     for (int i = 0; i < sorted.size(); i++) sorted.get(i).encode(out);
     for (int i = 0; hasFallbacks && i < sorted.size(); i++)
-      Objects.requireNonNullElse(sorted.get(i).fallback(), NOBODY).encode(out);
+      Objects.requireNonNullElse(sorted.get(i).fallback(), NOBODY).encodeAsFallback(out);
   }
 
   /**
@@ -67,8 +67,11 @@ public record Publication(Bytes body) {
   }
 
   public Addressee addressee(int index) {
-    var addressee = Addressee.decode(from(offsetOf(index)));
-    var fallback = hasFallbacks() ? Addressee.decode(from(offsetOf(count() + index))) : NOBODY;
+    var addressee = Addressee.decode(from(offsetOf(index)), /* isFallback= */ false);
+    var fallback =
+        hasFallbacks()
+            ? Addressee.decode(from(offsetOfFallback(index)), /* isFallback= */ true)
+            : NOBODY;
     return fallback.equals(NOBODY) ? addressee : addressee.withFallback(fallback);
   }
 
@@ -76,7 +79,7 @@ public record Publication(Bytes body) {
    * What that queue is sent. Its number is its sequence number, which rises even through a loss.
    */
   public Call.Moved copyFor(Addressee addressee, long topicSubject, long sequence, long serial) {
-    int start = offsetOf(hasFallbacks() ? 2 * count() : count());
+    int start = offsetOfFallback(hasFallbacks() ? count() : 0);
     var payload = body.slice(start, body.length() - start);
     return new Call.Moved(
         sequence,
@@ -97,6 +100,10 @@ public record Publication(Bytes body) {
 
   private static int offsetOf(int index) {
     return HEAD_BYTES + index * Addressee.BYTES;
+  }
+
+  private int offsetOfFallback(int index) {
+    return offsetOf(count()) + index * Addressee.FALLBACK_BYTES;
   }
 
   private Decoder from(int offset) {

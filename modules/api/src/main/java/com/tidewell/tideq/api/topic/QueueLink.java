@@ -55,6 +55,10 @@ public record QueueLink(
 
   /** The link to the same name, once no queue has it. */
   public QueueLink broken() {
+    return toNoQueue(account, name);
+  }
+
+  public static QueueLink toNoQueue(long account, String name) {
     return new QueueLink(account, name, Part.NOWHERE, 0, 0, 0);
   }
 

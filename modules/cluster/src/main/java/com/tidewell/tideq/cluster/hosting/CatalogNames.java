@@ -13,6 +13,7 @@ import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.queue.topic.Subscribers;
 import com.tidewell.tideq.raft.Terms;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,13 +22,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tells an engine where a queue has gone that was made again, or was salvaged after a loss. */
-record CatalogNames(Loop loop, Catalog catalog, Tables tables, Topology topology, QueueIndex index)
+record CatalogNames(
+    Loop loop,
+    Catalog catalog,
+    Tables tables,
+    Topology topology,
+    QueueIndex index,
+    Subscribers subscribers)
     implements Engine.Names {
   /** A receive waits meanwhile, which may have other messages to take. */
   private static final long ASKING_MILLIS = 500;
 
-  CatalogNames(Loop loop, Catalog catalog, QueueIndex index) {
-    this(loop, catalog, catalog.tables(), catalog.topology(), index);
+  CatalogNames(Loop loop, Catalog catalog, QueueIndex index, Subscribers subscribers) {
+    this(loop, catalog, catalog.tables(), catalog.topology(), index, subscribers);
   }
 
   @Override

@@ -2,6 +2,8 @@ package com.tidewell.tideq.cluster.hosting;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.tidewell.tideq.api.Matcher;
+import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiPredicate;
 
 /** Starts, steers and drops the replicas that one loop owns. It belongs to that loop. */
 public final class LaneHost {
@@ -36,6 +39,7 @@ public final class LaneHost {
   private final Catalog catalog;
   private final QueueIndex index;
   private final ShardSizes sizes;
+  private final BiPredicate<Owner, Queue> admitsTopic;
   private final Workspace workspace;
   private final Holdings holdings;
   private final Eras eras;
@@ -58,7 +62,9 @@ public final class LaneHost {
       QueueIndex index,
       ShardSizes sizes,
       Holdings holdings,
-      Matcher matcher) {
+      Matcher matcher,
+      BiPredicate<Owner, Queue> admitsTopic) {
+    this.admitsTopic = admitsTopic;
     this.holdings = holdings;
     this.index = index;
     this.loop = transport.loop();
@@ -163,7 +169,8 @@ public final class LaneHost {
             stream,
             state,
             router.courier(),
-            new CatalogNames(loop, catalog, index),
+            new CatalogNames(
+                loop, catalog, index, new CatalogSubscribers(loop, catalog, index, admitsTopic)),
             sizes.engine(),
             workspace);
     var door =

@@ -16,6 +16,8 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,23 @@ class DeadLetterLinkTest {
     cluster.simulation.runFor(30_000);
     assertThat(cluster.lookUp(2, "jobs").settings().rules().deadLetter())
         .isEqualTo(new Rules.DeadLetter(cluster.lookUp(2, "dead").parts().getFirst(), 1));
+  }
+
+  @Test
+  @KnownBug("A wide queue stops wholly if it is changed while one of its shards is down")
+  void wideQueueThatIsTaggedWithAPartDownKeepsItsOther() {
+    Queue wide =
+        cluster.on(1, node -> node.directory().create(ACCOUNT, "jobs", SETTINGS.withWidth(2)));
+    int down = wide.parts().getLast().shard();
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(down)));
+    cluster.running().forEach(id -> cluster.starve(id, Groups.stream(down)));
+
+    var tagged = wide.settings().with(draft -> draft.tags.put("team", "billing"));
+    var _ = cluster.begin(2, node -> node.directory().update(ACCOUNT, "jobs", _ -> tagged));
+    cluster.simulation.runFor(30_000);
+
+    for (int id : cluster.running())
+      assertThatCode(() -> cluster.lookUp(id, "jobs")).doesNotThrowAnyException();
   }
 
   @Test

@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.topic.Addressee;
+import com.tidewell.tideq.api.topic.Publication;
 import com.tidewell.tideq.api.topic.QueueLink;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -19,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the changes of subscribed queues need of their topic, and what they cost it. */
 class TopicLinkTest {
@@ -100,6 +107,30 @@ class TopicLinkTest {
     assertThat(listed()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, true", "true, false"})
+  void aRefusedCopyGoesToTheQueueWithItsFallbacksNameIfThatAdmitsIt(
+      boolean existed, boolean admits) {
+    var billing = cluster.create(1, "billing");
+    var spare = cluster.create(1, "spare");
+    createTopic(List.of(billing, spare));
+    for (String name : List.of("billing", "spare"))
+      cluster.on(1, node -> node.directory().delete(ACCOUNT, name));
+    var settings =
+        admits ? SETTINGS : SETTINGS.with(draft -> draft.documents.put("Policy", "deny"));
+    Queue successor = cluster.on(1, node -> node.directory().create(ACCOUNT, "spare", settings));
+
+    var link = existed ? QueueLink.to(spare) : QueueLink.to(spare).broken();
+    publish(
+        "invoice",
+        Addressee.of(QueueLink.to(billing), true).withFallback(Addressee.of(link, true)));
+    cluster.simulation.runFor(10_000);
+
+    assertThat(cluster.drain(1, successor)).isEqualTo(admits ? List.of("invoice") : List.of());
+    var waiting = cluster.call(1, cluster.lookUp(1, TOPIC), new Call.ListBacklogs());
+    assertThat(cluster.finish(waiting).backlogs()).isEmpty();
+  }
+
   @Test
   void changesOfManyQueuesShareTheWritesOfTheirTopic() {
     var queues = IntStream.range(0, 120).mapToObj(i -> cluster.create(1, "q" + i)).toList();
@@ -117,6 +148,16 @@ class TopicLinkTest {
     assertThat(topicWrites).isLessThan(queues.size() / 4);
     assertThat(QueueLink.in(cluster.lookUp(1, TOPIC).settings()))
         .allMatch(link -> link.delaySeconds() == 9);
+  }
+
+  private void publish(String body, Addressee addressee) {
+    var out = new Encoder(64);
+    Publication.begin(out, 0, List.of(addressee));
+    var key = cluster.sendOf(body).messages().getFirst().key();
+    long tag = Publication.tagFor(List.of(addressee));
+    var send =
+        new Call.Send(List.of(new Call.Outgoing(key, tag, out.raw(Bytes.utf8(body)).toBytes())));
+    cluster.finish(cluster.call(1, cluster.lookUp(1, TOPIC), send));
   }
 
   private void subscribeToATopicThatGoesDown() {

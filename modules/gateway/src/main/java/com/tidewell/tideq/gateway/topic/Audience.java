@@ -3,9 +3,11 @@ package com.tidewell.tideq.gateway.topic;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.tidewell.tideq.api.Directory;
+import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.QueueLink;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.policy.AccessRequest;
@@ -14,7 +16,6 @@ import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,11 @@ public final class Audience {
     return isAdmitted;
   }
 
+  /** The same, for a topic as its shard knows it. */
+  public static boolean admits(Owner topic, Queue queue) {
+    return isAdmitted(new TopicName(topic.account(), Topics.plainName(topic.name())), queue);
+  }
+
   private Audience(Queue topic, long revision) {
     this.revision = revision;
     filters = new TopicFilters(topic.account());
@@ -120,12 +126,19 @@ public final class Audience {
     var addressee = Addressee.of(link, subscription.isRaw());
     listeners.add(
         new Listener(
-            own == null || spare == null
-                ? addressee
-                : addressee.withFallback(Addressee.of(spare, subscription.isRaw())),
+            own == null ? addressee : addressee.withFallback(fallbackOf(subscription, spare)),
             own == null,
             filters.add(subscription)));
     heapBytes += LISTENER_BYTES + BYTES_PER_FILTER_CHARACTER * subscription.filterLength();
+  }
+
+  /** A dead-letter queue that takes nothing now may do so by the time that it is needed. */
+  private static @Nullable Addressee fallbackOf(
+      Subscription subscription, @Nullable QueueLink open) {
+    var name = subscription.deadLetterQueue();
+    if (name == null) return null;
+    var link = open != null ? open : QueueLink.toNoQueue(name.account(), name.name());
+    return Addressee.of(link, subscription.isRaw());
   }
 
   /** In order, and each queue once. Throws {@code FilterException} if that takes too long. */
@@ -137,13 +150,7 @@ public final class Audience {
       if (addressees.isEmpty() || !addressees.getLast().part().equals(listener.addressee.part()))
         addressees.add(listener.addressee);
     }
-    for (int i = 0; i < addressees.size(); i++) {
-      var fallback = addressees.get(i).fallback();
-      if (fallback != null
-          && (!version.atLeast(ClusterVersion.V8)
-              || Collections.binarySearch(addressees, fallback, Addressee.ORDER) >= 0))
-        addressees.set(i, addressees.get(i).withFallback(null));
-    }
+    if (!version.atLeast(ClusterVersion.V8)) addressees.replaceAll(each -> each.withFallback(null));
     return addressees;
   }
 

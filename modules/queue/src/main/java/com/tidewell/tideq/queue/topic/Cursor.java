@@ -112,6 +112,16 @@ final class Cursor implements Encodable {
     tidy();
   }
 
+  /** A cursor for the copies that wait, at the queue that takes this one's place. */
+  Cursor handedTo(Part successor) {
+    var next = new Cursor(successor, account);
+    next.settled = sent;
+    next.sent = sent;
+    next.last = last;
+    next.waiting = waiting;
+    return next;
+  }
+
   /** Goes back to what is settled, and returns how many copies must be sent again. */
   long rewind(long newLosses) {
     long repeated = unsettled;

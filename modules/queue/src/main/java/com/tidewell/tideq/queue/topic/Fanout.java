@@ -37,7 +37,7 @@ public final class Fanout {
   private static final long TICK_MILLIS = 1_000;
 
   /** A lane with its cursor, and its part of the saved record. */
-  private static final int LANE_BYTES = 384;
+  private static final int LANE_BYTES = 512;
 
   /** Four times a topic's subscriptions. The rest can only be stuck queues that have left. */
   private static final int MOST_LANES = 8_000;
@@ -46,6 +46,8 @@ public final class Fanout {
   private final Runnable ended;
   private final MoveMemory.Hold memory;
   private final Map<Way, Lane> lanes = new LinkedHashMap<>();
+  private final LaneOrder order;
+  private final Lane.Junction junction = new Junction();
   private long sorted;
   private boolean sorting;
   private boolean saving;
@@ -56,11 +58,15 @@ public final class Fanout {
     this.topic = topic;
     this.ended = ended;
     memory = topic.memory().newHold();
+    order = new LaneOrder(topic);
     var saved = new Decoder(topic.progress());
     if (saved.remaining() > 0) {
       sorted = saved.number();
-      for (var cursor : saved.list(Cursor::decode)) open(cursor.queue, cursor);
-      while (saved.remaining() > 0) open(Part.decode(saved), Cursor.decode(saved));
+      for (var cursor : saved.list(Cursor::decode)) open(Way.to(cursor.queue), cursor);
+      while (saved.remaining() > 0) {
+        var way = new Way(Part.decode(saved), Part.decode(saved));
+        order.noteFallback(open(way, Cursor.decode(saved)), saved.fixed64());
+      }
     }
     lanes.values().forEach(Lane::wake);
     topic.loop().schedule(TICK_MILLIS, this::tick);
@@ -129,26 +135,54 @@ public final class Fanout {
 
   /** A lane that has gone back to an older cursor diverts the same copies again. */
   private void add(Part addressee, Addressee taker, long sequence) {
-    var lane = lanes.get(new Way(addressee, taker.part()));
-    if (lane == null) lane = open(addressee, new Cursor(taker.part(), taker.account()));
-    if (lane.way.isDetour() && sequence <= lane.cursor.last()) return;
+    var way = new Way(addressee, taker.part());
+    var lane = lanes.get(way);
+    if (lane == null) lane = open(way, new Cursor(taker.part(), taker.account()));
+    if (way.isDetour() && sequence <= lane.cursor.last()) return;
+    var fallback = way.isDetour() ? taker : taker.fallback();
+    if (fallback != null) order.noteFallback(lane, fallback.nameHash());
     lane.cursor.add(sequence);
     lane.wake();
   }
 
   @CanIgnoreReturnValue
-  private Lane open(Part addressee, Cursor cursor) {
-    var way = new Way(addressee, cursor.queue);
-    var lane =
-        new Lane(topic, way, cursor, (fallback, sequence) -> add(addressee, fallback, sequence));
+  private Lane open(Way way, Cursor cursor) {
+    var lane = new Lane(topic, way, cursor, junction);
     lanes.put(way, lane);
     return lane;
+  }
+
+  private final class Junction implements Lane.Junction {
+    @Override
+    public long limitOf(Lane lane) {
+      return order.limitOf(lane, lane.way.isDetour() ? lanes.get(Way.to(lane.cursor.queue)) : lane);
+    }
+
+    @Override
+    public void divert(Lane lane, Addressee fallback, long sequence) {
+      add(lane.way.addressee(), fallback, sequence);
+    }
+
+    @Override
+    public void redirect(Lane detour, Part successor) {
+      detour.stop();
+      order.forget(detour);
+      var next = open(detour.way, detour.cursor.handedTo(successor));
+      order.noteFallback(next, detour.fallbackName);
+      next.wake();
+    }
+  }
+
+  private boolean closeIfDone(Lane lane) {
+    boolean isDone = lane.stopIfDone();
+    if (isDone) order.forget(lane);
+    return isDone;
   }
 
   private void tick() {
     if (stopped) return;
     lanes.values().forEach(Lane::settle);
-    lanes.values().removeIf(Lane::stopIfDone);
+    lanes.values().removeIf(this::closeIfDone);
     topic.charge((long) lanes.size() * LANE_BYTES);
     if (lanes.isEmpty() && topic.floor() >= last()) {
       ended.run();
@@ -159,12 +193,14 @@ public final class Fanout {
     topic.loop().schedule(TICK_MILLIS, this::tick);
   }
 
-  /** The detours follow the list, each after its addressee. Only version 8 makes any. */
+  /** Detours and lanes with a fallback follow the list. Only version 8 makes any. */
   private Bytes progress() {
-    var direct = lanes.values().stream().filter(lane -> !lane.way.isDetour());
+    var direct = lanes.values().stream().filter(lane -> lane.fallbackName == 0);
     var out = new Encoder(64).number(sorted).list(direct.map(lane -> lane.cursor).toList());
     for (var lane : lanes.values()) {
-      if (lane.way.isDetour()) out.value(lane.way.addressee()).value(lane.cursor);
+      if (lane.fallbackName == 0) continue;
+      out.value(lane.way.addressee()).value(lane.way.target());
+      out.value(lane.cursor).fixed64(lane.fallbackName);
     }
     return out.toBytes();
   }

@@ -112,6 +112,16 @@ public final class Fanouts {
     }
 
     @Override
+    public long version() {
+      return view.profile().version();
+    }
+
+    @Override
+    public Subscribers subscribers() {
+      return shard.names().subscribers();
+    }
+
+    @Override
     public long floor() {
       return view.floor();
     }

@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue.topic;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.topic.Addressee;
@@ -14,15 +15,14 @@ import com.tidewell.tideq.queue.move.MoveMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Moves one queue's {@link Cursor} on. It sends one batch at a time, and beside that asks whether
- * what it has sent is settled. It waits for no other lane, and holds no memory while it waits for a
- * queue that has failed.
+ * what it has sent is settled. It waits for no other lane but as {@link LaneOrder} says, and holds
+ * no memory while it waits for a queue that has failed.
  */
 final class Lane {
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
@@ -35,13 +35,26 @@ final class Lane {
    */
   private static final long SETTLE_ANYWAY_MILLIS = 150_000;
 
+  /** What a lane needs of the topic's other lanes. */
+  interface Junction {
+    /** The last message that the lane may send now. */
+    long limitOf(Lane lane);
+
+    /** Takes a copy that the lane's queue will never take. */
+    void divert(Lane lane, Addressee fallback, long sequence);
+
+    /** Replaces a detour by one to that queue. */
+    void redirect(Lane detour, Part successor);
+  }
+
   final Way way;
   final Cursor cursor;
+
+  /** The name's hash of a detour's target, or else of the latest fallback, or 0. */
+  long fallbackName;
+
   private final Topic topic;
-
-  /** Takes the fallback and the number of a copy that this lane's queue will never take. */
-  private final ObjLongConsumer<Addressee> divert;
-
+  private final Junction junction;
   private final MoveMemory.Hold memory;
   private final BatchLimit limit = new BatchLimit();
   private Obstacle obstacle = Obstacle.NONE;
@@ -55,9 +68,9 @@ final class Lane {
   private long awaitedSinceMillis;
   private boolean asking;
 
-  Lane(Topic topic, Way way, Cursor cursor, ObjLongConsumer<Addressee> divert) {
+  Lane(Topic topic, Way way, Cursor cursor, Junction junction) {
     this.way = way;
-    this.divert = divert;
+    this.junction = junction;
     this.topic = topic;
     this.cursor = cursor;
     memory = topic.memory().newHold();
@@ -124,7 +137,7 @@ final class Lane {
 
   private Stretch nextStretch() {
     long marks = Publication.marksOf(way.addressee());
-    return new Stretch(topic, cursor.sent(), cursor.last(), marks, limit.messages());
+    return new Stretch(topic, cursor.sent(), junction.limitOf(this), marks, limit.messages());
   }
 
   /** A loss that is heard of meanwhile has moved the cursor back, and voids the batch. */
@@ -179,11 +192,43 @@ final class Lane {
             pause(obstacleIn(reply));
             return;
           }
-          if (cursor.sent() >= after) noteTaken(taken, takers, numbers, through);
           obstacle = Obstacle.NONE;
           pauseMillis = FIRST_PAUSE_MILLIS;
-          goOn();
+          Runnable pass =
+              () -> {
+                if (cursor.sent() >= after) noteTaken(taken, takers, numbers, through);
+                goOn();
+              };
+          int stored = (int) taken.arrivals().stream().takeWhile(each -> !each.isAbsent()).count();
+          if (!way.isDetour() || stored == numbers.length || cursor.sent() < after) {
+            pass.run();
+          } else {
+            followName(
+                pass,
+                successor -> {
+                  topic.counts().delivered += stored;
+                  if (cursor.sent() >= after) cursor.pass(numbers[stored] - 1, stored, 0);
+                  junction.redirect(this, successor);
+                });
+          }
         });
+  }
+
+  /** A detour's queue has been deleted, but its subscription named it only by name. */
+  private void followName(Runnable ifNone, Consumer<Part> ifFound) {
+    memory.set(0);
+    topic
+        .subscribers()
+        .findSuccessor(
+            topic.owner(),
+            cursor.queue,
+            cursor.account,
+            fallbackName,
+            successor -> {
+              if (stopped || successor == null) pause(Obstacle.UNAVAILABLE);
+              else if (successor.equals(Part.NOWHERE)) ifNone.run();
+              else ifFound.accept(successor);
+            });
   }
 
   private void noteTaken(Reply.Moves taken, List<Addressee> takers, long[] numbers, long through) {
@@ -194,7 +239,7 @@ final class Lane {
       absent++;
       var fallback = takers.get(i).fallback();
       if (fallback == null) topic.counts().dropped++;
-      else divert.accept(fallback, numbers[i]);
+      else junction.divert(this, fallback, numbers[i]);
     }
     topic.counts().delivered += arrivals.size() - absent;
     cursor.pass(through, arrivals.size(), taken.appliedIndex());

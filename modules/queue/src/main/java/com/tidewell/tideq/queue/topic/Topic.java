@@ -25,6 +25,11 @@ public interface Topic {
 
   Owner owner();
 
+  /** No message was addressed under a later version of the topic's entry. */
+  long version();
+
+  Subscribers subscribers();
+
   /** The messages up to here are delivered for good, or have expired. */
   long floor();
 

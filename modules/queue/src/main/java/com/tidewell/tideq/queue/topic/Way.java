@@ -8,11 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which copies a {@link Lane} carries: those that are addressed to one queue, and go to that queue
- * or, by a detour, to their fallback.
+ * or, by a detour, to their fallback. The target is as the publications name it, though a later
+ * queue of its name may have taken its place.
  */
 record Way(Part addressee, Part target) {
   /** Above every subject. */
   private static final long DETOUR_BIT = 1L << 62;
+
+  static Way to(Part queue) {
+    return new Way(queue, queue);
+  }
 
   boolean isDetour() {
     return !addressee.equals(target);
@@ -36,6 +41,7 @@ record Way(Part addressee, Part target) {
             .newHasher()
             .putLong(topic.subject())
             .putLong(addressee.subject())
+            .putLong(target.subject())
             .hash();
     return new Part(topic.shard(), DETOUR_BIT | (hash.asLong() >>> 2));
   }

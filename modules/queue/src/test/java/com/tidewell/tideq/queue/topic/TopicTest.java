@@ -21,12 +21,17 @@ import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.stream.Inbox;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TopicTest {
   private static final long ACCOUNT = 7;
-  private static final Owner OWNER = new Owner(1, ACCOUNT, Topics.entryName("invoices"));
+  private static final Owner OWNER = new Owner(1, ACCOUNT, Topics.entryName("invoices.fifo"));
+  private static final long SPARE = Addressee.hashOf(ACCOUNT, "spare.fifo");
+  private static final long BILLING = Addressee.hashOf(ACCOUNT, "billing.fifo");
 
   private final SimulatedShards shards = new SimulatedShards(1);
   private final TestQueue near = shards.queueOn(0, FIFO);
@@ -148,7 +153,8 @@ class TopicTest {
 
   @Test
   void onlyCopiesThatADeletedQueueNeverTookGoToTheirFallbackThoughThatHasHadLaterOnes() {
-    var addressees = List.of(addressee(far).withFallback(addressee(near)));
+    shards.subscribers.byNameHash.put(BILLING, far.part);
+    var addressees = withSpare(far, near);
     shards.losesRepliesToMoves = true;
     publish(List.of("taken"), addressees);
     shards.simulation.runFor(1_000);
@@ -172,7 +178,7 @@ class TopicTest {
   void aDetourOutlastsRestartsAndLostAnswers() {
     near.call(new Call.Drop());
     shards.silentShards.add(1);
-    publish(numbered("invoice ", 20), List.of(addressee(near).withFallback(addressee(far))));
+    publish(numbered("invoice ", 20), withSpare(near, far));
     shards.simulation.runFor(5_000);
     shards.restartAll();
     shards.simulation.runFor(10_000);
@@ -187,6 +193,79 @@ class TopicTest {
 
     assertThat(far.drain()).isEqualTo(numbered("invoice ", 20));
     assertThat(topic.heldBytes()).isZero();
+  }
+
+  @Test
+  void aDetourFollowsItsFallbacksNameOnceTheCatalogAnswers() {
+    shards.silentShards.add(1);
+    publish(numbered("invoice ", 300), withSpare(far, near));
+    near.call(new Call.Drop());
+    var successor = shards.queueOn(0, FIFO);
+    publish(List.of("later"), withSpare(far, successor));
+    far.call(new Call.Drop());
+    shards.subscribers.isCutOff = true;
+    shards.silentShards.clear();
+    shards.simulation.runFor(10_000);
+    shards.restartAll();
+    shards.simulation.runFor(10_000);
+
+    shards.subscribers.isCutOff = false;
+    shards.simulation.runFor(20_000);
+
+    assertThat(successor.drain()).isEqualTo(invoicesAnd("later"));
+    assertThat(topic.heldBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsPublishedAfterADeletionWaitsForTheDetour(boolean catalogLags) {
+    shards.silentShards.add(1);
+    publish(numbered("invoice ", 300), withSpare(far, near));
+    far.call(new Call.Drop());
+    shards.subscribers.isCutOff = catalogLags;
+    if (catalogLags) shards.subscribers.byNameHash.put(BILLING, far.part);
+    publish(List.of("later"), near);
+    shards.simulation.runFor(5_000);
+    shards.failOver(0);
+    shards.simulation.runFor(5_000);
+
+    shards.silentShards.clear();
+    shards.simulation.runFor(20_000);
+
+    assertThat(near.drain()).isEqualTo(invoicesAnd("later"));
+  }
+
+  @Test
+  void aDetourWaitsForEarlierCopiesOnItsTargetsOwnLane() {
+    shards.silentShards.add(1);
+    publish(numbered("invoice ", 300), far);
+    near.call(new Call.Drop());
+    publish(List.of("diverted"), withSpare(near, far));
+    publish(List.of("later"), far);
+    shards.simulation.runFor(5_000);
+
+    shards.silentShards.clear();
+    shards.simulation.runFor(20_000);
+
+    assertThat(far.drain()).isEqualTo(invoicesAnd("diverted", "later"));
+  }
+
+  @Test
+  @KnownBug(
+      "A FIFO dead-letter queue gets waiting copies late if their queue first denies the topic")
+  void copiesThatWaitForAQueueWhichDeniesTheTopicAndIsThenDeletedKeepTheirPlace() {
+    shards.subscribers.byNameHash.put(BILLING, far.part);
+    shards.fullShards.add(1);
+    publish(List.of("waiting"), withSpare(far, near));
+    publish(List.of("denied"), near);
+    shards.simulation.runFor(5_000);
+
+    shards.subscribers.byNameHash.remove(BILLING);
+    far.call(new Call.Drop());
+    shards.fullShards.clear();
+    shards.simulation.runFor(20_000);
+
+    assertThat(near.drain()).containsExactly("waiting", "denied");
   }
 
   @Test
@@ -217,6 +296,17 @@ class TopicTest {
 
     shards.simulation.runFor(210_000);
     assertThat(topic.tally().visible()).isZero();
+  }
+
+  private static List<String> invoicesAnd(String... last) {
+    return Stream.concat(numbered("invoice ", 300).stream(), Arrays.stream(last)).toList();
+  }
+
+  /** The fallback takes the name of the subscription's dead-letter queue. */
+  private List<Addressee> withSpare(TestQueue queue, TestQueue fallback) {
+    shards.subscribers.byNameHash.put(SPARE, fallback.part);
+    return List.of(
+        addressee(queue).withFallback(new Addressee(fallback.part, ACCOUNT, 0, true, SPARE, null)));
   }
 
   private void configure(Rules rules) {

@@ -91,7 +91,8 @@ public record Shape(
         memoryBytes,
         replaceAfterMillis,
         weighing,
-        () -> Matcher.RAW);
+        () -> Matcher.RAW,
+        (_, _) -> true);
   }
 
   /** The ID of the one node that may join later. */

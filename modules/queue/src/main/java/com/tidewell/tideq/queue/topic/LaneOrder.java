@@ -1,0 +1,53 @@
+package com.tidewell.tideq.queue.topic;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a subscription's copies in order in its FIFO dead-letter queue, which they reach by that
+ * queue's own lane and by detours.
+ *
+ * <p>A queue's <b>feeders</b> are the detours to it, and the lanes of deleted queues that fall back
+ * on it. No lane to the queue passes the last copy that waits in a feeder, and no detour passes the
+ * queue's own lane. So the feeder that ends first can always go on.
+ */
+final class LaneOrder {
+  private final Topic topic;
+  private final SetMultimap<Long, Lane> byFallbackName = LinkedHashMultimap.create();
+
+  LaneOrder(Topic topic) {
+    this.topic = topic;
+  }
+
+  void noteFallback(Lane lane, long nameHash) {
+    if (lane.fallbackName == nameHash) return;
+    forget(lane);
+    lane.fallbackName = nameHash;
+    byFallbackName.put(nameHash, lane);
+  }
+
+  void forget(Lane lane) {
+    byFallbackName.remove(lane.fallbackName, lane);
+  }
+
+  /** The last message that the lane may send now. The other is its queue's own lane, if any. */
+  long limitOf(Lane lane, @Nullable Lane direct) {
+    long limit = lane.cursor.last();
+    if (byFallbackName.isEmpty() || !topic.owner().name().endsWith(".fifo")) return limit;
+    if (lane.way.isDetour() && direct != null && direct.cursor.hasWaiting())
+      limit = Math.min(limit, direct.cursor.sent());
+
+    // A copy of the catalog that lags may know neither the deleted queues nor this one.
+    var queues = topic.subscribers();
+    boolean isKnown = queues.areKnownAsOf(topic.version());
+    long name = lane.way.isDetour() ? lane.fallbackName : queues.nameHashOf(lane.cursor.queue);
+    for (var other : name == 0 && !isKnown ? byFallbackName.values() : byFallbackName.get(name)) {
+      if (other.cursor.hasWaiting()
+          && other.cursor.last() < limit
+          && (other.way.isDetour() || !isKnown || queues.nameHashOf(other.cursor.queue) == 0))
+        limit = other.cursor.last();
+    }
+    return limit;
+  }
+}
