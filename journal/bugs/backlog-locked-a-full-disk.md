@@ -14,7 +14,9 @@
 | Without its source's bytes | Two large sources lock each other. |
 | By all that its tenant has borrowed | A topic's queue takes it all, and that queue's dead letters are stuck. |
 | By its target's own bytes | One topic with 2,000 queues takes every small tenant's room. |
-| By its target's part of what its tenant may borrow | Taken (`Borrowers`). An empty target always takes a batch, for up to 16 targets at a time. |
+| By its target's part of what its tenant may borrow | Taken (`Borrowers`). A target that has got rid of its last batch always takes another, for up to 32 targets at a time. |
+
+**What went wrong first.** Only an empty target could take from the reserve. An independent test of the fix locked the disks again with one delayed message of 8 bytes. `BorrowersTest` fails with that rule.
 
 **A test that proved nothing.** The first one passed without the fix. Just at the threshold, each move frees enough for the next. It now lets a neighbour store something first.
 

@@ -1,5 +1,9 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import java.util.HashMap;
+import java.util.Map;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.tidewell.tideq.raft.Replica;
@@ -17,31 +21,40 @@ final class Borrowers {
   /** A tenant's borrowers share this fraction of the room that is left, equally. */
   private static final int ROOM_DIVISOR = 4;
 
-  /** So many take a batch whenever they are empty, if need be from the reserve. */
+  /**
+   * So many take a batch whenever they have got rid of the last, if need be from the reserve. Those
+   * that began empty are counted apart, so that neglected queues do not shut them out.
+   */
   private static final int ALWAYS_SERVED = 16;
 
   private static final long BATCH_BYTES = 1 << 20;
 
-  private final SetMultimap<Long, Long> subjectsByAccount = HashMultimap.create();
+  /** By account and subject, what each held when it first borrowed. */
+  private final Table<Long, Long, Long> ownBytes = HashBasedTable.create();
 
   synchronized boolean lendsTo(long account, long subject, long heldBytes, Replica<?> stream) {
-    var subjects = subjectsByAccount.get(account);
-    int count = subjects.size() + (subjects.contains(subject) ? 0 : 1);
-    long shareBytes = stream.roomBytes() / ROOM_DIVISOR / count;
+    var all = ownBytes.row(account);
+    int joining = all.containsKey(subject) ? 0 : 1;
+    long own = all.getOrDefault(subject, heldBytes);
+    long alike = all.values().stream().filter(each -> (each == 0) == (own == 0)).count();
+    long shareBytes = stream.roomBytes() / ROOM_DIVISOR / (all.size() + joining);
     boolean lends =
-        count > ALWAYS_SERVED
+        alike + joining > ALWAYS_SERVED
             ? heldBytes + BATCH_BYTES < shareBytes
-            : heldBytes < shareBytes || (heldBytes == 0 && stream.hasReserveToLend());
-    if (lends) subjects.add(subject);
+            : heldBytes < shareBytes || (heldBytes <= own && stream.hasReserveToLend());
+    if (lends) all.put(subject, Math.min(own, heldBytes));
     return lends;
   }
 
-  synchronized Set<Long> subjects() {
-    return new HashSet<>(subjectsByAccount.values());
+  /** By subject, what each may hold and owe nothing. */
+  synchronized Map<Long, Long> ownBytes() {
+    var bySubject = new HashMap<Long, Long>();
+    ownBytes.rowMap().values().forEach(bySubject::putAll);
+    return bySubject;
   }
 
-  /** They are empty, or no longer here. */
+  /** They owe nothing, or are no longer here. */
   synchronized void forget(Set<Long> subjects) {
-    subjectsByAccount.values().removeIf(subjects::contains);
+    ownBytes.columnKeySet().removeAll(subjects);
   }
 }

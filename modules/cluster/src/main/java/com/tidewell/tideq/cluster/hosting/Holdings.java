@@ -174,7 +174,7 @@ public final class Holdings implements DiskRoom {
     private final Iterator<QueueEntry> queues =
         catalog.tables().queues.sorted().values().iterator();
     private final Long2LongMap sums = new Long2LongOpenHashMap();
-    private final Set<Long> repaid = borrowers.subjects();
+    private final Map<Long, Long> repaid = borrowers.ownBytes();
 
     void nextPage() {
       if (!queues.hasNext()) {
@@ -211,7 +211,8 @@ public final class Holdings implements DiskRoom {
             home.execute(() -> {
               for (int i = 0; i < bytes.length; i++) {
                 sums.mergeLong(parts.get(i).account, bytes[i], Long::sum);
-                if (bytes[i] > 0) repaid.remove(parts.get(i).subject);
+                long subject = parts.get(i).subject;
+if (bytes[i] > repaid.getOrDefault(subject, 0L)) repaid.remove(subject);
               }
               done.run();
             });
@@ -220,7 +221,7 @@ public final class Holdings implements DiskRoom {
 
     private void finish() {
       bytesByAccount = sums;
-      borrowers.forget(repaid);
+      borrowers.forget(repaid.keySet());
       long restMillis =
           Math.max(LEAST_REST_MILLIS, REST_PER_WORK * (home.nowMillis() - startMillis));
       home.schedule(restMillis, () -> measuring.set(false));
