@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import java.util.List;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -9,18 +10,24 @@ import org.jspecify.annotations.Nullable;
  * What tells the messages that were in flight or delayed in a part as a move task began. It needs
  * version 8.
  *
- * @param firstInFlight with {@code lastInFlight}, a range that is empty if none was
+ * @param inFlight the lowest sequence numbers of those in flight, in rising order
  * @param stateMillis that moment in the time of the part's state store
  * @param streamMillis and in that of its stream
  */
-public record Hidden(long firstInFlight, long lastInFlight, long stateMillis, long streamMillis)
+public record Hidden(List<Long> inFlight, long stateMillis, long streamMillis)
     implements Encodable {
   /** Added to a byte that it follows. */
   public static final int FLAG = 64;
 
   @Override
   public void encode(Encoder out) {
-    out.number(firstInFlight).number(lastInFlight).number(stateMillis).number(streamMillis);
+    out.number(inFlight.size());
+    long last = 0;
+    for (long sequence : inFlight) {
+      out.number(sequence - last);
+      last = sequence;
+    }
+    out.number(stateMillis).number(streamMillis);
   }
 
   /** Writes that byte, which then says whether one follows. */
@@ -30,8 +37,8 @@ public record Hidden(long firstInFlight, long lastInFlight, long stateMillis, lo
   }
 
   public static @Nullable Hidden decodeAfter(Decoder in, int first) {
-    return (first & FLAG) == 0
-        ? null
-        : new Hidden(in.number(), in.number(), in.number(), in.number());
+    if ((first & FLAG) == 0) return null;
+    long[] last = {0};
+    return new Hidden(in.list(gaps -> last[0] += gaps.number()), in.number(), in.number());
   }
 }

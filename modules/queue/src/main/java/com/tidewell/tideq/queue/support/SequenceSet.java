@@ -65,14 +65,6 @@ public final class SequenceSet {
     return next(0);
   }
 
-  /** 0 if it is empty. */
-  public long last() {
-    if (size == 0) return 0;
-    if (chunks == null) return runFirst + size - 1;
-    var chunk = chunks.lastEntry();
-    return chunk.getKey() << CHUNK_BITS | chunk.getValue().last();
-  }
-
   /** The lowest member that is not below {@code from}. */
   public long next(long from) {
     if (chunks == null) return size > 0 && from < runFirst + size ? Math.max(from, runFirst) : NONE;

@@ -51,10 +51,6 @@ public abstract class TimedSet {
     return members.next(from);
   }
 
-  public final long last() {
-    return members.last();
-  }
-
   public final boolean contains(long sequence) {
     return members.contains(sequence);
   }

@@ -1,5 +1,8 @@
 package com.tidewell.tideq.queue.task;
 
+import com.tidewell.tideq.queue.support.SequenceSet;
+import java.util.stream.LongStream;
+import java.util.Collections;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.base.ClusterVersion;
@@ -14,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells whether a message that is visible now was so when its part's task began.
  *
- * <p>A new lease erases the last. So a message that lay between two in flight, and has been
- * received since, is taken to have been in flight too, and stays.
+ * <p>A lease says since when it runs, but a new one erases it. So the task also lists the first that
+ * were in flight. Any other that has been received again is taken to have been visible.
  */
 final class TaskScope implements LongPredicate {
+  private static final int MOST_LISTED = 128;
+
   private final Stores stores;
   private final long subject;
   private final @Nullable Hidden hidden;
@@ -33,8 +38,9 @@ final class TaskScope implements LongPredicate {
     var stores = view.context.stores;
     if (view.inFlightCount() + view.delayedCount() == 0
         || !stores.version().atLeast(ClusterVersion.V8)) return null;
-    return new Hidden(
-        view.firstInFlight(), view.lastInFlight(), stores.stateMillis(), stores.streamMillis());
+    var inFlight =
+        LongStream.iterate(view.nextInFlight(0), each -> each != SequenceSet.NONE, each -> view.nextInFlight(each + 1));
+    return new Hidden(inFlight.limit(MOST_LISTED).boxed().toList(), stores.stateMillis(), stores.streamMillis());
   }
 
   /** No count says when all have moved, since a FIFO message takes along those before it. */
@@ -45,18 +51,17 @@ final class TaskScope implements LongPredicate {
   /** Whether one of the task's messages up to that one is on the move, and so may come back. */
   boolean isAnyMoving(QueueView view, long through) {
     long next = view.nextDeparture(view.floor() + 1);
-    if (hidden != null && next >= hidden.firstInFlight() && next <= hidden.lastInFlight())
-      next = view.nextDeparture(hidden.lastInFlight() + 1);
+    while (hidden != null && hidden.inFlight().contains(next)) next = view.nextDeparture(next + 1);
     return next <= Math.min(through, view.lastSequence());
   }
 
   @Override
   public boolean test(long sequence) {
     if (hidden == null) return true;
-    if (sequence >= hidden.firstInFlight()
-        && sequence <= hidden.lastInFlight()
-        && stores.read(subject, sequence, record)
+    if (Collections.binarySearch(hidden.inFlight(), sequence) >= 0) return false;
+    if (stores.read(subject, sequence, record)
         && record.isLeased()
+        && record.claimedMillis() < hidden.stateMillis()
         && record.untilMillis() > hidden.stateMillis()) return false;
     var entry = stores.entry(subject, sequence);
     if (entry == null) return true;

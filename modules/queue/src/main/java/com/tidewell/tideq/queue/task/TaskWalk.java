@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.task;
 
+import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.queue.view.QueueView;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashSet;
@@ -91,6 +92,18 @@ final class TaskWalk {
     passedThrough = sequence;
   }
 
+  /** More hidden ones may stand before it than its group remembers. */
+  private static void pickAheadOf(long own, QueueView view, int max, LongList picked) {
+    if (view.hasMoreToSearch()) return;
+    long group = groupOf(view, own);
+    view.pickGroupsThrough(own, sequence -> groupOf(view, sequence) == group, max, picked);
+  }
+
+  private static long groupOf(QueueView view, long sequence) {
+    var entry = view.context.stores.entry(view.subject(), sequence);
+    return entry == null ? 0 : Tag.group(entry.tag());
+  }
+
   private void readOn(QueueView view, int max, LongList picked) {
     long last = Math.min(through, view.lastSequence());
     long next = view.nextVisible(Math.max(readThrough, passedThrough) + 1);
@@ -99,7 +112,10 @@ final class TaskWalk {
         if (!view.isFifo() && view.isFree(next)) picked.add(next);
         else if (ofRound == Lack.NONE_LEFT) ofRound = Lack.SOME_WAIT;
         // Only the order of groups picks there, so one is enough.
-        if (view.isFifo()) last = next;
+        if (view.isFifo()) {
+          pickAheadOf(next, view, max, picked);
+          last = next;
+        }
       }
       next = view.nextVisible(next + 1);
     }

@@ -209,8 +209,6 @@ public final class GroupOrder {
       long member = group.members.getLong(i);
       if (member <= pickThrough && choice.test(member)) return true;
     }
-    // With no room for more, only taking these can show what is behind them.
-    if (group.hasForgotten() && !group.hasRoomFor(group.forgottenAfter() + 1)) return true;
     group.passedOverBy = choice;
     return false;
   }

@@ -86,15 +86,9 @@ abstract class MessageWindow {
     return Long.bitCount(inFlightBits) + (overflow == null ? 0 : overflow.inFlight.count());
   }
 
-  /** {@code NONE} if none is. */
-  public final long firstInFlight() {
-    return Math.min(next(inFlightBits, 0), overflow == null ? NONE : overflow.inFlight.next(0));
-  }
-
-  /** 0 if none is. */
-  public final long lastInFlight() {
-    if (inFlightBits != 0) return tailAfter - Long.numberOfTrailingZeros(inFlightBits);
-    return overflow == null ? 0 : overflow.inFlight.last();
+  /** The lowest that is not below {@code from}. */
+  public final long nextInFlight(long from) {
+    return Math.min(next(inFlightBits, from), overflow == null ? NONE : overflow.inFlight.next(from));
   }
 
   /** How many messages up to that one are visible or in flight. */

@@ -64,6 +64,36 @@ class RedriveScopeTest {
   }
 
   @Test
+  void whatIsLookedAtBetweenTwoInFlightMovesAllTheSame() {
+    var dead = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(1, STANDARD);
+    dead.send(numbered("m", 12));
+    dead.receiveAll(600).subList(1, 11).forEach(message -> dead.changeVisibility(message, 0));
+    dead.call(new Call.StartTask(7, jobs.part, 1));
+    shards.simulation.runFor(500);
+
+    dead.receive(10, 0);
+    shards.simulation.runFor(20_000);
+
+    assertThat(jobs.drain()).isEqualTo(numbered("m", 12).subList(1, 11));
+  }
+
+  @Test
+  void aLongHiddenRunOfAFifoGroupMovesOnlyAheadOfOneThatWasVisible() {
+    var dead = shards.queueOn(0, FIFO);
+    var jobs = shards.queueOn(1, FIFO);
+    for (long group : List.of(1L, 2L))
+      dead.sendAll(numbered(group + ":", 100).stream().map(body -> dead.outgoing(body, 2, group)).toList());
+    dead.sendToGroup(2, List.of("2:100"));
+
+    dead.call(new Call.StartTask(7, jobs.part, 0));
+    shards.simulation.runFor(20_000);
+
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+    assertThat(jobs.drain()).isEqualTo(numbered("2:", 101));
+  }
+
+  @Test
   void aFifoGroupWhoseHeadWasInFlightMovesWholeAndInOrder() {
     var dead = shards.queueOn(0, FIFO);
     var jobs = shards.queueOn(1, FIFO);
