@@ -4,6 +4,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
 - [A shard that recovered beside a dead one doubled and missed moved messages](bugs/loss-beside-an-outage.md)
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
@@ -20,7 +21,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [What the harness and the simulator left out](bugs/harness-blind-spots.md)
 - [Markers of deleted queues stay for ever](bugs/markers-stay.md)
 - [A node that had woken refused new heartbeats as late](bugs/new-change-refused-after-pause.md)
-- [A new leader of the catalog let a full tenant send again](bugs/new-leader-cleared-a-full-mark.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
 - [With no ID, a slow client's change gets 503 after a faster client made the same one](bugs/slow-clock-change-refused.md)
@@ -50,6 +50,16 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A subscription's FIFO dead-letter queue got a group out of order](bugs/detour-broke-fifo-order.md)
+- [A command said "done" while a node used the old key](bugs/done-while-a-node-used-the-old-key.md)
+- [A key with a prefix saw other queues' names](bugs/prefix-key-listed-other-queues.md)
+- [A restored queue refused sends, and the status was silent](bugs/restored-alias-had-no-key.md)
+- [A shared dead-letter queue did not get a copy for each subscription](bugs/shared-fallback-dropped-copies.md)
+- [A healthy queue could not be described while its topic's shard was down](bugs/stuck-delay-hid-a-queue.md)
+- [Denials and suspension did not bind the calls on a subscription](bugs/subscription-calls-passed-guards.md)
+- [A suspended tenant's queues filled from a partner's topic](bugs/suspended-queue-took-copies.md)
+- [Waiting copies were lost if their dead-letter queue had been created again](bugs/waiting-copies-missed-a-new-fallback.md)
+- [A new leader of the catalog let a full tenant send again](bugs/new-leader-cleared-a-full-mark.md)
 - [The oldest age was that of a message which was gone](bugs/age-of-a-gone-message.md)
 - [A backlog that had filled the disks could not be delivered](bugs/backlog-locked-a-full-disk.md)
 - [A metrics token was refused after `bearer` in lower case](bugs/bearer-in-lower-case.md)

@@ -1,9 +1,9 @@
 package com.tidewell.tideq.api;
 
-import java.util.List;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,10 @@
 package com.tidewell.tideq.cluster.hosting;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import com.tidewell.tideq.raft.Replica;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 
 /**

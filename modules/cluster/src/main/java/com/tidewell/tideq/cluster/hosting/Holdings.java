@@ -19,7 +19,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -212,7 +211,7 @@ public final class Holdings implements DiskRoom {
               for (int i = 0; i < bytes.length; i++) {
                 sums.mergeLong(parts.get(i).account, bytes[i], Long::sum);
                 long subject = parts.get(i).subject;
-if (bytes[i] > repaid.getOrDefault(subject, 0L)) repaid.remove(subject);
+                if (bytes[i] > repaid.getOrDefault(subject, 0L)) repaid.remove(subject);
               }
               done.run();
             });

@@ -1,8 +1,5 @@
 package com.tidewell.tideq.queue.task;
 
-import com.tidewell.tideq.queue.support.SequenceSet;
-import java.util.stream.LongStream;
-import java.util.Collections;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.base.ClusterVersion;
@@ -10,15 +7,18 @@ import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.store.Tag;
+import com.tidewell.tideq.queue.support.SequenceSet;
 import com.tidewell.tideq.queue.view.QueueView;
+import java.util.Collections;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a message that is visible now was so when its part's task began.
  *
- * <p>A lease says since when it runs, but a new one erases it. So the task also lists the first that
- * were in flight. Any other that has been received again is taken to have been visible.
+ * <p>A lease says since when it runs, but a new one erases it. So the task also lists the first
+ * that were in flight. Any other that has been received again is taken to have been visible.
  */
 final class TaskScope implements LongPredicate {
   private static final int MOST_LISTED = 128;
@@ -39,8 +39,12 @@ final class TaskScope implements LongPredicate {
     if (view.inFlightCount() + view.delayedCount() == 0
         || !stores.version().atLeast(ClusterVersion.V8)) return null;
     var inFlight =
-        LongStream.iterate(view.nextInFlight(0), each -> each != SequenceSet.NONE, each -> view.nextInFlight(each + 1));
-    return new Hidden(inFlight.limit(MOST_LISTED).boxed().toList(), stores.stateMillis(), stores.streamMillis());
+        LongStream.iterate(
+            view.nextInFlight(0),
+            each -> each != SequenceSet.NONE,
+            each -> view.nextInFlight(each + 1));
+    return new Hidden(
+        inFlight.limit(MOST_LISTED).boxed().toList(), stores.stateMillis(), stores.streamMillis());
   }
 
   /** No count says when all have moved, since a FIFO message takes along those before it. */

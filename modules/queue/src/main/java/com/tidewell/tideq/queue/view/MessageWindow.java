@@ -88,7 +88,8 @@ abstract class MessageWindow {
 
   /** The lowest that is not below {@code from}. */
   public final long nextInFlight(long from) {
-    return Math.min(next(inFlightBits, from), overflow == null ? NONE : overflow.inFlight.next(from));
+    return Math.min(
+        next(inFlightBits, from), overflow == null ? NONE : overflow.inFlight.next(from));
   }
 
   /** How many messages up to that one are visible or in flight. */

@@ -83,7 +83,8 @@ class RedriveScopeTest {
     var dead = shards.queueOn(0, FIFO);
     var jobs = shards.queueOn(1, FIFO);
     for (long group : List.of(1L, 2L))
-      dead.sendAll(numbered(group + ":", 100).stream().map(body -> dead.outgoing(body, 2, group)).toList());
+      dead.sendAll(
+          numbered(group + ":", 100).stream().map(body -> dead.outgoing(body, 2, group)).toList());
     dead.sendToGroup(2, List.of("2:100"));
 
     dead.call(new Call.StartTask(7, jobs.part, 0));
