@@ -17,8 +17,8 @@ The 30 s for owed moves now count from the last shard's answer. Other calls wait
 
 **A wrong step.** The first version took a source for silent when its answer to "repeat your moves" timed out. But that refusal waits in its host's backlog, so a source that merely could not deliver looked dead, and the shard stayed closed. It is now asked a second, trivial question.
 
-**Cost.** Availability. After an accepted loss a shard delivers nothing while any other shard is down. It takes sends and deletes.
+**Cost.** Availability. After an accepted loss a shard delivers nothing while any other shard is down. It takes sends. At first it [took deletes too](held-recovery-took-stale-receipts.md), and [held new queues](new-queue-waited-for-a-recovery.md).
 
-**What remains.** If the recovered shard has no room or no second voter for 30 s, it serves without the messages that are owed to it. They come once it can take them, even after a purge.
+**What remains.** If the recovered shard has no room or no second voter for 30 s, it serves without the messages that are owed to it. They come once it can take them, even after a purge. `targetThatCannotTakeItsLostArrivalsIsNotCountedWithoutThem` shows it, as a known bug: it counts 0 of 20.
 
 **Tests.** `LossBesideAnOutageTest`, whose first two stories failed before. Five older tests had used a recovered shard while another was down. They now demand its refusal, or wait for the other.

@@ -9,6 +9,14 @@ public record Part(int shard, long subject) implements Encodable {
   /** No queue has this subject. A source that points at it keeps its messages. */
   public static final Part NOWHERE = new Part(0, 0);
 
+  /** Parts that are made by one write of the catalog differ in the bits above its revision. */
+  public static final int REVISION_BITS = 48;
+
+  /** The revision of the catalog's write that made the subject. */
+  public static long revisionOf(long subject) {
+    return subject & ((1L << REVISION_BITS) - 1);
+  }
+
   @Override
   public void encode(Encoder out) {
     out.number(shard).number(subject);

@@ -79,7 +79,7 @@ public final class QueueEngine implements Engine {
     var work = shard.workspace();
     var head = work.head.read(call);
     var quota = head.kind() == CallKind.RECEIVE ? shard.openReceives() : shard.openOtherCalls();
-    if (!shard.leads() || shard.missesALoss() || awaitsRecovery(head.kind())) {
+    if (!shard.leads() || shard.missesALoss() || awaitsRecovery(head.kind(), subject)) {
       responder.reply(new Reply.Retry(stores.state().replica().leader()));
       return null;
     }
@@ -177,8 +177,8 @@ public final class QueueEngine implements Engine {
   }
 
   /** A recovery itself configures and drops subjects. */
-  private boolean awaitsRecovery(CallKind kind) {
-    return (shard.views().areSuspended() || shard.recall().holdsBack(kind))
+  private boolean awaitsRecovery(CallKind kind, long subject) {
+    return (shard.views().areSuspended() || shard.recall().holdsBack(kind, subject))
         && kind != CallKind.CONFIGURE
         && !FormerCopy.letsThrough(kind);
   }

@@ -25,9 +25,6 @@ public record QueueEntry(Phase phase, Queue queue, @Nullable TopicTerms formerTe
   /** Written for a version or a subject that is to be the revision of the write. */
   public static final long THIS_REVISION = 0;
 
-  /** Parts that are made by one write differ in the bits above its revision. */
-  private static final int REVISION_BITS = 48;
-
   /** Whether the queue's shards have been told. */
   public enum Phase {
     /** They may not have this version yet. */
@@ -90,7 +87,7 @@ public record QueueEntry(Phase phase, Queue queue, @Nullable TopicTerms formerTe
   public static Queue at(long revision, Queue queue) {
     var parts = new ArrayList<Part>();
     for (var part : queue.parts()) {
-      long subject = (long) parts.size() << REVISION_BITS | revision;
+      long subject = (long) parts.size() << Part.REVISION_BITS | revision;
       parts.add(part.subject() == THIS_REVISION ? new Part(part.shard(), subject) : part);
     }
     return queue.withVersion(revision).withParts(List.copyOf(parts), queue.formerWidths());
@@ -119,6 +116,6 @@ public record QueueEntry(Phase phase, Queue queue, @Nullable TopicTerms formerTe
 
   /** The revision of the write that made the subject. */
   public static long revisionOf(long subject) {
-    return subject & ((1L << REVISION_BITS) - 1);
+    return Part.revisionOf(subject);
   }
 }

@@ -3,7 +3,9 @@ package com.tidewell.tideq.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,68 @@ class LossBesideAnOutageTest extends UndoneMovesScenario {
 
     cluster.feedAll();
     assertThat(drain(lost)).isEqualTo(jobs);
+  }
+
+  @Test
+  void sourceAcceptsNoReceiptOfAMessageThatMayHaveLeftIt() {
+    var jobs = send(lost, 1);
+    link(lost, healthy);
+    var held = receive(lost, 1, 20).getFirst();
+    fallBehind(Behind.BOTH);
+    cluster.simulation.runFor(20_000);
+    failAll(lost);
+    awaitVisible(healthy, 1);
+    var refusal = delete(lost, held);
+    stopTheHealthyShard();
+    recoverWithTheSourceDown();
+
+    var receipt = new Receipt(held.sequence(), held.claim());
+    for (Call<?> call :
+        List.<Call<?>>of(
+            new Call.Delete(List.of(receipt)),
+            new Call.ChangeVisibility(List.of(new Call.Change(receipt, 30)))))
+      assertThat(succeeds(cluster.call(2, queue(lost), call))).as("%s", call).isFalse();
+
+    cluster.feedAll();
+    assertThat(drain(lost)).isEmpty();
+    assertThat(delete(lost, held)).isEqualTo(refusal);
+    assertThat(drain(healthy)).isEqualTo(jobs);
+  }
+
+  @Test
+  void queueThatIsCreatedAfterTheLossWaitsForNoOtherShard() {
+    send(lost, 5);
+    fallBehind(Behind.BOTH);
+    stopTheHealthyShard();
+    recoverWithTheSourceDown();
+
+    var fresh = neighbour();
+    var jobs = send(fresh, 3);
+    assertThat(succeeds(cluster.call(2, queue(fresh), new Call.Count()))).isTrue();
+    delete(fresh, receive(fresh, 1, 30).getFirst());
+    int leader = cluster.leader(SHARD);
+    cluster.cutPower(leader);
+    cluster.start(leader);
+    cluster.simulation.runFor(60_000);
+
+    assertThat(drain(fresh)).isEqualTo(jobs.subList(1, 3));
+    assertThatNothingIsShown();
+  }
+
+  @Test
+  @KnownBug("A recovered shard with no room or second voter serves without its moved messages")
+  void targetThatCannotTakeItsLostArrivalsIsNotCountedWithoutThem() {
+    send(healthy, 20);
+    fallBehind(Behind.STREAM);
+    move(healthy, lost, /* isRedrive= */ true, 20);
+    // It gets no second voter.
+    for (int node = 2; node <= 5; node++) cluster.starve(node, Groups.stream(SHARD));
+    acceptLoss();
+    cluster.simulation.runFor(60_000);
+
+    var count = cluster.call(2, queue(lost), new Call.Count());
+
+    if (succeeds(count)) assertThat(count.join().visible()).isEqualTo(20);
   }
 
   @Test

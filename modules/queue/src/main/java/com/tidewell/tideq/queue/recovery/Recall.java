@@ -45,9 +45,9 @@ import org.slf4j.LoggerFactory;
  *   <li>It ends once every shard is level and has no gap, so that no stale copy is left to come.
  * </ol>
  *
- * <p>No message is shown, delivered or purged until every shard has answered, since any of them may
+ * <p>No message is shown, delivered, deleted or purged until every shard has answered, since any of them may
  * have taken it, or hold one that is missing here. That lasts a while longer if one has moves to
- * repeat. Other calls wait only for the first round of questions, and those moves.
+ * repeat. Other calls, and queues that are newer than the recovery, wait only for the first round of questions, and those moves.
  */
 public final class Recall {
   private static final Logger LOG = LoggerFactory.getLogger(Recall.class);
@@ -89,15 +89,20 @@ public final class Recall {
    * Whether such a call must wait. Those of moves must not, or two shards would wait for each
    * other.
    */
-  public boolean holdsBack(CallKind kind) {
+  public boolean holdsBack(CallKind kind, long subject) {
     if (running == null || running.isOpen || isOfMoves(kind)) return false;
-    return judgesMessages(kind) || stores.loop().nowMillis() < running.holdsAllUntilMillis;
+    if (stores.loop().nowMillis() < running.holdsAllUntilMillis) return true;
+    // Figures are read for many queues through any one of them.
+    return kind == CallKind.READ_FIGURES
+        || (judgesMessages(kind) && Part.revisionOf(subject) <= running.newestRevision);
   }
 
   /** Whether its answer depends on which messages the queue has. */
   private static boolean judgesMessages(CallKind kind) {
     return switch (kind) {
       case RECEIVE,
+          DELETE,
+          CHANGE_VISIBILITY,
           COUNT,
           LIST_MESSAGES,
           GET,
@@ -109,8 +114,7 @@ public final class Recall {
           MEASURE,
           START_TASK,
           MOVE_STEP,
-          START_REDRIVE,
-          READ_FIGURES ->
+          START_REDRIVE ->
           true;
       default -> false;
     };
@@ -244,6 +248,7 @@ public final class Recall {
     private final Set<Integer> gapsUnlisted = new TreeSet<>();
     private final Set<Integer> owing = new TreeSet<>();
     private final MoveGaps gaps = new MoveGaps(stores, losses());
+    private final long newestRevision = Recovered.read(stores).newestRevision();
     private boolean isSearchDue;
     private boolean hasSearched;
     private boolean areAllLevel;

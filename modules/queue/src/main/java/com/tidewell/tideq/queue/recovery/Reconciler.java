@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.recovery;
 
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.store.Spaces;
@@ -40,6 +41,7 @@ public final class Reconciler {
   private final Stores stores;
   private final Recovered losses;
   private final long term;
+  private long newestRevision;
 
   public Reconciler(Shard shard) {
     this.shard = shard;
@@ -87,7 +89,7 @@ public final class Reconciler {
           0,
           Spaces.RECOVERED_KEY,
           Recovered.revision(stores),
-          Recovered.asOfNow(stores),
+          Recovered.asOfNow(stores).withNewestRevision(newestRevision),
           WriteListener.of(outcome -> done.accept(outcome instanceof WriteOutcome.Written)));
       return;
     }
@@ -118,6 +120,7 @@ public final class Reconciler {
   }
 
   private void visit(long subject, Settings settings, Consumer<Boolean> done) {
+    newestRevision = Math.max(newestRevision, Part.revisionOf(subject));
     if (shard.awaitsCopy(subject) || hasLeftNothing(subject)) {
       done.accept(true);
       return;

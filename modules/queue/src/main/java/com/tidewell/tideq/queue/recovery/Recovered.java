@@ -11,15 +11,22 @@ import com.tidewell.tideq.queue.store.Stores;
  *
  * @param streamPosition how much of the stream it saw. A replica with less would take messages that
  *     it has yet to release for live ones.
+ * @param newestRevision the catalog's revision that made the newest subject that it visited. No
+ *     undone move concerns a later one.
  */
-public record Recovered(long streamLosses, long stateLosses, long streamPosition)
+public record Recovered(long streamLosses, long stateLosses, long streamPosition, long newestRevision)
     implements Encodable {
-  private static final Recovered NO_LOSS = new Recovered(0, 0, 0);
+  private static final long ANY_REVISION = Long.MAX_VALUE;
+  private static final Recovered NO_LOSS = new Recovered(0, 0, 0, ANY_REVISION);
 
   static Recovered asOfNow(Stores stores) {
     var stream = stores.stream();
     return new Recovered(
-        stream.losses(), stores.state().losses(), Stores.position(stream.replica()));
+        stream.losses(), stores.state().losses(), Stores.position(stream.replica()), ANY_REVISION);
+  }
+
+  Recovered withNewestRevision(long revision) {
+    return new Recovered(streamLosses, stateLosses, streamPosition, revision);
   }
 
   /**
@@ -34,7 +41,7 @@ public record Recovered(long streamLosses, long stateLosses, long streamPosition
   static Recovered read(Stores stores) {
     var in = new Decoder();
     if (stores.state().read(Spaces.SHARD, Spaces.RECOVERED_KEY, in) == 0) return NO_LOSS;
-    return new Recovered(in.number(), in.number(), in.number());
+    return new Recovered(in.number(), in.number(), in.number(), in.remaining() > 0 ? in.number() : ANY_REVISION);
   }
 
   static long revision(Stores stores) {
@@ -51,6 +58,6 @@ public record Recovered(long streamLosses, long stateLosses, long streamPosition
 
   @Override
   public void encode(Encoder out) {
-    out.number(streamLosses).number(stateLosses).number(streamPosition);
+    out.number(streamLosses).number(stateLosses).number(streamPosition).number(newestRevision);
   }
 }
