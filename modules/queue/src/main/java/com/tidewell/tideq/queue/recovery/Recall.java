@@ -45,9 +45,10 @@ import org.slf4j.LoggerFactory;
  *   <li>It ends once every shard is level and has no gap, so that no stale copy is left to come.
  * </ol>
  *
- * <p>No message is shown, delivered, deleted or purged until every shard has answered, since any of them may
- * have taken it, or hold one that is missing here. That lasts a while longer if one has moves to
- * repeat. Other calls, and queues that are newer than the recovery, wait only for the first round of questions, and those moves.
+ * <p>No message is shown, delivered, deleted or purged until every shard has answered, since any of
+ * them may have taken it, or hold one that is missing here. That lasts a while longer if one has
+ * moves to repeat. Other calls, and queues that are newer than the recovery, wait only for the
+ * first round of questions, and those moves.
  */
 public final class Recall {
   private static final Logger LOG = LoggerFactory.getLogger(Recall.class);

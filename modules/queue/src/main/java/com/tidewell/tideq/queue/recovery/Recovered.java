@@ -14,7 +14,8 @@ import com.tidewell.tideq.queue.store.Stores;
  * @param newestRevision the catalog's revision that made the newest subject that it visited. No
  *     undone move concerns a later one.
  */
-public record Recovered(long streamLosses, long stateLosses, long streamPosition, long newestRevision)
+public record Recovered(
+    long streamLosses, long stateLosses, long streamPosition, long newestRevision)
     implements Encodable {
   private static final long ANY_REVISION = Long.MAX_VALUE;
   private static final Recovered NO_LOSS = new Recovered(0, 0, 0, ANY_REVISION);
@@ -41,7 +42,8 @@ public record Recovered(long streamLosses, long stateLosses, long streamPosition
   static Recovered read(Stores stores) {
     var in = new Decoder();
     if (stores.state().read(Spaces.SHARD, Spaces.RECOVERED_KEY, in) == 0) return NO_LOSS;
-    return new Recovered(in.number(), in.number(), in.number(), in.remaining() > 0 ? in.number() : ANY_REVISION);
+    return new Recovered(
+        in.number(), in.number(), in.number(), in.remaining() > 0 ? in.number() : ANY_REVISION);
   }
 
   static long revision(Stores stores) {
