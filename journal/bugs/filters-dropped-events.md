@@ -19,7 +19,7 @@
 
 ## Cost
 
-Two changes deliver less than 0.3.0 did. `exists: true` needs `null` and `""` beside it to pass those. A subscriber that used `exists: false` to catch messages with no attributes needs its publishers to set some attribute.
+Two changes deliver less than 0.3.0 did, so they hold [only for filters that version 8 sets](upgrade-narrowed-stored-filters.md). `exists: true` needs `null` and `""` beside it to pass those. A subscriber that used `exists: false` to catch messages with no attributes needs its publishers to set some attribute.
 During an upgrade, each node filters by its own build's rules.
 
 ## Tests

@@ -38,6 +38,7 @@ final class SubscriptionActions {
     var attributes = params.textMap("Attributes");
     var wanted = Subscription.of(exchange.account(), name).with(attributes);
     String region = exchange.region();
+    var version = exchange.backend().version();
     var details = List.of(name, attributes);
     exchange.expectChange(topic.arn(""), details.toString());
     return findQueue(exchange, topic, name)
@@ -51,7 +52,7 @@ final class SubscriptionActions {
                 details,
                 current -> {
                   var existing = Subscriptions.ofQueue(current, name);
-                  if (existing.isEmpty()) return Subscriptions.put(current, wanted, queues);
+                  if (existing.isEmpty()) return Subscriptions.put(current, wanted.replacing(null, version), queues);
                   if (existing.get().has(attributes)) return current;
                   throw SnsErrors.invalid(
                       "Attributes", "Subscription already exists with different attributes");
@@ -125,9 +126,11 @@ final class SubscriptionActions {
                 exchange,
                 arn.topic(),
                 details,
-                current ->
-                    Subscriptions.put(
-                        current, findOwn(exchange, arn, current).with(attribute), queues)))
+                current -> {
+                  var old = findOwn(exchange, arn, current);
+                  var changed = old.with(attribute).replacing(old, exchange.backend().version());
+                  return Subscriptions.put(current, changed, queues);
+                }))
         .thenApply(_ -> Result.NONE);
   }
 

@@ -20,7 +20,9 @@ sealed interface Clause {
       for (int i = first; i < end; i++) {
         if (matches(message.value(values.get(i), effort), effort)) return true;
       }
-      return first == end && matches(MissingNode.getInstance(), effort);
+      boolean isAbsent =
+          first == end || (message.areFormer() && message.at(path).itemStarts.anyBetween(from, to));
+      return isAbsent && matches(MissingNode.getInstance(), effort);
     }
 
     private boolean matches(JsonNode value, Effort effort) {
@@ -46,7 +48,10 @@ sealed interface Clause {
         if (inner.holds(message, field.itemStarts.get(i), field.itemEnds.get(i), effort))
           return true;
       }
-      return (first == end || field.objects.countBefore(from) < field.objects.countBefore(to))
+      if (message.areFormer()
+          && field.values.anyBetween(from, to)
+          && inner.holds(message, from, from, effort)) return true;
+      return (first == end || field.objects.anyBetween(from, to))
           && inner.holds(message, from, to, effort);
     }
   }

@@ -16,6 +16,12 @@ final class Conditions {
 
   private Conditions() {}
 
+  /** As version 7 read it, where a null and an empty string exist. */
+  static Condition parseFormer(JsonNode item) {
+    var condition = parse(item);
+    return item.path("exists").asBoolean(false) ? (value, _) -> !value.isMissingNode() : condition;
+  }
+
   static Condition parse(JsonNode item) {
     if (!item.isContainer()) return equalTo(item);
     if (!item.isObject() || item.size() != 1)

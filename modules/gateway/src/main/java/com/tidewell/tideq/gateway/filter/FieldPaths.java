@@ -17,19 +17,35 @@ public final class FieldPaths {
 
   final boolean areNested;
 
+  /**
+   * Whether its filters mean what they did in version 7. There a dot is a plain character, any
+   * value exists, and each item of an array is asked by itself whether a field is absent.
+   */
+  private final boolean areFormer;
+
   private final Map<String, Integer> names = new HashMap<>();
   private final Long2IntOpenHashMap children = new Long2IntOpenHashMap(0);
 
-  private FieldPaths(boolean areNested) {
+  private FieldPaths(boolean areNested, boolean areFormer) {
+    this.areFormer = areFormer;
     this.areNested = areNested;
   }
 
   public static FieldPaths inBodies() {
-    return new FieldPaths(true);
+    return new FieldPaths(true, false);
   }
 
   public static FieldPaths inAttributes() {
-    return new FieldPaths(false);
+    return new FieldPaths(false, false);
+  }
+
+  /** For filters that keep the meaning which they had in version 7. */
+  public static FieldPaths former(boolean areNested) {
+    return new FieldPaths(areNested, true);
+  }
+
+  public boolean areFormer() {
+    return areFormer;
   }
 
   /**
@@ -37,7 +53,7 @@ public final class FieldPaths {
    * object, in a filter and in a body. Below the deepest level it is a plain character.
    */
   List<String> namesIn(String key, int depth) {
-    return areNested && depth < MAX_DEPTH && key.indexOf('.') >= 0
+    return areNested && !areFormer && depth < MAX_DEPTH && key.indexOf('.') >= 0
         ? Splitter.on('.').limit(MAX_DEPTH + 1 - depth).splitToList(key)
         : List.of(key);
   }

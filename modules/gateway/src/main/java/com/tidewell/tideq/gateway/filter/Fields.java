@@ -37,6 +37,10 @@ public final class Fields {
       return all.getInt(index);
     }
 
+    boolean anyBetween(int from, int to) {
+      return countBefore(from) < countBefore(to);
+    }
+
     int countBefore(int place) {
       int found = Arrays.binarySearch(all.elements(), 0, all.size(), place);
       return found >= 0 ? found : -found - 1;
@@ -82,6 +86,10 @@ public final class Fields {
     } catch (NotJsonException _) {
       return null;
     }
+  }
+
+  boolean areFormer() {
+    return paths.areFormer();
   }
 
   Field at(int path) {
@@ -131,17 +139,28 @@ public final class Fields {
   private void readValue(int path, int depth) throws NotJsonException {
     var field = field(path);
     int openArrays = 0;
+    Token previous = null;
     do {
-      switch (json.next()) {
+      var token = json.next();
+      switch (token) {
         case ARRAY -> openArrays++;
-        case END -> openArrays--;
+        case END -> {
+          openArrays--;
+          if (areFormer() && previous == Token.ARRAY) {
+            // An empty array counts as an empty object.
+            field.itemStarts.all.add(json.start());
+            field.itemEnds.all.add(json.start());
+          }
+        }
         case OBJECT -> {
-          (openArrays > 0 ? field.itemStarts : field.objects).all.add(json.start());
+          boolean isItem = openArrays > 0 || areFormer();
+          (isItem ? field.itemStarts : field.objects).all.add(json.start());
           readMembers(path, depth);
-          if (openArrays > 0) field.itemEnds.all.add(json.end());
+          if (isItem) field.itemEnds.all.add(json.end());
         }
         default -> field.values.all.add(json.start());
       }
+      previous = token;
     } while (openArrays > 0);
   }
 

@@ -38,12 +38,12 @@ public final class Filter {
   private int conditions;
   private int longestPath;
 
-  /** Reads one that {@link #check} has passed, in any release. It adds its paths to those. */
+  /** Throws {@link FilterException} only if no release took it. It adds its paths to those. */
   public static Filter of(JsonNode policy, FieldPaths paths) {
     return new Filter(policy, paths);
   }
 
-  /** Throws {@link FilterException} unless it may be set. New rules go here alone. */
+  /** Throws {@link FilterException} unless version 8 may set it. New rules go here alone. */
   public static void check(JsonNode policy, boolean isOnBodies) {
     var paths = isOnBodies ? FieldPaths.inBodies() : FieldPaths.inAttributes();
     if (of(policy, paths).longestPath > FieldPaths.MAX_DEPTH) throw tooDeep();
@@ -115,7 +115,7 @@ public final class Filter {
             .filter(JsonNode::isString)
             .map(JsonNode::asString)
             .collect(ImmutableSet.toImmutableSet()),
-        items.valueStream().filter(each -> !each.isString()).map(Conditions::parse).toList());
+        items.valueStream().filter(each -> !each.isString()).map(paths.areFormer() ? Conditions::parseFormer : Conditions::parse).toList());
   }
 
   private static FilterException tooDeep() {

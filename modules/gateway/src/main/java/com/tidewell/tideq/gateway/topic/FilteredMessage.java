@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.topic;
 
+import com.tidewell.tideq.gateway.filter.FieldPaths;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import com.tidewell.tideq.gateway.filter.Effort;
@@ -28,23 +29,21 @@ final class FilteredMessage {
   private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
 
   private final TopicFilters filters;
-  private final Supplier<Optional<Fields>> attributes;
-  private final Supplier<Optional<Fields>> body;
+  private final Supplier<Optional<Slice>> attributes;
+  private final Slice body;
+  private final Map<FieldPaths, Optional<Fields>> fields = new HashMap<>();
   private final Effort ofOwner = new Effort();
   private final Effort ofAllGuests = new Effort();
   private final Map<Long, Effort> byGuest = new HashMap<>();
 
   FilteredMessage(Payload message, TopicFilters filters) {
     this.filters = filters;
-    body = Suppliers.memoize(() -> Optional.ofNullable(Fields.in(message.body, filters.inBodies)));
-    attributes =
-        Suppliers.memoize(
-            () -> asJson(message.attributes).map(json -> Fields.in(json, filters.inAttributes)));
+    body = message.body;
+    attributes = Suppliers.memoize(() -> asJson(message.attributes));
   }
 
-  /** As in SNS, no filter passes a body that is no JSON object, or an empty set of attributes. */
   boolean passes(TopicFilters.Entry entry) {
-    var seen = (entry.isOnBodies() ? body : attributes).get();
+    var seen = fields.computeIfAbsent(entry.paths(), paths -> textFor(entry).map(json -> Fields.in(json, paths)));
     if (seen.isEmpty()) return false;
     if (entry.author() == filters.topicOwner) return entry.filter().passes(seen.get(), ofOwner);
     var effort =
@@ -54,6 +53,13 @@ final class FilteredMessage {
     } catch (FilterException _) {
       return true;
     }
+  }
+
+  /** As in SNS, an empty set of attributes passes no filter, but for one of version 7. */
+  private Optional<Slice> textFor(TopicFilters.Entry entry) {
+    if (entry.isOnBodies()) return Optional.of(body);
+    var json = attributes.get();
+    return json.isEmpty() && entry.paths().areFormer() ? Optional.of(Slice.utf8("{}")) : json;
   }
 
   private static Optional<Slice> asJson(Slice stored) {

@@ -1,5 +1,9 @@
 package com.tidewell.tideq.gateway.topic;
 
+import java.util.Objects;
+import java.util.function.Consumer;
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.gateway.filter.FieldPaths;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedMap;
 import com.tidewell.tideq.gateway.filter.Filter;
@@ -29,6 +33,9 @@ public record Subscription(
   private static final String REDRIVE = "RedrivePolicy";
   private static final String ON_ATTRIBUTES = "MessageAttributes";
 
+  /** Stored beside a filter that was set from version 8 on. No client sees or sets it. */
+  private static final String FILTER_VERSION = "FilterVersion";
+
   public static Subscription of(long owner, QueueName queue) {
     return new Subscription(UUID.randomUUID().toString(), owner, queue, ImmutableSortedMap.of());
   }
@@ -41,18 +48,22 @@ public record Subscription(
     // A scope goes with its filter. One that is set ahead of a filter waits for it.
     if (attributes.containsKey(FILTER) && !all.containsKey(FILTER)) all.remove(SCOPE);
     var changed = new Subscription(id, owner, queue, all);
-    try {
-      var policy = changed.filterPolicy();
-      if (policy != null
-          && !(policy.equals(filterPolicy()) && changed.filtersBodies() == filtersBodies()))
-        Filter.check(policy, changed.filtersBodies());
-    } catch (FilterException e) {
-      throw SnsErrors.invalid(FILTER, e.reason());
-    }
+    if (!changed.hasFilterOf(this))
+      changed.checkFilter(policy -> Filter.of(policy, FieldPaths.former(changed.filtersBodies())));
     var fallback = changed.deadLetterQueue();
     if (fallback != null && fallback.account() != owner)
       throw SnsErrors.invalid(REDRIVE, "Its queue must belong to the subscription's owner.");
     return changed;
+  }
+
+  /** What is stored in place of that one. Version 8's rules hold only for a filter that it sets. */
+  public Subscription replacing(@Nullable Subscription old, ClusterVersion version) {
+    if (!version.atLeast(ClusterVersion.V8) || (old != null && hasFilterOf(old))) return this;
+    checkFilter(policy -> Filter.check(policy, filtersBodies()));
+    var all = new TreeMap<>(attributes);
+    if (all.containsKey(FILTER)) all.put(FILTER_VERSION, "8");
+    else all.remove(FILTER_VERSION);
+    return new Subscription(id, owner, queue, all);
   }
 
   /** Whether setting them would change nothing but the spacing or order in a document. */
@@ -66,6 +77,7 @@ public record Subscription(
 
   public SortedMap<String, String> report(TopicName topic, String region) {
     var shown = new TreeMap<>(attributes);
+    shown.remove(FILTER_VERSION);
     shown.putIfAbsent(RAW, "false");
     if (shown.containsKey(FILTER)) shown.putIfAbsent(SCOPE, ON_ATTRIBUTES);
     shown.putAll(summary(topic, region));
@@ -111,6 +123,10 @@ public record Subscription(
     return policy == null ? null : Documents.parse(FILTER, policy);
   }
 
+  boolean hasFormerFilter() {
+    return !attributes.containsKey(FILTER_VERSION);
+  }
+
   int filterLength() {
     return attributes.getOrDefault(FILTER, "").length();
   }
@@ -127,6 +143,20 @@ public record Subscription(
         .readTree(fields[2])
         .forEachEntry((name, value) -> attributes.put(name, value.asString()));
     return new Subscription(fields[0], Long.parseLong(fields[1]), queue, attributes);
+  }
+
+  private boolean hasFilterOf(Subscription other) {
+    return Objects.equals(filterPolicy(), other.filterPolicy())
+        && filtersBodies() == other.filtersBodies();
+  }
+
+  private void checkFilter(Consumer<JsonNode> check) {
+    try {
+      var policy = filterPolicy();
+      if (policy != null) check.accept(policy);
+    } catch (FilterException e) {
+      throw SnsErrors.invalid(FILTER, e.reason());
+    }
   }
 
   private Map<String, Object> meaning() {

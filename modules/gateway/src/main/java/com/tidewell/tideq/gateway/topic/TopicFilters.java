@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** What the filters of one version of a topic share. Any thread may use it once all are added. */
 final class TopicFilters {
   /** Its author is the account that made the subscription, and alone can change it. */
-  record Entry(Filter filter, boolean isOnBodies, long author) {}
+  record Entry(Filter filter, FieldPaths paths, boolean isOnBodies, long author) {}
 
   final long topicOwner;
-  final FieldPaths inBodies = FieldPaths.inBodies();
-  final FieldPaths inAttributes = FieldPaths.inAttributes();
 
+  private final FieldPaths inBodies = FieldPaths.inBodies();
+  private final FieldPaths inAttributes = FieldPaths.inAttributes();
+  private final FieldPaths formerInBodies = FieldPaths.former(true);
+  private final FieldPaths formerInAttributes = FieldPaths.former(false);
   private final Set<Long> guests = new HashSet<>();
 
   TopicFilters(long topicOwner) {
@@ -27,8 +29,11 @@ final class TopicFilters {
     if (policy == null) return null;
     if (subscription.owner() != topicOwner) guests.add(subscription.owner());
     boolean isOnBodies = subscription.filtersBodies();
-    var filter = Filter.of(policy, isOnBodies ? inBodies : inAttributes);
-    return new Entry(filter, isOnBodies, subscription.owner());
+    var paths = isOnBodies ? inBodies : inAttributes;
+    // With no other operator does version 8 pass less.
+    if (subscription.hasFormerFilter() && policy.findValue("exists") != null)
+      paths = isOnBodies ? formerInBodies : formerInAttributes;
+    return new Entry(Filter.of(policy, paths), paths, isOnBodies, subscription.owner());
   }
 
   /** How many other accounts have filters on the topic. */
