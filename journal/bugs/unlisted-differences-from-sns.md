@@ -4,7 +4,7 @@
 
 | What differed | Now |
 |---|---|
-| A batch's entry with an empty attribute failed alone, under a 200. So did one with no `default` text. An app that relies on SNS's exception would miss that. | A malformed entry fails its batch. |
+| A batch's entry with an empty attribute failed alone, under a 200. So did one with no `default` text. An app that relies on SNS's exception would miss that. | Those two fail the batch. A first fix failed it for any malformed entry, such as a bad `Subject`, of which there is no record. `StockClientsTest` caught that. |
 | A bad attribute got `InvalidParameter`. | `ParameterValueInvalid` |
 | `CreateTopic` of an existing topic dropped its tags. | It is refused, unless the topic has them. |
 | A tag's key could be given twice. | Refused |

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,16 @@ class PublishingTest {
             sns("PublishBatch", "{'TopicArn':'T','PublishBatchRequestEntries':" + entries + "}")
                 .code())
         .isEqualTo(code);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'Subject':''", "'MessageStructure':'xml'", "'MessageGroupId':'a b'"})
+  void anyOtherFaultFailsOnlyItsEntry(String fault) {
+    String entries = "[{'Id':'a','Message':'x'},{'Id':'b','Message':'x'," + fault + "}]";
+
+    var answer = sns("PublishBatch", "{'TopicArn':'T','PublishBatchRequestEntries':" + entries + "}");
+
+    assertThat(answer.body()).contains("MessageId", "InvalidParameter");
   }
 
   @Test

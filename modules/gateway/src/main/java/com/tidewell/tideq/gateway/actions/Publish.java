@@ -40,7 +40,7 @@ final class Publish extends Send {
   }
 
   /**
-   * As in SNS, a malformed entry fails its batch. One that only no queue could take fails alone.
+   * As in SNS, a bad attribute or a missing default text fails the batch. Other faults do not.
    */
   @Override
   void read(Params params) {
@@ -48,7 +48,7 @@ final class Publish extends Send {
     super.read(params);
     for (int i = 0; i < count(); i++) {
       var fault = entry(i).unreadable;
-      if (fault != null && fault.error() != SqsError.INVALID_MESSAGE_CONTENTS) throw fault;
+      if (fault != null && (fault.error() == SqsError.SNS_INVALID_VALUE || MessageStructure.lacksDefault(fault))) throw fault;
     }
   }
 

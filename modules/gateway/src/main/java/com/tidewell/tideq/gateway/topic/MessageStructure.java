@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.topic;
 
+import com.tidewell.tideq.gateway.wire.SqsException;
 import com.tidewell.tideq.gateway.wire.Characters;
 import com.tidewell.tideq.gateway.wire.JsonScanner;
 import com.tidewell.tideq.gateway.wire.JsonScanner.NotJsonException;
@@ -14,6 +15,7 @@ public final class MessageStructure {
 
   private static final String DEFAULT = "default";
   private static final String QUEUES = "sqs";
+  private static final String NO_DEFAULT = "It has no default entry.";
 
   private MessageStructure() {}
 
@@ -22,12 +24,16 @@ public final class MessageStructure {
     if (!structure.equals("json")) throw SnsErrors.invalid(PARAMETER, "It can only be json.");
     var texts = textsIn(body);
     var fallback = texts.get(DEFAULT);
-    if (fallback == null) throw SnsErrors.invalid("Message", "It has no default entry.");
+    if (fallback == null) throw SnsErrors.invalid("Message", NO_DEFAULT);
     var text = texts.getOrDefault(QUEUES, fallback);
     if (text.isEmpty() || !Characters.areAllowed(text.array(), text.start(), text.end()))
       throw SnsErrors.invalid(
           "Message", "Its text for queues is empty, or has a character that is not allowed.");
     body.set(text.array(), text.start(), text.length());
+  }
+
+  public static boolean lacksDefault(SqsException fault) {
+    return fault.getMessage().endsWith(NO_DEFAULT);
   }
 
   /** Only those that a queue may get. As in SNS, an entry that is no string is ignored. */
