@@ -138,6 +138,16 @@ class OversizedRequestsTest {
   }
 
   @Test
+  void aMessageThatNoQueueTakesIsRefusedThoughItsDedupIdIsKnown() {
+    for (String body : List.of("x", "x".repeat((1 << 20) + 1))) {
+      var request = Map.of("QueueUrl", "jobs", "MessageBody", body, "MessageDeduplicationId", "d");
+      assertNoFault("SQS.SendMessage", JsonMapper.shared().valueToTree(request));
+    }
+
+    assertThat(tenant.counts("jobs")).containsExactly(1, 0, 0);
+  }
+
+  @Test
   void theTextForQueuesIsFoundAmongMegabytesForOtherProtocols() {
     app.subscribe(topic, "jobs");
     String message = "{\"http\":" + nestedArrays(REQUEST_BYTES) + ",\"default\":\"x\"}";

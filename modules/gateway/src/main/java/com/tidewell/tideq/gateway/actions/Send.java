@@ -84,8 +84,9 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
         draft.hasGivenDedupId || dedupsByContent(route) || exchange.invocation().mayBeRepeat();
     var noKey = chooseKey(draft, route);
     entry.obstacle = entry.sizeBytes > route.maxMessageBytes() ? tooLong(route) : noKey;
-    if (entry.obstacle != null
-        && (!entry.mayBeResent || entry.sizeBytes > Limits.MAX_MESSAGE_BYTES)) throw entry.obstacle;
+    // No settings admit it, so a message under its dedup ID is another call's.
+    if (entry.sizeBytes > Limits.MAX_MESSAGE_BYTES) throw tooLong(route).conclusively();
+    if (entry.obstacle != null && !entry.mayBeResent) throw entry.obstacle;
     boolean isGrouped =
         route.isFifo()
             || (!payload.groupId.isEmpty()
