@@ -1,5 +1,8 @@
 package com.tidewell.tideq.acceptance;
 
+import com.google.common.collect.Maps;
+import com.tidewell.tideq.simkit.KnownBug;
+import software.amazon.awssdk.services.sns.model.MessageAttributeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -64,6 +67,26 @@ class TransferTest {
         .containsEntry("MessageGroupId", "depot")
         .containsEntry("AWSTraceHeader", trace.get("StringValue"));
     assertThat(tenant.counts(first)).isEqualTo(tenant.counts(second)).containsOnly(0);
+  }
+
+  @Test
+  @KnownBug("An import stops at a topic's raw copy that has over 10 attributes, or a Number.Array")
+  void aRawCopyWithElevenAttributesPassesThroughAFile(Tenant tenant) throws Exception {
+    tenant.createQueue("billing");
+    var value = MessageAttributeValue.builder().dataType("String").stringValue("v").build();
+    var attributes = Maps.toMap(BODIES.subList(0, 11), _ -> value);
+    try (var app = new Publisher(tenant)) {
+      String topic = app.createTopic("invoices");
+      app.subscribe(topic, "billing");
+      app.sns().publish(r -> r.topicArn(topic).message("x").messageAttributes(attributes));
+      app.awaitDeliveries(topic);
+    }
+    var file = dir.resolve("backlog");
+
+    tideq(tenant, "export", "billing", "--to", file).succeeds();
+    tideq(tenant, "import", "billing", "--from", file).succeeds();
+
+    assertThat(tenant.take("billing").messageAttributes()).hasSize(11);
   }
 
   @Test
