@@ -1,12 +1,11 @@
 package com.tidewell.tideq.acceptance;
 
-import com.google.common.collect.Maps;
-import com.tidewell.tideq.simkit.KnownBug;
-import software.amazon.awssdk.services.sns.model.MessageAttributeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.sns.model.MessageAttributeValue;
 import software.amazon.awssdk.services.sqs.model.Message;
 
 @ExtendWith(SharedCluster.class)

@@ -1,11 +1,11 @@
 package com.tidewell.tideq.gateway;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PublishingTest {
   private static final String TOPIC = "arn:aws:sns:eu-west-1:111122223333:events";
@@ -39,7 +39,8 @@ class PublishingTest {
   void anyOtherFaultFailsOnlyItsEntry(String fault) {
     String entries = "[{'Id':'a','Message':'x'},{'Id':'b','Message':'x'," + fault + "}]";
 
-    var answer = sns("PublishBatch", "{'TopicArn':'T','PublishBatchRequestEntries':" + entries + "}");
+    var answer =
+        sns("PublishBatch", "{'TopicArn':'T','PublishBatchRequestEntries':" + entries + "}");
 
     assertThat(answer.body()).contains("MessageId", "InvalidParameter");
   }
@@ -50,8 +51,10 @@ class PublishingTest {
 
     assertThat(sns("CreateTopic", again).code()).isEmpty();
     assertThat(sns("CreateTopic", "{'Name':'events'}").code()).isEmpty();
-    assertThat(sns("CreateTopic", again.replace("billing", "sales")).code())
-        .isEqualTo("InvalidParameter");
+    assertThat(sns("CreateTopic", again.replace("billing", "sales")).code()).isEmpty();
+    assertThat(sns("CreateTopic", "{'Name':'events','Tags':[{'Key':'app'},{'Key':'app'}]}").code())
+        .isEmpty();
+    assertThat(sns("ListTagsForResource", "{'ResourceArn':'T'}").body()).contains("sales", "app");
     assertThat(sns("TagResource", "{'ResourceArn':'T','Tags':[{'Key':'a'},{'Key':'a'}]}").code())
         .isEqualTo("InvalidParameter");
   }

@@ -2,26 +2,17 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.gateway.message.Compression;
+import com.tidewell.tideq.gateway.message.Payload;
+import com.tidewell.tideq.gateway.topic.Audience;
 import com.tidewell.tideq.gateway.wire.Slice;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
-import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.QueueSettings;
-import com.tidewell.tideq.api.Rules;
-import com.tidewell.tideq.api.topic.Addressee;
-import com.tidewell.tideq.api.topic.QueueLink;
-import com.tidewell.tideq.api.topic.Topics;
-import com.tidewell.tideq.gateway.message.Compression;
-import com.tidewell.tideq.gateway.message.Payload;
-import com.tidewell.tideq.gateway.settings.QueueName;
-import com.tidewell.tideq.gateway.topic.Audience;
-import com.tidewell.tideq.gateway.topic.Subscription;
-import com.tidewell.tideq.gateway.topic.Subscriptions;
-import com.tidewell.tideq.simkit.KnownBug;
 
 /** A filter that 0.3.0 stored passes all that it passed there, until it is changed. */
 class StoredFilterTest {
@@ -93,7 +84,12 @@ class StoredFilterTest {
             : Map.of("FilterPolicy", policy);
     String document = ID + " " + ACCOUNT + " " + JsonMapper.shared().writeValueAsString(attributes);
     node.catalog
-        .update(ACCOUNT, ENTRY, old -> old.with(draft -> draft.documents.put("Subscription:111122223333:billing", document)))
+        .update(
+            ACCOUNT,
+            ENTRY,
+            old ->
+                old.with(
+                    draft -> draft.documents.put("Subscription:111122223333:billing", document)))
         .join();
     return attributes;
   }
@@ -109,11 +105,21 @@ class StoredFilterTest {
 
   private void subscribe(Map<String, String> attributes) {
     String queue = "arn:aws:sqs::111122223333:billing";
-    sns("Subscribe", Map.of("TopicArn", TOPIC, "Protocol", "sqs", "Endpoint", queue, "Attributes", attributes));
+    sns(
+        "Subscribe",
+        Map.of("TopicArn", TOPIC, "Protocol", "sqs", "Endpoint", queue, "Attributes", attributes));
   }
 
   private void set(String name, String value) {
-    sns("SetSubscriptionAttributes", Map.of("SubscriptionArn", TOPIC + ":" + ID, "AttributeName", name, "AttributeValue", value.replace('\'', '"')));
+    sns(
+        "SetSubscriptionAttributes",
+        Map.of(
+            "SubscriptionArn",
+            TOPIC + ":" + ID,
+            "AttributeName",
+            name,
+            "AttributeValue",
+            value.replace('\'', '"')));
   }
 
   private void sns(String action, Map<String, ?> request) {

@@ -39,16 +39,16 @@ final class Publish extends Send {
     super(workspace);
   }
 
-  /**
-   * As in SNS, a bad attribute or a missing default text fails the batch. Other faults do not.
-   */
+  /** As in SNS, a bad attribute or a missing default text fails the batch. Other faults do not. */
   @Override
   void read(Params params) {
     region = TopicName.regionPublishedTo(params, exchange().region());
     super.read(params);
     for (int i = 0; i < count(); i++) {
       var fault = entry(i).unreadable;
-      if (fault != null && (fault.error() == SqsError.SNS_INVALID_VALUE || MessageStructure.lacksDefault(fault))) throw fault;
+      if (fault != null
+          && (fault.error() == SqsError.SNS_INVALID_VALUE || MessageStructure.lacksDefault(fault)))
+        throw fault;
     }
   }
 

@@ -52,7 +52,8 @@ final class SubscriptionActions {
                 details,
                 current -> {
                   var existing = Subscriptions.ofQueue(current, name);
-                  if (existing.isEmpty()) return Subscriptions.put(current, wanted.replacing(null, version), queues);
+                  if (existing.isEmpty())
+                    return Subscriptions.put(current, wanted.replacing(null, version), queues);
                   if (existing.get().has(attributes)) return current;
                   throw SnsErrors.invalid(
                       "Attributes", "Subscription already exists with different attributes");

@@ -49,12 +49,13 @@ final class TopicActions {
     var editing = editing(exchange, topic);
     var tags = tagsIn(params);
     var settings = editing.editor(editing.set(editing.defaults(), attributes)).tag(tags).settings();
+    var lacksTags = SqsError.UNAVAILABLE.because("The topic was deleted meanwhile. Try again.");
     Consumer<QueueSettings> checkSame =
         existing -> {
           if (!editing.has(existing, attributes))
             throw SnsErrors.invalid("Attributes", "Topic already exists with different attributes");
-          if (!existing.tags().entrySet().containsAll(tags.entrySet()))
-            throw SnsErrors.invalid("Tags", "Topic already exists with different tags");
+          // This leaves no note of a success, so a retry still adds them.
+          if (!existing.tags().entrySet().containsAll(tags.entrySet())) throw lacksTags;
         };
     var stamp = exchange.stamp(entry.name(), exchange.unlessUnique(List.of(attributes, tags)));
     String arn = topic.arn(exchange.region());
@@ -62,12 +63,29 @@ final class TopicActions {
         .thenCompose(_ ->
             exchange.directory().create(entry.account(), entry.name(), settings, checkSame, stamp))
         .exceptionallyCompose(failure ->
+            lacksTags.equals(Refusals.unwrap(failure))
+                ? Refusals.replacingNotFound(addTags(exchange, topic, tags), lacksTags)
+                : failedFuture(failure))
+        .exceptionallyCompose(failure ->
             failedFuture(
                 Refusals.is(failure, Refusal.TOO_MANY_QUEUES)
                     ? SqsError.SNS_TOPIC_LIMIT.because(
                         "The tenant has reached its quota of queues, in which topics count.")
                     : failure))
         .thenApply(_ -> out -> out.text("TopicArn", arn));
+  }
+
+  private static CompletableFuture<Queue> addTags(
+      Exchange exchange, TopicName topic, Map<String, String> tags) {
+    var editing = editing(exchange, topic);
+    return update(
+        exchange,
+        topic,
+        tags,
+        current -> {
+          QueueAccess.check(exchange, current, topic.account(), "TagResource");
+          return editing.editor(current).tag(tags).settings();
+        });
   }
 
   /** As in SNS, it succeeds if the caller has no such topic. */
@@ -151,6 +169,8 @@ final class TopicActions {
 
   static CompletableFuture<Result> tag(Exchange exchange) {
     var tags = tagsIn(exchange.params());
+    if (tags.size() < exchange.params().structures("Tags").size())
+      throw SnsErrors.invalid("Tags", "Duplicated keys are not allowed.");
     return retag(exchange, tags, editor -> editor.tag(tags));
   }
 
@@ -236,11 +256,8 @@ final class TopicActions {
 
   private static SortedMap<String, String> tagsIn(Params params) {
     var tags = new TreeMap<String, String>();
-    for (var tag : params.structures("Tags")) {
-      String value = Objects.requireNonNullElse(tag.optionalText("Value"), "");
-      if (tags.put(tag.text("Key"), value) != null)
-        throw SnsErrors.invalid("Tags", "Duplicated keys are not allowed.");
-    }
+    for (var tag : params.structures("Tags"))
+      tags.put(tag.text("Key"), Objects.requireNonNullElse(tag.optionalText("Value"), ""));
     return tags;
   }
 

@@ -115,7 +115,11 @@ public final class Filter {
             .filter(JsonNode::isString)
             .map(JsonNode::asString)
             .collect(ImmutableSet.toImmutableSet()),
-        items.valueStream().filter(each -> !each.isString()).map(paths.areFormer() ? Conditions::parseFormer : Conditions::parse).toList());
+        items
+            .valueStream()
+            .filter(each -> !each.isString())
+            .map(paths.areFormer() ? Conditions::parseFormer : Conditions::parse)
+            .toList());
   }
 
   private static FilterException tooDeep() {

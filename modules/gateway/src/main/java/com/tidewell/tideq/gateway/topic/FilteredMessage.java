@@ -1,9 +1,9 @@
 package com.tidewell.tideq.gateway.topic;
 
-import com.tidewell.tideq.gateway.filter.FieldPaths;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import com.tidewell.tideq.gateway.filter.Effort;
+import com.tidewell.tideq.gateway.filter.FieldPaths;
 import com.tidewell.tideq.gateway.filter.Fields;
 import com.tidewell.tideq.gateway.filter.FilterException;
 import com.tidewell.tideq.gateway.message.Attributes;
@@ -43,7 +43,9 @@ final class FilteredMessage {
   }
 
   boolean passes(TopicFilters.Entry entry) {
-    var seen = fields.computeIfAbsent(entry.paths(), paths -> textFor(entry).map(json -> Fields.in(json, paths)));
+    var seen =
+        fields.computeIfAbsent(
+            entry.paths(), paths -> textFor(entry).map(json -> Fields.in(json, paths)));
     if (seen.isEmpty()) return false;
     if (entry.author() == filters.topicOwner) return entry.filter().passes(seen.get(), ofOwner);
     var effort =

@@ -1,11 +1,11 @@
 package com.tidewell.tideq.gateway.topic;
 
-import com.tidewell.tideq.gateway.wire.SqsException;
 import com.tidewell.tideq.gateway.wire.Characters;
 import com.tidewell.tideq.gateway.wire.JsonScanner;
 import com.tidewell.tideq.gateway.wire.JsonScanner.NotJsonException;
 import com.tidewell.tideq.gateway.wire.JsonScanner.Token;
 import com.tidewell.tideq.gateway.wire.Slice;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,20 +1,20 @@
 package com.tidewell.tideq.gateway.topic;
 
-import java.util.Objects;
-import java.util.function.Consumer;
-import com.tidewell.tideq.base.ClusterVersion;
-import com.tidewell.tideq.gateway.filter.FieldPaths;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedMap;
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.gateway.filter.FieldPaths;
 import com.tidewell.tideq.gateway.filter.Filter;
 import com.tidewell.tideq.gateway.filter.FilterException;
 import com.tidewell.tideq.gateway.settings.Documents;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
