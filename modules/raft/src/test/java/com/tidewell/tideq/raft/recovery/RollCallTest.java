@@ -1,5 +1,7 @@
 package com.tidewell.tideq.raft.recovery;
 
+import org.junit.jupiter.api.Test;
+import com.tidewell.tideq.simkit.KnownBug;
 import static com.tidewell.tideq.raft.Trio.numbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,9 +90,48 @@ class RollCallTest {
     assertAllHold(trio, numbers(1, 10));
   }
 
+  @Test
+  @KnownBug("A node that goes back to an old disk while its witness is away can lose acknowledged sends")
+  void rolledBackReplicaAndALaggingOneForgetNothingWhileTheWitnessIsDown() {
+    var trio = new Trio(1);
+    int witness = trio.leader();
+    int rolledBack = trio.follower(0);
+    int behind = trio.follower(1);
+    trio.read(rolledBack);
+    trio.nodes.crash(behind);
+    var image = trio.nodes.image(rolledBack);
+    trio.write(1, 20);
+    trio.nodes.crash(witness);
+    trio.nodes.rollBack(rolledBack, image);
+
+    List.of(rolledBack, behind).forEach(trio.nodes::restart);
+    trio.simulation.runFor(10_000);
+    trio.nodes.restart(witness);
+
+    assertThat(trio.read(behind)).isEqualTo(numbers(1, 20));
+  }
+
+  @Test
+  @KnownBug("Two nodes that were named as gone serve their old state if they start without the survivor")
+  void replicasThatWereGivenUpElectNobodyWhileTheSurvivorIsDown() {
+    var trio = startOnlyThoseGivenUp(1);
+
+    trio.simulation.runFor(10_000);
+
+    assertThat(trio.hasLeader()).isFalse();
+  }
+
   /** The limit: to the two, this is a power cut with their third replica still down. */
   @Story
   void replicasThatWereGivenUpServeTheirOldStateOnlyUntilTheSurvivorIsHeard(long seed) {
+    var trio = startOnlyThoseGivenUp(seed);
+    assertThat(trio.read(1)).isEqualTo(numbers(1, 5));
+
+    trio.nodes.restart(3);
+    assertAllHold(trio, numbers(1, 10));
+  }
+
+  private static Trio startOnlyThoseGivenUp(long seed) {
     var trio = new Trio(seed);
     trio.write(1, 5);
     trio.read(3);
@@ -101,10 +142,7 @@ class RollCallTest {
     trio.nodes.crash(3);
 
     List.of(1, 2).forEach(trio.nodes::restart);
-    assertThat(trio.read(1)).isEqualTo(numbers(1, 5));
-
-    trio.nodes.restart(3);
-    assertAllHold(trio, numbers(1, 10));
+    return trio;
   }
 
   @Story
