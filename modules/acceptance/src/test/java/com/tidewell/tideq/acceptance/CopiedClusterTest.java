@@ -186,6 +186,27 @@ class CopiedClusterTest {
   }
 
   @Test
+  void aNodeJoinsWhereARemovedFounderWasLastAndNotWhereItBegan() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      cluster.stop(1);
+      var began = peerOf(cluster, 1);
+      var moved = "127.0.0.1:" + FreePorts.take(1);
+      edit(cluster, 1, text -> text.replace(began, moved));
+      cluster.restart(1);
+      cluster.awaitReady(1);
+      for (var name : List.of("a2", "a3", "a4")) cluster.join(newDir.resolve(name));
+      cluster.tideq("nodes", "drain", "1", "--wait");
+      cluster.kill(1);
+      cluster.tideq("nodes", "remove", "1");
+
+      var dir = newDir.resolve("b");
+      cluster.tideq("join", "127.0.0.1", "--port", "" + FreePorts.take(1), "--dir", "" + dir);
+
+      assertThat(dir.resolve("node.yaml")).content().contains(moved).doesNotContain(began);
+    }
+  }
+
+  @Test
   void joinedNodesThatHaveMovedReachEachOther() throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {
       int first = cluster.join(newDir.resolve("a"));

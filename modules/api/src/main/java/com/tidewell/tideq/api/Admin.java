@@ -76,6 +76,9 @@ public interface Admin {
   /** Every node that has not been removed, from this node's copy. Safe for any thread. */
   List<NodeLoad> nodes();
 
+  /** The founders, removed or not, and the moved nodes, where this node's settings put them. */
+  List<Member> locatedNodes();
+
   /** False for the newcomers to a cluster of one node, until they have copied every shard. */
   boolean hasJoined(int node);
 

@@ -314,6 +314,11 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public List<Member> locatedNodes() {
+    return List.of();
+  }
+
+  @Override
   public boolean hasJoined(int node) {
     return true;
   }

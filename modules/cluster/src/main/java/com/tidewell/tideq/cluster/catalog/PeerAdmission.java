@@ -74,6 +74,8 @@ public final class PeerAdmission implements Greeter {
     var known = topology;
     if (known == null || known.peerAddress(peer) == null)
       return own.agreesWith(told, this::isRemoved);
+    // Settings drift apart on a founder once it is removed, but all agreed on the last one.
+    if (own.hasNoFounderLeft(this::isRemoved)) return own.overlaps(told, this::isRemoved);
     return own.agreesButForProxies(told, this::isRemoved, this::mayBeProxied)
         && ((own.hasFounder(self) && own.hasFounder(peer)) || own.overlaps(told, this::isRemoved));
   }

@@ -50,6 +50,10 @@ record Site(SortedMap<Integer, Place> founders) implements Encodable {
     return founders.containsKey(node);
   }
 
+  boolean hasNoFounderLeft(IntPredicate isRemoved) {
+    return founders.keySet().stream().allMatch(isRemoved::test);
+  }
+
   /** Whether both dial every founder at the same address. */
   boolean agreesWith(Site told, IntPredicate isRemoved) {
     return views(told, isRemoved).allMatch(Views::agreeOnPeer);

@@ -111,6 +111,11 @@ public final class Topology implements RpcExchange.AddressBook {
     return changed != null ? changed : first.get(shard == Groups.CATALOG_SHARD ? 0 : shard);
   }
 
+  /** The nodes whose addresses this node's settings give, by ID. */
+  public List<Member> locatedNodes() {
+    return List.copyOf(new TreeMap<>(located).values());
+  }
+
   /** False for the newcomers to a cluster of one node, until they have copied every shard. */
   public boolean hasJoined(int node) {
     var replicas = placement(Groups.CATALOG_SHARD).replicas();

@@ -150,6 +150,11 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
+  public List<Member> locatedNodes() {
+    return catalog.topology().locatedNodes();
+  }
+
+  @Override
   public boolean hasJoined(int node) {
     return catalog.topology().hasJoined(node);
   }

@@ -21,7 +21,19 @@ final class NodeActions {
 
   static CompletableFuture<Result> list(Exchange exchange) {
     var nodes = exchange.admin().nodes().stream().map(load -> load(exchange, load)).toList();
-    return completedFuture(out -> out.structures("nodes", "node", nodes));
+    var located = exchange.admin().locatedNodes().stream().map(NodeActions::addresses).toList();
+    return completedFuture(out -> {
+      out.structures("nodes", "node", nodes);
+      out.structures("addresses", "node", located);
+    });
+  }
+
+  private static Result addresses(Member node) {
+    return out -> {
+      out.number("id", node.id());
+      out.text("peer", node.peer());
+      out.text("endpoint", node.endpoint());
+    };
   }
 
   static CompletableFuture<Result> add(Exchange exchange) {

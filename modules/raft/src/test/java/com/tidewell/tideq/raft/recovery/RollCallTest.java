@@ -1,13 +1,13 @@
 package com.tidewell.tideq.raft.recovery;
 
-import org.junit.jupiter.api.Test;
-import com.tidewell.tideq.simkit.KnownBug;
 import static com.tidewell.tideq.raft.Trio.numbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.raft.Story;
 import com.tidewell.tideq.raft.Trio;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Replicas that start together, while the one that knows better is up but far away. */
 class RollCallTest {
@@ -91,7 +91,8 @@ class RollCallTest {
   }
 
   @Test
-  @KnownBug("A node that goes back to an old disk while its witness is away can lose acknowledged sends")
+  @KnownBug(
+      "A node that goes back to an old disk while its witness is away can lose acknowledged sends")
   void rolledBackReplicaAndALaggingOneForgetNothingWhileTheWitnessIsDown() {
     var trio = new Trio(1);
     int witness = trio.leader();
@@ -112,7 +113,8 @@ class RollCallTest {
   }
 
   @Test
-  @KnownBug("Two nodes that were named as gone serve their old state if they start without the survivor")
+  @KnownBug(
+      "Two nodes that were named as gone serve their old state if they start without the survivor")
   void replicasThatWereGivenUpElectNobodyWhileTheSurvivorIsDown() {
     var trio = startOnlyThoseGivenUp(1);
 
@@ -143,6 +145,26 @@ class RollCallTest {
 
     List.of(1, 2).forEach(trio.nodes::restart);
     return trio;
+  }
+
+  @Test
+  @KnownBug("A node with an old disk can form a majority that lacks acknowledged sends")
+  void rolledBackReplicaElectsNobodyWhileItsWitnessIsDown() {
+    var trio = new Trio(0);
+    int witness = trio.leader();
+    int rolledBack = trio.follower(0);
+    int behind = trio.follower(1);
+    trio.read(rolledBack);
+    trio.nodes.crash(behind);
+    var image = trio.nodes.image(rolledBack);
+    trio.write(1, 20);
+    trio.nodes.crash(witness);
+    trio.nodes.rollBack(rolledBack, image);
+
+    List.of(rolledBack, behind).forEach(trio.nodes::restart);
+    trio.simulation.runFor(10_000);
+
+    assertThat(trio.hasLeader()).isFalse();
   }
 
   @Story

@@ -18,13 +18,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The contents of {@code founding.yaml}: all that it takes to make a node of a cluster. It stays
@@ -80,6 +78,10 @@ record Founding(
   }
 
   NodeConfig config(int id, Hosts.Host host) {
+    return config(id, host, List.of());
+  }
+
+  private NodeConfig config(int id, Hosts.Host host, List<NodeConfig.Member> moved) {
     requireFitting(host);
     return new NodeConfig(
         id,
@@ -105,13 +107,18 @@ record Founding(
         /* replaceAfterSeconds= */ null,
         /* warmUpSeconds= */ null,
         founders,
-        /* movedNodes= */ null);
+        moved.isEmpty() ? null : moved);
   }
 
   /** Makes a node's directory: its settings, its certificate and an empty store. */
   void createNode(Path nodeDir, int id, Hosts.Host host) throws IOException {
+    createNode(nodeDir, id, host, List.of());
+  }
+
+  void createNode(Path nodeDir, int id, Hosts.Host host, List<NodeConfig.Member> moved)
+      throws IOException {
     var identity = certify(id, List.of(host.host()));
-    NodeProcess.create(nodeDir, config(id, host));
+    NodeProcess.create(nodeDir, config(id, host, moved));
     NodeTls.create(nodeDir, authority.certificate(), identity);
   }
 
@@ -138,27 +145,13 @@ record Founding(
   }
 
   /**
-   * With the founders where that cluster has them now. This file says where they began, which may
-   * be where the original of a copied cluster still runs.
+   * With the founders where a cluster has them now. This file says where they began, which may be
+   * where the original of a copied cluster still runs.
    */
-  Founding locatedIn(Tideq cluster) {
-    var nodes = new HashMap<Integer, JsonNode>();
-    for (var node : cluster.admin("ListNodes", Map.of()).path("nodes"))
-      nodes.put(node.path("id").asInt(), node);
-    var located = founders.stream().map(each -> at(nodes.get(each.id()), each)).toList();
+  Founding locatedIn(Whereabouts cluster) {
+    var located = founders.stream().map(cluster::locate).toList();
     return new Founding(
         secret, shards, cellSize, publicUrl, tlsOnLoopback, behindTlsProxy, located, authority);
-  }
-
-  /** A removed founder is not listed, and nobody dials it. */
-  private static NodeConfig.Member at(@Nullable JsonNode listed, NodeConfig.Member founder) {
-    if (listed == null) return founder;
-    return new NodeConfig.Member(
-        founder.id(),
-        listed.path("peer").asString(),
-        listed.path("endpoint").asString(),
-        founder.zone(),
-        founder.machine());
   }
 
   /** A forgotten or misspelt zone would silently put two replicas where they fail together. */

@@ -79,12 +79,13 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
     var written = Founding.readBeside(tideq().clusterFile());
     var host = new Hosts.Host(address, port, peerPort, zone, machine, memoryMb, null, null);
     written.requireOf(tideq());
-    var founding = written.locatedIn(tideq());
+    var whereabouts = new Whereabouts(tideq().admin("ListNodes", Map.of()));
+    var founding = written.locatedIn(whereabouts);
     requireAdmissible(cluster, founding, host);
 
     var added = admit(founding, host);
     int id = added.path("id").asInt();
-    founding.createNode(dir, id, host);
+    founding.createNode(dir, id, host, whereabouts.movedBesides(founding.founders()));
     new MasterKeyFile(dir.resolve(MasterKeyFile.NAME))
         .addAllOf(new MasterKeyFile(EncryptionCommand.fileBeside(tideq().clusterFile())));
     var node =
