@@ -21,8 +21,10 @@ final class AdminKeyChoice {
   private final Map<String, Credentials> standIns = new HashMap<>();
 
   /** It asks before the real call is made, since that may not be safe to repeat. */
-  Credentials choose(ClusterFile cluster, BlockingClient client) {
+  Credentials choose(ClusterFile cluster, BlockingClient client, String action) {
     var newest = cluster.admin();
+    // It spares the key that signs it, so no other can stand in.
+    if (action.equals("ExpireOtherAdminKeys")) return newest;
     var standIn = standIns.get(newest.accessKey());
     if (standIn != null) return standIn;
     var formers = cluster.formerAdmins();

@@ -53,10 +53,10 @@ final class CatalogCommand extends Subcommand {
     UserException.require(!Files.exists(file), file + " exists. Choose another name.");
     var answers = new ArrayList<JsonNode>();
     try (var client = connect()) {
-      answers.add(call(client, "BackUpCatalog", Map.of()));
+      answers.add(tideq().admin(client, "BackUpCatalog", Map.of()));
       while (answers.getLast().has("next")) {
         String next = answers.getLast().path("next").asString();
-        answers.add(call(client, "BackUpCatalog", Map.of("after", next)));
+        answers.add(tideq().admin(client, "BackUpCatalog", Map.of("after", next)));
         if (answers.size() % PAGES_A_NOTE == 0) output.note("Read " + answers.size() + " pages.");
       }
     }

@@ -158,8 +158,12 @@ public final class Tideq implements ClusterSource {
   JsonNode admin(String action, Object request, Duration timeout) {
     var cluster = cluster();
     try (var client = new BlockingClient(cluster.endpoints(), cluster.trust(), timeout)) {
-      return client.call(adminKeys.choose(cluster, client), Actions.admin(action), request);
+      return admin(client, action, request);
     }
+  }
+
+  JsonNode admin(BlockingClient client, String action, Object request) {
+    return client.call(adminKeys.choose(cluster(), client, action), Actions.admin(action), request);
   }
 
   /**

@@ -1,0 +1,73 @@
+package com.tidewell.tideq.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.Credentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands reach a node that has no majority, and knows only an earlier admin key. */
+class AdminKeyChoiceTest {
+  private final List<String> accepted = new CopyOnWriteArrayList<>();
+
+  @Test
+  void aRotationFailsRatherThanSpareTheEarlierKey(@TempDir Path dir) throws IOException {
+    int status = run(dir, "admin-key", "rotate", "--grace-seconds", "0");
+
+    assertThat(accepted)
+        .anyMatch(target -> target.endsWith("CreateAdminKey"))
+        .noneMatch(target -> target.endsWith("ExpireOtherAdminKeys"));
+    assertThat(status).isOne();
+  }
+
+  @Test
+  void aBackupUsesTheEarlierKey(@TempDir Path dir) throws IOException {
+    assertThat(run(dir, "catalog", "backup", dir.resolve("backup").toString())).isZero();
+    assertThat(dir.resolve("backup")).content().contains("sealed");
+  }
+
+  private int run(Path dir, String... command) throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", this::answer);
+    node.start();
+    try {
+      var endpoint = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+      var nodes = List.of(new ClusterFile.Node(1, endpoint, null, null));
+      ClusterFile.of(new Credentials("EARLIER", "secret"), nodes)
+          .withAdmin(new Credentials("MISSED", "secret"))
+          .write(dir.resolve("cluster.json"));
+      var words = new ArrayList<>(List.of("--cluster", dir.toString()));
+      words.addAll(List.of(command));
+      return Tideq.commandLine().execute(words.toArray(String[]::new));
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      var headers = exchange.getRequestHeaders();
+      boolean isKnown = String.valueOf(headers.getFirst("Authorization")).contains("=EARLIER/");
+      if (isKnown) accepted.add(String.valueOf(headers.getFirst("X-Amz-Target")));
+      String json =
+          isKnown
+              ? "{'accessKey':'NEW','secretKey':'secret','page':'sealed'}"
+              : "{'__type':'com.amazonaws.sqs#ServiceUnavailable','message':'No majority.'}";
+      byte[] body = json.replace('\'', '"').getBytes(UTF_8);
+      exchange.sendResponseHeaders(isKnown ? 200 : 503, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}
