@@ -100,9 +100,7 @@ final class Receive extends MessageAction {
     checkKey(route);
     // Until a key has been chosen, only a message that was changed on disk can be unreadable.
     isProvisional =
-        askedSeconds() == 0
-            && (route.queue().settings().rules().deadLetter() != null
-                || !exchange.context().backend().tenants().masterKeysInUse().isEmpty());
+        askedSeconds() == 0 && !exchange.context().backend().tenants().masterKeysInUse().isEmpty();
     if (!triedBefore) cameDuringStop = exchange.isNodeStopping();
     exchange.noteWait(wholeWaitMillis());
     var call = exchange.invocation();
