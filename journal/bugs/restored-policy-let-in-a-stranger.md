@@ -8,8 +8,8 @@
 
 **Cause.** Reuse of an ID was checked only when a tenant was created.
 
-**Fix.** Even with `--keep-grants`, a grant stays only if its account is unused, or its last tenant has the name that it had in the backup. See [What a restore shares](../what-a-restore-shares.md).
+**Fix.** Even with `--keep-grants`, a grant stays only if the backup has its tenant, and its account is unused or its last tenant has the name that it had in the backup. See [What a restore shares](../what-a-restore-shares.md).
 
 **Test.** `RestoredGrantsTest.keptGrantsAreOnlyThoseToTheSameTenants`.
 
-**Cost.** A statement that names the stranger beside others is lost for all of them.
+**Cost.** A condition that names the stranger beside others is lost for all of them.

@@ -2,6 +2,7 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -103,6 +104,117 @@ class RestoredGrantsTest {
     assertThat(restore.output()).contains("still grants access");
   }
 
+  @Test
+  void aPartnerKeepsAGrantThatAlsoNamesARemovedTenant(Tenant leaver) throws Exception {
+    String url = owner.createQueue("invoices");
+    owner
+        .sqs()
+        .addPermission(r ->
+            r.queueUrl(url)
+                .label("both")
+                .awsAccountIds(leaver.accountId(), partner.accountId())
+                .actions("ReceiveMessage"));
+    cluster.admin("RemoveTenant", Map.of("name", leaver.name()));
+    backUp();
+    owner.sqs().deleteQueue(r -> r.queueUrl(url));
+
+    restore(owner, "--keep-grants").succeeds();
+
+    assertThat(partner.receive(url)).isEmpty();
+    assertThat(owner.attributes(url).get("Policy")).doesNotContain(leaver.accountId());
+  }
+
+  @Test
+  void aNewClusterHasNoGrantToATenantThatWasRemoved() throws Exception {
+    share(owner.createQueue("invoices"), partner.accountId());
+    cluster.admin("RemoveTenant", Map.of("name", partner.name()));
+    backUp();
+    try (var fresh = DevCluster.start(1, "--shards", "1")) {
+      restoreInto(fresh, owner, "--keep-grants").succeeds();
+
+      assertThat(policyOfInvoices(fresh)).isEmpty();
+    }
+  }
+
+  @Test
+  void aNewClusterKeepsGrantsToPartnersThatAreStillSuspended(Tenant resumed) throws Exception {
+    String url = owner.createQueue("invoices");
+    share(url, partner.accountId());
+    share(url, resumed.accountId());
+    backUp();
+    try (var fresh = DevCluster.start(1, "--shards", "1")) {
+      restoreInto(fresh, partner).succeeds();
+      restoreInto(fresh, resumed).succeeds();
+      fresh.run("tenant", "resume", resumed.name()).succeeds();
+
+      String report = restoreInto(fresh, owner).succeeds();
+
+      assertThat(policyOfInvoices(fresh))
+          .contains(partner.accountId())
+          .doesNotContain(resumed.accountId());
+      assertThat(report).contains("shared with " + partner.accountId());
+    }
+  }
+
+  @Test
+  @KnownBug(
+      "In a new cluster, a tenant that takes the account ID of a partner that was not restored gets its grants")
+  void aStrangerGetsNoGrantOfAPartnerThatWasLeftBehind() throws Exception {
+    share(owner.createQueue("invoices"), partner.accountId());
+    backUp();
+    try (var fresh = DevCluster.start(1, "--shards", "1")) {
+      restoreInto(fresh, owner, "--keep-grants").succeeds();
+
+      var creation = fresh.run("tenant", "create", "stranger", "--account-id", partner.accountId());
+
+      assertThat(creation.status() == 0 && policyOfInvoices(fresh).contains(partner.accountId()))
+          .as("the stranger has the grant")
+          .isFalse();
+    }
+  }
+
+  @Test
+  void aNodeOfTheLastReleaseIsGivenNothingToRestore() throws Exception {
+    try (var old =
+            DevCluster.start(Program.install("previous").resolve("bin/tideq"), 1, "--shards", "1");
+        var sqs = old.sdk(1).build()) {
+      var backup = dir.resolve("backup");
+      String url = sqs.createQueue(r -> r.queueName("invoices")).queueUrl();
+      old.run("catalog", "backup", backup).succeeds();
+      sqs.deleteQueue(r -> r.queueUrl(url));
+
+      var restore =
+          Program.run(
+              DevCluster.LAUNCHER,
+              "--cluster",
+              old.clusterFile(),
+              "catalog",
+              "restore",
+              backup,
+              "--yes");
+
+      assertThat(restore.fails()).contains("earlier release");
+      assertThat(sqs.listQueues().queueUrls()).isEmpty();
+    }
+  }
+
+  private String policyOfInvoices(DevCluster fresh) throws Exception {
+    fresh.run("tenant", "resume", owner.name()).succeeds();
+    var key = fresh.admin("CreateKey", Map.of("tenant", owner.name()));
+    try (var sqs =
+        fresh.sdk(1, key.path("accessKey").asString(), key.path("secretKey").asString()).build()) {
+      String url = sqs.getQueueUrl(r -> r.queueName("invoices")).queueUrl();
+      return sqs.getQueueAttributes(r -> r.queueUrl(url).attributeNamesWithStrings("All"))
+          .attributesAsStrings()
+          .getOrDefault("Policy", "");
+    }
+  }
+
+  private Program restoreInto(DevCluster fresh, Tenant tenant, String... options) throws Exception {
+    var founding = Stream.of("--founding=" + cluster.clusterFile().resolveSibling("founding.yaml"));
+    return restore(fresh, tenant, Stream.concat(founding, Stream.of(options)));
+  }
+
   private String passOnTheAccountOf(Tenant leaver) {
     String name = "after-" + leaver.name();
     cluster.admin("RemoveTenant", Map.of("name", leaver.name()));
@@ -122,6 +234,11 @@ class RestoredGrantsTest {
   }
 
   private Program restore(Tenant tenant, String... options) throws Exception {
+    return restore(cluster, tenant, Stream.of(options));
+  }
+
+  private Program restore(DevCluster target, Tenant tenant, Stream<String> options)
+      throws Exception {
     var command =
         Stream.of(
             "catalog",
@@ -130,6 +247,6 @@ class RestoredGrantsTest {
             "--yes",
             "--tenant",
             tenant.name());
-    return cluster.run(Stream.concat(command, Stream.of(options)).toArray());
+    return target.run(Stream.concat(command, options).toArray());
   }
 }

@@ -15,6 +15,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -133,13 +134,28 @@ class ShutOutTest {
 
   /** It sees the same whether a majority has revoked the key or has only crashed. */
   @Test
-  void nodesThatAreCutOffTogetherAcceptARevokedKeyOnlyUntilTheCutEnds() {
+  @KnownBug("Nodes that are cut off accept a revoked key")
+  void nodesThatAreCutOffTogetherRefuseARevokedKey() {
+    revokeBeyondACut();
+
+    var send = signed(6, LEAKED, cluster.sendOf("forged"));
+
+    cluster.simulation.runUntil(send::isDone);
+    assertThat(send).isCompletedExceptionally();
+  }
+
+  private void revokeBeyondACut() {
     for (int near : List.of(1, 2, 3))
       for (int far : List.of(4, 5, 6)) cluster.network.cut(near, far);
     cluster.on(1, node -> node.tenants().revokeKey(LEAKED));
     cluster.simulation.runFor(60_000);
+  }
 
-    assertThat(cluster.finish(signed(6, LEAKED, cluster.sendOf("during"))).sequences()).hasSize(1);
+  @Test
+  void nodesThatAreCutOffTogetherServeAndLearnOfARevocationWhenTheCutEnds() {
+    revokeBeyondACut();
+
+    assertThat(cluster.finish(signed(6, "good", cluster.sendOf("during"))).sequences()).hasSize(1);
 
     cluster.network.heal();
     cluster.eventually(10_000, () -> cluster.running().stream().noneMatch(id -> knows(id, LEAKED)));

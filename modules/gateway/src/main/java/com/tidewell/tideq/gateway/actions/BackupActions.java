@@ -47,7 +47,8 @@ final class BackupActions {
 
   static CompletableFuture<Result> restore(Exchange exchange) {
     var params = exchange.params();
-    var sealed = params.has("upload") ? addPiece(exchange) : base64(params, "page");
+    String whole = params.has("pageToScreen") ? "pageToScreen" : "page";
+    var sealed = params.has("upload") ? addPiece(exchange) : base64(params, whole);
     if (sealed == null) return CompletableFuture.completedFuture(Result.NONE);
     var own = exchange.context().vault();
     var page = (params.has("vaultKey") ? foreign(params) : own).openBackup(sealed, own);
@@ -111,7 +112,8 @@ final class BackupActions {
           alias -> backend.tenants().masterKeyInUse(alias) != null,
           holders == null
               ? null
-              : Splitter.on(',').omitEmptyStrings().withKeyValueSeparator('=').split(holders));
+              : Splitter.on(',').omitEmptyStrings().withKeyValueSeparator('=').split(holders),
+          params.integer("barActive", 0, 1, 0) == 1);
     } catch (IllegalArgumentException _) {
       throw Params.invalid(
           "keepGrantsOf", "It must be the earlier pages' 'holders', with commas between.");

@@ -16,6 +16,7 @@ import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +24,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds a backup's queues to the version gate, and to their owners' will. No backup knows of a
  * later withdrawal, so a queue comes back shared only on the operator's word, and never with a
- * stranger.
+ * stranger. In a new cluster, resuming the partner is that word.
  *
  * @param formerHolders null unless the operator keeps grants: by account ID, the backup's tenants
+ * @param barsActive whether a partner whose keys already work loses its grants all the same
  */
 record RestoreScreen(
-    ClusterVersion version, Predicate<String> hasKey, @Nullable Map<String, String> formerHolders)
+    ClusterVersion version,
+    Predicate<String> hasKey,
+    @Nullable Map<String, String> formerHolders,
+    boolean barsActive)
     implements Backups.Screen {
   private static final int MOST_NAMED = 20;
 
@@ -40,30 +45,47 @@ record RestoreScreen(
   @Override
   public Backups.Screened admit(Queue saved, LongFunction<Optional<Tenant>> holders) {
     checkVersion(saved);
-    var barred = Sharing.partnersOf(saved);
+    var barred = Sharing.partnersOf(saved.account(), saved.settings());
     barred.removeIf(partner -> keeps(partner, holders));
     var remarks = new ArrayList<String>();
     if (!barred.isEmpty()) {
       remarks.add(
-          "Its grants and subscriptions for %s%s are left out: %s."
+          "Its grants and subscriptions for %s are left out: %s."
               .formatted(
-                  String.join(", ", Iterables.limit(barred, MOST_NAMED)),
-                  barred.size() > MOST_NAMED ? " and others" : "",
-                  formerHolders == null
+                  named(barred),
+                  formerHolders == null || barsActive
                       ? "they may have been withdrawn"
-                      : "another tenant has taken the ID"));
+                      : "the backup has no tenant with the ID, or another has taken it"));
     }
+    var settings = Sharing.without(barred, saved.settings());
+    var kept = Sharing.partnersOf(saved.account(), settings);
+    if (barsActive && !kept.isEmpty())
+      remarks.add(
+          "It is shared with "
+              + named(kept)
+              + ". Have later withdrawals repeated before you resume them.");
     String alias = QueueEncryption.operatorsAliasIn(saved.settings().documents());
     if (alias != null && !hasKey.test(alias))
       remarks.add("It refuses sends until 'tideq encryption use' gives " + alias + " a key.");
-    return new Backups.Screened(
-        Sharing.without(barred, saved.settings()), String.join(" ", remarks));
+    return new Backups.Screened(settings, String.join(" ", remarks));
+  }
+
+  private static String named(Set<String> partners) {
+    return String.join(", ", Iterables.limit(partners, MOST_NAMED))
+        + (partners.size() > MOST_NAMED ? " and others" : "");
   }
 
   private boolean keeps(String partner, LongFunction<Optional<Tenant>> holders) {
     if (formerHolders == null) return false;
-    var holder = Optional.ofNullable(Longs.tryParse(partner)).flatMap(holders::apply);
-    return holder.isEmpty() || holder.get().name().equals(formerHolders.get(partner));
+    Long account = Longs.tryParse(partner);
+    // A pattern is no one tenant's, but may match one that is active.
+    if (account == null) return !barsActive;
+    String former = formerHolders.get(partner);
+    return former != null
+        && holders.apply(account).stream()
+            .allMatch(holder ->
+                holder.name().equals(former)
+                    && !(barsActive && holder.state() == Tenant.State.ACTIVE));
   }
 
   private void checkVersion(Queue saved) {

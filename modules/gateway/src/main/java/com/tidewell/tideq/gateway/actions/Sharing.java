@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.gateway.settings.Policy;
@@ -23,11 +22,11 @@ final class Sharing {
   }
 
   /** Their IDs. A grant to topics may have a pattern in place of one. */
-  static SortedSet<String> partnersOf(Queue queue) {
+  static SortedSet<String> partnersOf(long owner, QueueSettings settings) {
     var partners = new TreeSet<String>();
-    Policy.of(queue.settings()).grantees().forEach(partners::addAll);
-    Subscriptions.in(queue.settings()).flatMap(Sharing::parties).forEach(partners::add);
-    partners.remove(QueueName.accountId(queue.account()));
+    Policy.of(settings).grantees().forEach(partners::addAll);
+    Subscriptions.in(settings).flatMap(Sharing::parties).forEach(partners::add);
+    partners.remove(QueueName.accountId(owner));
     return partners;
   }
 

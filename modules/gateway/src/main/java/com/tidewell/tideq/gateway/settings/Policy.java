@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.settings;
 
+import com.google.common.collect.Sets;
 import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.base.ClusterVersion;
@@ -14,7 +15,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -125,20 +125,37 @@ public final class Policy {
   }
 
   /**
-   * Without the statements that may let in any of those {@linkplain AccessPolicy#grantees
-   * grantees}.
+   * Without those {@linkplain AccessPolicy#grantees grantees}. A statement that lets one in by a
+   * condition goes whole, since editing a condition could widen it.
    */
   public static QueueSettings withoutGrantsTo(Set<String> barred, QueueSettings settings) {
     String text = settings.documents().get(ATTRIBUTE);
-    var stays =
-        of(settings).grantees().stream().map(each -> Collections.disjoint(each, barred)).toList();
-    if (text == null || !stays.contains(false)) return settings;
+    var grantees = of(settings).grantees();
+    if (text == null || grantees.stream().allMatch(each -> Collections.disjoint(each, barred)))
+      return settings;
     var policy = stored(text);
     var all = statements(policy);
     var kept = policy.putArray("Statement");
-    IntStream.range(0, all.size()).filter(stays::get).mapToObj(all::get).forEach(kept::add);
+    for (int i = 0; i < all.size(); i++) {
+      var unwanted = Sets.intersection(grantees.get(i), barred);
+      if (unwanted.isEmpty() || narrow(all.get(i), unwanted)) kept.add(all.get(i));
+    }
     return settings.with(draft ->
         draft.documents.compute(ATTRIBUTE, (_, _) -> kept.isEmpty() ? null : policy.toString()));
+  }
+
+  /** Takes accounts out of a statement that names only accounts. False if it must go whole. */
+  private static boolean narrow(JsonNode statement, Set<String> accounts) {
+    if (!(statement.path("Principal") instanceof ObjectNode principal) || principal.has("Service"))
+      return false;
+    var others =
+        Documents.items(principal.path("AWS")).stream()
+            .map(JsonNode::asString)
+            .filter(name -> accounts.stream().noneMatch(name::contains))
+            .toList();
+    if (others.isEmpty() || others.contains("*")) return false;
+    put(principal, "AWS", others);
+    return true;
   }
 
   /** Throws unless all of it can be enforced on that resource. */

@@ -72,7 +72,7 @@ class RestoreScreenTest {
   }
 
   private static Backups.Screened admit(int version, Queue queue) {
-    return new RestoreScreen(new ClusterVersion(version), _ -> false, null)
+    return new RestoreScreen(new ClusterVersion(version), _ -> false, null, false)
         .admit(queue, _ -> Optional.empty());
   }
 

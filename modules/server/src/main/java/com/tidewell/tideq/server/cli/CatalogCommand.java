@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.gateway.tenancy.Vault;
 import com.tidewell.tideq.server.PrivateFiles;
 import com.tidewell.tideq.server.UserException;
@@ -36,6 +37,9 @@ import tools.jackson.databind.json.JsonMapper;
     description = "Back up and restore tenants, keys and queues, without messages.")
 final class CatalogCommand extends Subcommand {
   private static final String KIND = "tideq catalog backup";
+
+  /** 0.3.0 would revive every grant. It knows only "page", so it refuses each call unread. */
+  private static final String PAGE = "pageToScreen";
 
   private static final int PAGES_A_NOTE = 50;
   private static final int WHOLE_PAGE_CHARACTERS = 7_000_000;
@@ -108,7 +112,8 @@ final class CatalogCommand extends Subcommand {
     if (tenant != null) request.put("tenant", tenant);
     if (founding != null) request.put("vaultKey", vaultKey(founding));
 
-    if (keepGrants) request.put("keepGrantsOf", holders(backup, request));
+    if (keepGrants || founding != null) request.put("keepGrantsOf", holders(backup, request));
+    if (!keepGrants) request.put("barActive", 1);
     // The rehearsal also proves every page sound before anything is changed.
     var plan = run(backup, request, true, output);
     UserException.require(
@@ -117,7 +122,10 @@ final class CatalogCommand extends Subcommand {
       confirmation.require(
           "creates "
               + plan.restored()
-              + (keepGrants ? "" : ", shared with no other tenant (see --keep-grants)"),
+              + (keepGrants
+                  ? ""
+                  : ", shared with no %s tenant (see --keep-grants)"
+                      .formatted(founding == null ? "other" : "active")),
           "restore");
     var report = dryRun ? plan : run(backup, request, false, output);
     output.print(report.toJson(), _ -> report);
@@ -130,7 +138,7 @@ final class CatalogCommand extends Subcommand {
     try (var client = connect()) {
       for (String page : backup.pages) {
         var request = new HashMap<>(options);
-        request.putAll(Map.of("rehearse", 1, "page", page));
+        request.putAll(Map.of("rehearse", 1, PAGE, page));
         call(client, "RestoreCatalog", request)
             .path("holders")
             .forEach(holder -> holders.add(holder.asString()));
@@ -173,7 +181,7 @@ final class CatalogCommand extends Subcommand {
   /** A topic from 0.3.0 can make a page too long for one request. */
   private JsonNode restorePage(BlockingClient client, Map<String, Object> request, String page) {
     if (page.length() <= WHOLE_PAGE_CHARACTERS) {
-      request.put("page", page);
+      request.put(PAGE, page);
       return call(client, "RestoreCatalog", request);
     }
     var base64 = BaseEncoding.base64();
@@ -226,6 +234,13 @@ final class CatalogCommand extends Subcommand {
   }
 
   private JsonNode call(BlockingClient client, String action, Object request) {
-    return client.call(tideq().cluster().admin(), Actions.admin(action), request);
+    try {
+      return client.call(tideq().cluster().admin(), Actions.admin(action), request);
+    } catch (CallFailedException e) {
+      UserException.require(
+          !String.valueOf(e.getMessage()).contains("must contain the parameter page."),
+          "the node that answered runs an earlier release, which would bring back withdrawn grants. Upgrade every node, and restore again.");
+      throw e;
+    }
   }
 }
