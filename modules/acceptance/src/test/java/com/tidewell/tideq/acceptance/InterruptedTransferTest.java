@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -281,6 +282,20 @@ class InterruptedTransferTest {
 
       assertThat(tideq("import", "jobs", "--from", other.url("jobs"), "--workers", 1).fails())
           .contains("the newest 10");
+    }
+  }
+
+  @Test
+  @KnownBug("An import that cannot count its source's dead letters can leave some and exit with 0")
+  void aLostReceiveIsReportedIfDeadLettersCannotBeCounted() throws Exception {
+    tenant.createQueue("jobs");
+    try (var other = new OtherService()) {
+      other.visible.addAll(BODIES);
+      other.losesLastReceive = true;
+      other.showsDeadLetters = false;
+
+      assertThat(tideq("import", "jobs", "--from", other.url("jobs"), "--workers", 1).fails())
+          .contains(other.url("dead"));
     }
   }
 

@@ -42,6 +42,7 @@ final class OtherService implements AutoCloseable {
 
   private int deadLetters;
 
+  volatile boolean showsDeadLetters = true;
   volatile boolean takesDeletes = true;
   volatile String lastSignature = "";
   private final HttpServer server;
@@ -104,6 +105,10 @@ final class OtherService implements AutoCloseable {
             "RedrivePolicy", "{\"deadLetterTargetArn\":\":dead\",\"maxReceiveCount\":1}");
       if (request.path("QueueUrl").asString().endsWith("/dead"))
         attributes.removeAll().put("ApproximateNumberOfMessages", Integer.toString(deadLetters));
+    }
+    if (!showsDeadLetters && request.path("QueueUrl").asString().endsWith("/dead")) {
+      status = 403;
+      answer.removeAll().put("__type", "AccessDeniedException");
     }
     try (exchange) {
       exchange.sendResponseHeaders(status, 0);
