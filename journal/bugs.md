@@ -4,6 +4,10 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [After a loss, a FIFO send overtakes the copies that a topic sends again](bugs/fifo-send-overtook-resent-copies.md)
+- [After a loss, a topic's copy that had moved on is in both queues](bugs/moved-copy-was-sent-again.md)
+- [Some raw copies stop an import](bugs/raw-copies-stop-an-import.md)
+- [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
 - [A shard that recovered beside a dead one doubled and missed moved messages](bugs/loss-beside-an-outage.md)
@@ -50,6 +54,17 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A recovered shard acknowledged stale receipts while it waited for another](bugs/held-recovery-took-stale-receipts.md)
+- [A new node was given the addresses at which removed founders began](bugs/joined-where-founders-began.md)
+- [A restore into a new cluster lost every grant](bugs/new-cluster-lost-every-grant.md)
+- [A queue created after a loss took sends, but delivered nothing](bugs/new-queue-waited-for-a-recovery.md)
+- [A restore through a node of 0.3.0 revived a grant](bugs/old-node-restored-unscreened.md)
+- [An oversized send was left in doubt](bugs/oversized-send-left-in-doubt.md)
+- [A restore dropped a living partner's grant](bugs/restore-dropped-a-living-partner.md)
+- [A rotation expired the new admin key, and kept the old one](bugs/rotation-kept-the-old-admin-key.md)
+- [In a new cluster, a stranger got a removed partner's grant](bugs/stranger-got-a-removed-partners-grant.md)
+- [A survivor that had missed a rotation could not be backed up](bugs/survivor-could-not-be-backed-up.md)
+- [An upgrade narrowed stored filters](bugs/upgrade-narrowed-stored-filters.md)
 - [A subscription's FIFO dead-letter queue got a group out of order](bugs/detour-broke-fifo-order.md)
 - [A command said "done" while a node used the old key](bugs/done-while-a-node-used-the-old-key.md)
 - [A key with a prefix saw other queues' names](bugs/prefix-key-listed-other-queues.md)
@@ -122,7 +137,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Two sends were acknowledged, and one was stored](bugs/two-sends-one-stored.md)
 - [Unlisted differences from SNS](bugs/unlisted-differences-from-sns.md)
 - [Publishes were lost after a listing had left a deleted queue out](bugs/unlisted-queue-lost-publishes.md)
-- [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [Copies that waited for a deleted queue were dropped, despite a `RedrivePolicy`](bugs/waiting-copies-dropped.md)
 - [The SDKs for PHP and Kotlin stored a send twice when a node died](bugs/silent-resends.md)
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bugs/env-replaced-the-roots.md)
