@@ -353,12 +353,13 @@ class CommandLineTest {
         };
         commands.add(() -> cluster.run(join));
       }
-      for (int i = 0; i < 2; i++) commands.add(() -> cluster.run("admin-key", "rotate"));
+      String neverStarted = "--gone=2,3,4,5";
+      for (int i = 0; i < 2; i++) commands.add(() -> cluster.run("admin-key", "rotate", neverStarted));
 
       for (var command : terminals.invokeAll(commands)) command.get().succeeds();
 
       assertThat(ClusterFile.read(cluster.clusterFile()).nodes()).hasSize(5);
-      cluster.run("admin-key", "rotate", "--grace-seconds", "0").succeeds();
+      cluster.run("admin-key", "rotate", "--grace-seconds", "0", neverStarted).succeeds();
     }
   }
 }

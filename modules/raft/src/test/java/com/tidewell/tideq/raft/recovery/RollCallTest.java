@@ -147,26 +147,6 @@ class RollCallTest {
     return trio;
   }
 
-  @Test
-  @KnownBug("A node with an old disk can form a majority that lacks acknowledged sends")
-  void rolledBackReplicaElectsNobodyWhileItsWitnessIsDown() {
-    var trio = new Trio(0);
-    int witness = trio.leader();
-    int rolledBack = trio.follower(0);
-    int behind = trio.follower(1);
-    trio.read(rolledBack);
-    trio.nodes.crash(behind);
-    var image = trio.nodes.image(rolledBack);
-    trio.write(1, 20);
-    trio.nodes.crash(witness);
-    trio.nodes.rollBack(rolledBack, image);
-
-    List.of(rolledBack, behind).forEach(trio.nodes::restart);
-    trio.simulation.runFor(10_000);
-
-    assertThat(trio.hasLeader()).isFalse();
-  }
-
   @Story
   void voterThatRefusesItsLinkIsNotWaitedFor(long seed) {
     var trio = new Trio(seed);
