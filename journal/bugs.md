@@ -4,6 +4,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [A restore drops a living partner's grant, and its table can hide that](bugs/restore-drops-and-hides-grants.md)
 - [An import can miss dead letters, or refuse to resume](bugs/imports-two-open-cases.md)
 - [After a loss, a FIFO send overtakes the copies that a topic sends again](bugs/fifo-send-overtook-resent-copies.md)
 - [After a loss, a topic's copy that had moved on is in both queues](bugs/moved-copy-was-sent-again.md)

@@ -354,7 +354,8 @@ class CommandLineTest {
         commands.add(() -> cluster.run(join));
       }
       String neverStarted = "--gone=2,3,4,5";
-      for (int i = 0; i < 2; i++) commands.add(() -> cluster.run("admin-key", "rotate", neverStarted));
+      for (int i = 0; i < 2; i++)
+        commands.add(() -> cluster.run("admin-key", "rotate", neverStarted));
 
       for (var command : terminals.invokeAll(commands)) command.get().succeeds();
 
