@@ -17,7 +17,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A purge needs the shard of its name's former queue](bugs/purge-needs-the-former-shard.md)
 - [A repeat was refused before its trace was looked for](bugs/refused-before-its-trace-was-sought.md)
 - [A retried receive on a smaller node gets only some of its messages](bugs/replay-on-a-smaller-node.md)
-- [An accepted loss gave one ID to two messages](bugs/survivors-tail-reused-ids.md)
 - [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bugs/dead-source-holds-up-a-task.md)
 - [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](breaking-the-recovery.md#open)
@@ -61,6 +60,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A restore into a new cluster lost every grant](bugs/new-cluster-lost-every-grant.md)
 - [A queue created after a loss took sends, but delivered nothing](bugs/new-queue-waited-for-a-recovery.md)
 - [A restore through a node of 0.3.0 revived a grant](bugs/old-node-restored-unscreened.md)
+- [An accepted loss gave one ID to two messages](bugs/survivors-tail-reused-ids.md)
 - [An oversized send was left in doubt](bugs/oversized-send-left-in-doubt.md)
 - [A restore dropped a living partner's grant](bugs/restore-dropped-a-living-partner.md)
 - [A rotation expired the new admin key, and kept the old one](bugs/rotation-kept-the-old-admin-key.md)

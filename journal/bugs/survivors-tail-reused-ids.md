@@ -1,6 +1,6 @@
 # An accepted loss gave one ID to two messages
 
-**Fixed** for queues. A topic's tail has an open fault, below.
+**Fixed,** and for topics once the upgrade is finalized.
 
 **Found by** an independent test of recovery, on three real nodes.
 
@@ -24,11 +24,24 @@ FIFO sequence numbers jump at a change of leader. A skip is 16 ms' worth of the 
 
 **Test.** `TailOfAShardTest`. All three stories failed before, each with three seeds.
 
-## Open: a publish in the tail
+## A publish in the tail
 
-A topic numbers its copies by sequence number, which does not skip, and a queue keeps only the highest that it has taken. So a publish in the tail passes for the lost one that had its number. If its client repeats it within five minutes, that is acknowledged, and no queue that had the lost one gets it.
-`TailOfAShardTest.publishInTheTailIsNotTakenForALostOneThatWasDelivered` is expected to fail.
+A topic numbers its copies by sequence number, which does not skip, and a queue kept only the highest that it had taken. So a publish in the tail passed for the lost one that had its number. Its client's repeat was acknowledged, and no queue that had the lost one got it. A simulated cluster showed that.
 
-Numbering by serial does not help, since the tail's are the lower ones. A floor for each span of serials would. It costs a row for ever for each topic, queue and term, and copies that are under way at the upgrade must keep their old floor. It was not built.
+| Option | Verdict |
+|---|---|
+| Number copies by serial | The tail's are the lower ones. |
+| Send all again after a loss, under new numbers | The survivor's cursors are up to a second old, so it would double that second's copies. |
+| A row for each copy, as moves have | Rows stay while a replica of the source is away. At a topic's rates that fills disks. |
+| A channel for each term | A row for ever for each topic, queue and term. |
+| **A floor for each term within the channel's one row** | Chosen, and the only one built. |
+
+**Fix.** From version 8 a copy's memo gives the base of its serial number, which names its term, and says whether every replica of the topic has that term's start. A term's floor covers only its own copies until then, and afterwards merges into the channel's. The old floor covers all terms, so copies that are under way at the upgrade need nothing special. `ArrivalNotes` know a copy by its serial number, for the same reason.
+
+**Cost.** About 10 bytes in each copy's log entry. The row gains 12, and as many for each election while a replica of the topic is away.
+
+**Tests.** The two stories of publishes in `TailOfAShardTest`, which failed before, and three in `InboxTest`.
+
+## What remains
 
 From reading, sequence numbers can also mislead a state store that survives from the newer history beside a stream from the older one. That takes two different survivors, or a cut of one group alone.

@@ -46,6 +46,26 @@ public interface Inbox {
   record Row(Channel channel, long number, long sequence, long tag, long index, Bytes memo) {}
 
   /**
+   * The memo of a message that is {@linkplain #appendInOrder appended in order}, from version 8. A
+   * loss at its sender can commit other messages under numbers that were taken, but not in the same
+   * epoch.
+   *
+   * @param base what the sender's epoch adds to a sequence number to make a serial number
+   * @param isAgreed whether no replica of the sender can have other messages before that epoch
+   */
+  record Span(long base, boolean isAgreed) {
+    public static @Nullable Span of(Bytes memo) {
+      if (memo.length() == 0) return null;
+      var in = new Decoder(memo);
+      return new Span(in.number(), in.bool());
+    }
+
+    public Bytes toMemo() {
+      return new Encoder(11).number(base).bool(isAgreed).toBytes();
+    }
+  }
+
+  /**
    * Appends each message whose number is new. Any other gives a duplicate, even once the subject is
    * sealed, with its sequence number or, if that is forgotten, 0.
    *
@@ -64,7 +84,7 @@ public interface Inbox {
 
   /**
    * The same for a sender whose numbers always rise, and that sends each only after all earlier
-   * ones. It leaves no rows: each message raises the floor.
+   * ones. It leaves no rows: each message raises the floor, or that of its {@link Span}.
    */
   void appendInOrder(
       Channel channel,
@@ -79,7 +99,10 @@ public interface Inbox {
 
   @Nullable Row find(Channel channel, long number);
 
-  /** Whether the floor covers that number, for a sender that has accepted so many losses. */
+  /**
+   * Whether the floor covers that number, for a sender that has accepted so many losses. That of
+   * any {@link Span} counts.
+   */
   boolean isForgotten(Channel channel, long losses, long number);
 
   /** The next rows after that number of that channel, in later channels too. */

@@ -6,16 +6,24 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.Inbox.Channel;
 import com.tidewell.tideq.stream.Inbox.Row;
+import com.tidewell.tideq.stream.Inbox.Span;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Inbox} as it lies in the replicated table. No channel or row is kept in memory. */
 final class InboxRows {
-  /** A channel's floor, and the highest number that it has taken. */
-  private record Bounds(long losses, long floor, long highest) {
-    boolean covers(long senderLosses, long candidate) {
-      return senderLosses <= losses && candidate <= floor;
+  /** A floor that counts only for messages of the {@link Span} with that base. */
+  private record SpanFloor(long base, long floor) {}
+
+  /** A channel's floors, and the highest number that has had a row. */
+  private record Bounds(long losses, long floor, long highest, List<SpanFloor> spans) {
+    boolean covers(long senderLosses, long candidate, @Nullable Span span) {
+      if (senderLosses > losses) return false;
+      for (var each : spans) {
+        if (candidate <= each.floor && (span == null || span.base() == each.base)) return true;
+      }
+      return candidate <= floor;
     }
   }
 
@@ -48,8 +56,8 @@ final class InboxRows {
     return value == null ? null : decode(key, value);
   }
 
-  boolean isForgotten(Channel channel, long losses, long number) {
-    return bounds(channel).covers(losses, number);
+  boolean isForgotten(Channel channel, long losses, long number, @Nullable Span span) {
+    return bounds(channel).covers(losses, number, span);
   }
 
   List<Row> after(Channel channel, long number, int max) {
@@ -67,7 +75,8 @@ final class InboxRows {
     var bounds = bounds(row.channel());
     put(
         row.channel(),
-        new Bounds(bounds.losses, bounds.floor, Math.max(bounds.highest, row.number())));
+        new Bounds(
+            bounds.losses, bounds.floor, Math.max(bounds.highest, row.number()), bounds.spans));
   }
 
   void forget(Command.Forget forget) {
@@ -80,19 +89,36 @@ final class InboxRows {
 
   void raiseFloor(Channel channel, long losses, long number) {
     var bounds = bounds(channel);
-    if (losses < bounds.losses || bounds.covers(losses, number)) return;
-    put(channel, new Bounds(losses, number, bounds.highest));
+    if (losses < bounds.losses || bounds.covers(losses, number, null)) return;
+    put(channel, new Bounds(losses, number, bounds.highest, List.of()));
+  }
+
+  /** The floors of earlier spans become the channel's own, once their sender cannot lose them. */
+  void raiseFloor(Channel channel, Span span, long number) {
+    var bounds = bounds(channel);
+    long floor = bounds.floor;
+    var spans = new ArrayList<SpanFloor>();
+    for (var each : bounds.spans) {
+      if (each.base == span.base()) continue;
+      if (span.isAgreed() && each.floor < number) floor = Math.max(floor, each.floor);
+      else spans.add(each);
+    }
+    spans.add(new SpanFloor(span.base(), number));
+    put(channel, new Bounds(bounds.losses, floor, bounds.highest, spans));
   }
 
   private Bounds bounds(Channel channel) {
     var value = table.get(floorKey(channel));
-    if (value == null) return new Bounds(0, 0, 0);
+    if (value == null) return new Bounds(0, 0, 0, List.of());
     var in = new Decoder(value);
-    return new Bounds(in.number(), in.number(), in.number());
+    var bounds = new Bounds(in.number(), in.number(), in.number(), new ArrayList<>());
+    while (in.remaining() > 0) bounds.spans.add(new SpanFloor(in.number(), in.number()));
+    return bounds;
   }
 
   private void put(Channel channel, Bounds bounds) {
     var value = new Encoder(30).number(bounds.losses).number(bounds.floor).number(bounds.highest);
+    for (var span : bounds.spans) value.number(span.base).number(span.floor);
     table.put(floorKey(channel), value.toBytes());
   }
 

@@ -58,7 +58,7 @@ record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implement
 
   @Override
   public boolean isForgotten(Channel channel, long losses, long number) {
-    return context.state().inbox().isForgotten(channel, losses, number);
+    return context.state().inbox().isForgotten(channel, losses, number, null);
   }
 
   @Override

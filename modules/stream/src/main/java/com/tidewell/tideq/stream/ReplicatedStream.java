@@ -230,6 +230,12 @@ public final class ReplicatedStream implements Stream {
   }
 
   @Override
+  public boolean isEpochAgreed() {
+    return replica().heldByAll()
+        >= Math.min(context.state().indexInEpoch() - 1, replica().appliedIndex());
+  }
+
+  @Override
   public long sequenceOf(long subject, long serial) {
     return context.index().subject(subject).sequenceOf(serial);
   }

@@ -264,6 +264,9 @@ public interface Stream {
    */
   long serial(long subject, long sequence);
 
+  /** Whether every replica is known to have this log as far as the start of the present epoch. */
+  boolean isEpochAgreed();
+
   /** The sequence number of the message with that serial number, or 0 if there was none. */
   long sequenceOf(long subject, long serial);
 

@@ -44,6 +44,9 @@ final class StreamState {
   /** What is added to the sequence numbers of this epoch. See {@link Serials}. */
   private long serialBase;
 
+  /** This epoch began before that entry. It is not replicated. */
+  private long indexInEpoch = Long.MAX_VALUE;
+
   StreamState(
       Pages table,
       BodyStore bodies,
@@ -119,6 +122,7 @@ final class StreamState {
   /** Null stands for the usual outcome: an append has been stored as its subject's last message. */
   @Nullable StreamOutcome apply(
       Command command, long logIndex, long timeMillis, long address, int length) {
+    indexInEpoch = Math.min(indexInEpoch, logIndex);
     dedup.expire(timeMillis);
     retried.table().expire(timeMillis);
     records.table().expire(timeMillis);
@@ -175,7 +179,12 @@ final class StreamState {
     };
   }
 
+  long indexInEpoch() {
+    return indexInEpoch;
+  }
+
   void begin(Epoch epoch) {
+    indexInEpoch = Long.MAX_VALUE;
     serialBase = epoch.skipFrom(serialBase, Stream.SERIAL_BITS_PER_MILLI);
     table.put(RowKind.EPOCH.key(), numberRow(serialBase));
   }
@@ -271,13 +280,16 @@ final class StreamState {
     var channel = append.channel();
     var earlier = inbox.find(channel, append.number());
     if (earlier != null) return new Done(earlier.sequence(), true);
-    if (inbox.isForgotten(channel, append.losses(), append.number())) return new Done(0, true);
+    var span = append.inOrder() ? Inbox.Span.of(append.memo()) : null;
+    if (inbox.isForgotten(channel, append.losses(), append.number(), span))
+      return new Done(0, true);
     if (inbox.shutsOut(append.fences())) return Refused.STALE_VERSION;
     var subject = index.subject(channel.subject());
     if (subject.sealed) return Refused.SEALED;
     var content = append.content();
     long sequence = subject.last + 1;
-    if (append.inOrder()) inbox.raiseFloor(channel, append.losses(), append.number());
+    if (span != null) inbox.raiseFloor(channel, span, append.number());
+    else if (append.inOrder()) inbox.raiseFloor(channel, append.losses(), append.number());
     else
       inbox.add(
           new Inbox.Row(

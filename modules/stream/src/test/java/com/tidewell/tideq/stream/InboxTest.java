@@ -3,12 +3,15 @@ package com.tidewell.tideq.stream;
 import static com.tidewell.tideq.stream.SimulatedStream.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.Inbox.Channel;
+import com.tidewell.tideq.stream.Inbox.Span;
 import com.tidewell.tideq.stream.StreamOutcome.Done;
 import com.tidewell.tideq.stream.StreamOutcome.Refused;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
@@ -62,6 +65,49 @@ class InboxTest {
     forget(0, 900, 900);
 
     assertThat(append(ORDERS, 1, 5, 6)).containsExactly(FORGOTTEN, new Done(3, false));
+  }
+
+  @Test
+  void numberInOrderIsTakenOnceInEachSpanThroughARestart() {
+    var _ = appendInOrder(new Span(100, true), 1, 2);
+    var _ = appendInOrder(new Span(200, false), 3, 4, 5);
+    cluster.nodes.ids().forEach(cluster.nodes::powerCut);
+    cluster.nodes.ids().forEach(cluster.nodes::restart);
+
+    assertThat(appendInOrder(new Span(100, true), 2, 3, 4, 4))
+        .containsExactly(FORGOTTEN, new Done(6, false), new Done(7, false), FORGOTTEN);
+    assertThat(appendInOrder(new Span(200, false), 5)).containsExactly(FORGOTTEN);
+  }
+
+  @Test
+  void spansBeforeAnAgreedOneShareOneFloor() {
+    var _ = appendInOrder(new Span(100, false), 1);
+    var _ = appendInOrder(new Span(200, false), 2);
+    var _ = appendInOrder(new Span(300, true), 3);
+
+    assertThat(appendInOrder(new Span(100, false), 1, 2)).containsExactly(FORGOTTEN, FORGOTTEN);
+  }
+
+  @Test
+  void numberInOrderIsTakenOnceWithOrWithoutItsSpan() {
+    var _ = appendInOrder(null, 1);
+
+    assertThat(appendInOrder(new Span(100, true), 1, 2))
+        .containsExactly(FORGOTTEN, new Done(2, false));
+    assertThat(appendInOrder(null, 2, 3)).containsExactly(FORGOTTEN, new Done(3, false));
+    assertThat(appendInOrder(new Span(100, true), 2, 3)).containsExactly(FORGOTTEN, FORGOTTEN);
+  }
+
+  private List<StreamOutcome> appendInOrder(@Nullable Span span, long... numbers) {
+    var memo = span == null ? Bytes.EMPTY : span.toMemo();
+    var messages =
+        Arrays.stream(numbers)
+            .mapToObj(n -> new Stream.Numbered(n, message(n).draft(), memo))
+            .toList();
+    return cluster.call(
+        cluster.leader(),
+        (stream, done) ->
+            stream.inbox().appendInOrder(ORDERS, messages, Replica.NO_DEADLINE, done));
   }
 
   private List<StreamOutcome> append(Channel channel, long losses, long... numbers) {

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.api.topic;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.SentTag;
@@ -75,16 +74,14 @@ public record Publication(Bytes body) {
     return fallback.equals(NOBODY) ? addressee : addressee.withFallback(fallback);
   }
 
-  /**
-   * What that queue is sent. Its number is its sequence number, which rises even through a loss.
-   */
-  public Call.Moved copyFor(Addressee addressee, long topicSubject, long sequence, long serial) {
+  public long tagOfCopy(Addressee addressee) {
+    return SentTag.of(from(0).fixed64(), addressee.delaySeconds());
+  }
+
+  public Bytes payloadOfCopy(Addressee addressee, long topicSubject, long serial) {
     int start = offsetOfFallback(hasFallbacks() ? count() : 0);
     var payload = body.slice(start, body.length() - start);
-    return new Call.Moved(
-        sequence,
-        SentTag.of(from(0).fixed64(), addressee.delaySeconds()),
-        addressee.raw() ? payload : Payloads.notification(topicSubject, serial, payload));
+    return addressee.raw() ? payload : Payloads.notification(topicSubject, serial, payload);
   }
 
   public @Nullable Addressee find(long subject) {

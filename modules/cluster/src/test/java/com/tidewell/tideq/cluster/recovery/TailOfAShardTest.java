@@ -6,7 +6,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.cluster.TestCluster;
-import com.tidewell.tideq.simkit.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,9 +65,10 @@ class TailOfAShardTest extends UndoneMovesScenario {
         .containsExactly(List.of("order B"), List.of("order A"));
   }
 
-  @Test
-  @KnownBug("After an accepted loss, a repeated publish can reach no queue")
-  void publishInTheTailIsNotTakenForALostOneThatWasDelivered() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 71})
+  void publishInTheTailIsNotTakenForALostOneThatWasDelivered(long seed) {
+    startCluster(seed);
     lost = queueOn(SHARD, Topics.entryName("events"), TestCluster.SETTINGS);
     var unanswered = publish("event B", healthy);
     cutOffNodeOneAmid(unanswered);
@@ -79,6 +80,31 @@ class TailOfAShardTest extends UndoneMovesScenario {
     cluster.simulation.runFor(30_000);
 
     assertThat(drain(healthy)).containsExactly("event A", "event B");
+  }
+
+  @Test
+  void publishInTheTailOutlastsManyLostTermsAndItsPredecessorComesOnce() {
+    lost = queueOn(SHARD, Topics.entryName("events"), TestCluster.SETTINGS);
+    var events = new ArrayList<>(List.of("before"));
+    call(lost, publish("before", healthy));
+    var unanswered = publish("tail", healthy);
+    cutOffNodeOneAmid(unanswered);
+    for (int term = 0; term < 6; term++) {
+      events.add("lost " + term);
+      call(lost, publish(events.getLast(), healthy));
+      awaitVisible(healthy, events.size());
+      cluster.kill(4, 5);
+      cluster.start(4, 5);
+      cluster.simulation.runFor(15_000);
+    }
+
+    recoverFromNodeOne();
+    call(lost, unanswered);
+    call(lost, publish("after", healthy));
+    cluster.simulation.runFor(30_000);
+
+    events.addAll(List.of("tail", "after"));
+    assertThat(drain(healthy)).isEqualTo(events);
   }
 
   private void cutOffNodeOneAmid(Call<?> call) {

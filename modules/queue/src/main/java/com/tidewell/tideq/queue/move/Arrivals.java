@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Arrival;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.recovery.ArrivalNotes;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.stream.Inbox;
@@ -180,7 +181,9 @@ public final class Arrivals {
   private List<Call.Moved> unended(ShardExchange exchange, Call.Move call) {
     var ended = shard.recall().endedArrivals();
     var channel = channel(call.source(), exchange);
-    return call.messages().stream().filter(each -> !ended.include(channel, each.number())).toList();
+    return call.messages().stream()
+        .filter(each -> !ended.include(channel, ArrivalNotes.numberOf(call, each)))
+        .toList();
   }
 
   private void answer(

@@ -10,6 +10,7 @@ import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
+import com.tidewell.tideq.stream.Inbox;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,12 +47,18 @@ public final class ArrivalNotes {
     for (int i = 0; i < outcomes.size(); i++) {
       if (outcomes.get(i) instanceof StreamOutcome.Done stored && !stored.duplicate()) {
         if (numbers.isEmpty()) first = stored.sequence();
-        numbers.add(messages.get(i).number());
+        numbers.add(numberOf(batch, messages.get(i)));
       }
     }
     if (numbers.isEmpty()) return;
     var note = new ArrivalNote(stores.stateMillis(), batch.source(), subject, first, numbers);
     (batch.inOrder() ? copies : moves).add(note);
+  }
+
+  /** A copy is noted by its serial number, since a loss can give its own to another. */
+  public static long numberOf(Call.Move batch, Call.Moved message) {
+    var span = batch.inOrder() ? Inbox.Span.of(message.memo()) : null;
+    return span == null ? message.number() : span.base() + message.number();
   }
 
   /** This replica has begun to lead. */

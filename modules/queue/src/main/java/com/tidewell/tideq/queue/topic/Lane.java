@@ -10,8 +10,10 @@ import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.api.topic.Backlog.Obstacle;
 import com.tidewell.tideq.api.topic.Publication;
 import com.tidewell.tideq.api.topic.Topics;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.queue.move.BatchLimit;
 import com.tidewell.tideq.queue.move.MoveMemory;
+import com.tidewell.tideq.stream.Inbox;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -151,14 +153,12 @@ final class Lane {
   }
 
   private void send(Stretch.Read read) {
-    long subject = topic.part().subject();
     var copies = new ArrayList<Call.Moved>(read.items().size());
     var takers = new ArrayList<Addressee>(read.items().size());
     for (var item : read.items()) {
       var taker = way.takerOf(item.publication());
       if (taker == null) continue;
-      long serial = topic.stream().serial(subject, item.sequence());
-      copies.add(item.publication().copyFor(taker, subject, item.sequence(), serial));
+      copies.add(copyOf(item, taker));
       takers.add(taker);
     }
     if (!copies.isEmpty()) {
@@ -170,6 +170,20 @@ final class Lane {
     } else {
       pause(obstacle);
     }
+  }
+
+  /** Its number is its sequence number, which rises even through a loss. */
+  private Call.Moved copyOf(Stretch.Item item, Addressee taker) {
+    var stream = topic.stream();
+    long subject = topic.part().subject();
+    long number = item.sequence();
+    long serial = stream.serial(subject, number);
+    long tag = item.publication().tagOfCopy(taker);
+    var payload = item.publication().payloadOfCopy(taker, subject, serial);
+    if (!stream.replica().version().atLeast(ClusterVersion.V8))
+      return new Call.Moved(number, tag, payload);
+    var span = new Inbox.Span(serial - number, stream.isEpochAgreed());
+    return new Call.Moved(number, tag, payload, span.toMemo());
   }
 
   private void send(List<Call.Moved> copies, List<Addressee> takers, long through) {
