@@ -5,10 +5,8 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 ## Open, or fixed only in part
 
 - [A restore drops a living partner's grant, and its table can hide that](bugs/restore-drops-and-hides-grants.md)
-- [An import can miss dead letters, or refuse to resume](bugs/imports-two-open-cases.md)
 - [After a loss, a FIFO send overtakes the copies that a topic sends again](bugs/fifo-send-overtook-resent-copies.md)
 - [After a loss, a topic's copy that had moved on is in both queues](bugs/moved-copy-was-sent-again.md)
-- [Some raw copies stop an import](bugs/raw-copies-stop-an-import.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
@@ -366,6 +364,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A wide move task did not end while its first part's leader was cut off from another part](bugs/wide-task-never-ended.md)
 - [After widenings, idle small nodes refused a large send](bugs/widened-refuses-large-send.md)
 - [Replicas that shared a zone were never moved apart](bugs/zones-never-parted.md)
+- [An import missed dead letters, or refused to resume](bugs/import-missed-uncounted-letters.md)
+- [Some raw copies stopped an import](bugs/raw-copies-stop-an-import.md)
 
 ## Not bugs
 

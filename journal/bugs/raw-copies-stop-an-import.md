@@ -1,11 +1,15 @@
-# Some raw copies stop an import
+# Some raw copies stopped an import
 
-**Open.** An independent test of topics found it.
+**Fixed.** An independent test of topics found it.
 
-**How it shows.** A raw copy with 11 attributes, or a `Number.Array`, is exported, and its import stops at that line. The file still has the message.
+**How it showed.** A raw copy with 11 attributes, or a `Number.Array`, was exported, and its import stopped at that line. The file still had the message.
 
 **Cause.** A publish follows [SNS's rules for attributes](filters-dropped-events.md). An import calls `SendMessage`, which follows SQS's.
 
-**Options, none tried.** A wider `SendMessage` would take what SQS refuses. Dropping attributes loses data. An import needs its own way to ask for SNS's rules.
+**Fix.** A send can ask for SNS's rules with `AttributeRules`, and an import into Tideq does. Another service still refuses such a message, and the command names it.
 
-**Test.** `TransferTest.aRawCopyWithElevenAttributesPassesThroughAFile`, marked as a known bug.
+**Rejected.** A wider `SendMessage` for all would take what SQS refuses, so that an app's tests against Tideq would prove less. Dropping attributes loses data.
+
+**Cost.** Each send looks for one more member.
+
+**Test.** `TransferTest.aRawCopyWithElevenAttributesPassesThroughAFile` failed before.

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -274,6 +274,19 @@ class InterruptedTransferTest {
   }
 
   @Test
+  void aRefusedLineMayBeSplitIntoMoreThanAChunk() throws Exception {
+    String url = tenant.createQueue("jobs");
+    Object[] words = {"import", "jobs", "--from", file, "--workers", 1};
+    write(List.of("a", REFUSED, "d"));
+    assertThat(tideq(words).fails()).contains("line 2");
+
+    write(Iterables.concat(List.of("a"), Collections.nCopies(2_500, "part"), List.of("d")));
+    tideq(words).succeeds();
+
+    assertThat(tenant.counts(url).getFirst()).isEqualTo(2_502);
+  }
+
+  @Test
   void deadLettersOfALostReceiveAreReportedThoughItsRetrySucceeded() throws Exception {
     tenant.createQueue("jobs");
     try (var other = new OtherService()) {
@@ -286,7 +299,6 @@ class InterruptedTransferTest {
   }
 
   @Test
-  @KnownBug("An import that cannot count its source's dead letters can leave some and exit with 0")
   void aLostReceiveIsReportedIfDeadLettersCannotBeCounted() throws Exception {
     tenant.createQueue("jobs");
     try (var other = new OtherService()) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,7 +69,6 @@ class TransferTest {
   }
 
   @Test
-  @KnownBug("An import stops at a topic's raw copy that has over 10 attributes, or a Number.Array")
   void aRawCopyWithElevenAttributesPassesThroughAFile(Tenant tenant) throws Exception {
     tenant.createQueue("billing");
     var value = MessageAttributeValue.builder().dataType("String").stringValue("v").build();

@@ -60,7 +60,8 @@ final class Draft implements Encodable {
   void read(Params params, SendEntry entry) {
     readBody(params, BODY);
     delaySeconds = params.integer("DelaySeconds", 0, SentTag.MAX_LONG_DELAY_SECONDS, QUEUES_DELAY);
-    readLabels(params, entry, Rules.SQS);
+    boolean mayBeCopy = params.bytesOrEmpty("AttributeRules", workspace.text).is("SNS");
+    readLabels(params, entry, mayBeCopy ? Rules.SNS : Rules.SQS);
     digest(entry);
     readTraceHeader(params, entry.systemAttributesMd5);
     params.escaped(BODY, payload.escapedBody);

@@ -212,8 +212,12 @@ public final class Drain {
     giveUp(strays, "were taken from it by a worker, a purge or its dead-letter queue");
     if (deadLetters == null || !mayHaveLostReceive) return;
     mayHaveLostReceive = false;
-    long gained =
-        header.deadLetters == DeadLetters.UNKNOWN ? 0 : deadLetters.count() - header.deadLetters;
+    long held = deadLetters.count();
+    UserException.require(
+        held != DeadLetters.UNKNOWN && (held == 0 || header.deadLetters != DeadLetters.UNKNOWN),
+        "the source is empty, but %s could not be counted. A receive whose answer was lost may have made dead letters, which were not copied. Look there, redrive any, and run this again."
+            .formatted(deadLetters.url()));
+    long gained = held == 0 ? 0 : held - header.deadLetters;
     if (gained > 0 && from.isTideq()) {
       giveUp(
           deadLetters.ownAfter(header.deadLetters),

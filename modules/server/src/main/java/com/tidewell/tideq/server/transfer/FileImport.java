@@ -24,6 +24,10 @@ import java.util.UUID;
 public final class FileImport {
   private static final int CHUNK_MESSAGES = 2_000;
   private static final int CHUNK_BYTES = 16 << 20;
+
+  /** A chunk that is resumed may have so many more, where a refused line was split. */
+  private static final int MOST_SPLIT_LINES = 100_000;
+
   private static final String OTHER_LINES = "is of a file that began with other lines";
 
   /**
@@ -126,7 +130,7 @@ public final class FileImport {
     var chunk = new LinkedHashMap<String, Parcel>();
     var missing = new HashSet<>(sent);
     long unsentBytes = 0;
-    while (chunk.size() < CHUNK_MESSAGES + sent.size()
+    while (chunk.size() < CHUNK_MESSAGES + (missing.isEmpty() ? sent.size() : MOST_SPLIT_LINES)
         && unsentBytes < (missing.isEmpty() ? CHUNK_BYTES : 2 * CHUNK_BYTES)) {
       var parcel = lines.next();
       if (parcel == null) break;

@@ -129,7 +129,7 @@ final class QueueTarget implements Target {
       // Tideq also lists an entry as failed if its outcome is unknown.
       if (isSendersFault || !queue.isTideq()) after.put(entry, before.get(entry));
       // What is invalid now was so for any earlier attempt.
-      if (failure.path("Code").asString("").startsWith("Invalid"))
+      if (failure.path("Code").asString("").contains("Invalid"))
         after.put(entry, before.get(entry).at(Stage.UNSENT, 0));
       if (!isRefused)
         obstacle =
@@ -146,6 +146,8 @@ final class QueueTarget implements Target {
   private ObjectNode entryOf(Parcel parcel) {
     var entry = parcel.toEntry();
     if (deduplicates()) entry.put("MessageDeduplicationId", parcel.dedupId());
+    // A topic's raw copy can have attributes that SQS would refuse.
+    if (queue.isTideq()) entry.put("AttributeRules", "SNS");
     // It has waited already.
     return queue.isFifo() ? entry : entry.put("DelaySeconds", 0);
   }
