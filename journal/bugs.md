@@ -5,12 +5,9 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 ## Open, or fixed only in part
 
 - [A restore drops a living partner's grant, and its table can hide that](bugs/restore-drops-and-hides-grants.md)
-- [After a loss, a FIFO send overtakes the copies that a topic sends again](bugs/fifo-send-overtook-resent-copies.md)
-- [After a loss, a topic's copy that had moved on is in both queues](bugs/moved-copy-was-sent-again.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
-- [A shard that recovered beside a dead one doubled and missed moved messages](bugs/loss-beside-an-outage.md)
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
 - [A purge needs the shard of its name's former queue](bugs/purge-needs-the-former-shard.md)
 - [A repeat was refused before its trace was looked for](bugs/refused-before-its-trace-was-sought.md)
@@ -58,6 +55,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A restore into a new cluster lost every grant](bugs/new-cluster-lost-every-grant.md)
 - [A queue created after a loss took sends, but delivered nothing](bugs/new-queue-waited-for-a-recovery.md)
 - [A restore through a node of 0.3.0 revived a grant](bugs/old-node-restored-unscreened.md)
+- [A shard that recovered beside a dead one doubled and missed moved messages](bugs/loss-beside-an-outage.md)
+- [After a loss, a FIFO send overtook the copies that a topic sent again](bugs/fifo-send-overtook-resent-copies.md)
+- [After a loss, a topic's copy that had moved on was in both queues](bugs/moved-copy-was-sent-again.md)
 - [An accepted loss gave one ID to two messages](bugs/survivors-tail-reused-ids.md)
 - [An oversized send was left in doubt](bugs/oversized-send-left-in-doubt.md)
 - [A restore dropped a living partner's grant](bugs/restore-dropped-a-living-partner.md)

@@ -1,13 +1,17 @@
-# After a loss, a FIFO send overtakes the copies that a topic sends again
+# After a loss, a FIFO send overtook the copies that a topic sent again
 
-**Open.** No fix has been built.
+**Fixed.**
 
 **Found by** an independent test of accepted losses. Steps 1 and 2 had come from a FIFO topic, and the survivor lacked them. Step 3 was sent while the topic's shard was down. The group was delivered as 3, 1, 2. 0.3.0 does the same.
 
-**Cause.** `Recall.askAgain` lets sends through once any shard is silent.
+**Cause.** The recall let sends through once any shard was silent. And a shard said that it had repeated its moves without a look at its topics, so even with all shards up a send raced with the resend.
 
-**Why the small change is not enough,** from reading. FIFO sends could wait as receives do. But a shard answers `RepeatMoves` once its moves are made again, and does not look at its topics. The send would still race with the resend.
+**Fix.** `RepeatMoves` also rewinds every lane to the recovered shard, and is answered once each has sent what it had when the topic's leader heard of the loss. A new leader cannot tell which of those had arrived before, so all count. A FIFO queue takes no send while [it may be owed any](loss-beside-an-outage.md#a-target-that-cannot-take-its-messages).
 
-**The design that we would build.** `RepeatMoves` also hurries every lane to the recovered shard, and is answered once each has sent again what that loss took. Until then a FIFO queue that is older than the loss takes no send. That costs its senders availability while any shard is down.
+A queue whose tenant is over its quota would then wait for ever: its copies are held, and it could not be purged. So it is owed only what the cursor shows as delivered, and those pass the hold.
 
-**Test.** `UndoneCopiesTest.fifoSendStaysBehindTheCopiesThatAreSentAgain`, a known bug.
+**Cost.** After an accepted loss, a shard's FIFO queues take no sends while another shard is down.
+
+**What remains,** from reading. Two sources send again side by side, so their order within one group is lost: only the lost stream had it. And to a queue on hold, copies that the topic's leader does not know as delivered come only when the hold ends.
+
+**Test.** `UndoneCopiesTest.fifoSendStaysBehindTheCopiesThatAreSentAgain`, which failed before.

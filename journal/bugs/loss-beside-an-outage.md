@@ -1,6 +1,6 @@
 # A shard that recovered beside a dead one doubled and missed moved messages
 
-**Fixed,** but for a target that cannot take its messages back.
+**Fixed.**
 
 **Found by** [an independent test of recovery](../breaking-the-recovery.md), which saw 19 messages doubled. We had stated it as a limit.
 
@@ -19,6 +19,15 @@ The 30 s for owed moves now count from the last shard's answer. Other calls wait
 
 **Cost.** Availability. After an accepted loss a shard delivers nothing while any other shard is down. It takes sends. At first it [took deletes too](held-recovery-took-stale-receipts.md), and [held new queues](new-queue-waited-for-a-recovery.md).
 
-**What remains.** If the recovered shard has no room or no second voter for 30 s, it serves without the messages that are owed to it. They come once it can take them, even after a purge. `targetThatCannotTakeItsLostArrivalsIsNotCountedWithoutThem` shows it, as a known bug: it counts 0 of 20.
-
 **Tests.** `LossBesideAnOutageTest`, whose first two stories failed before. Five older tests had used a recovered shard while another was down. They now demand its refusal, or wait for the other.
+
+## A target that cannot take its messages
+
+With no room or no second voter for 30 s, the shard opened without the messages that were owed to it. It counted 0 of 20, and they came even after a purge.
+
+To hold the whole shard until they come would leave no way to make room, and one queue on hold would close all its neighbours. So each source now lists the queues that it owes, by the new call `ListOwed`, which takes the trivial question's place. Only those are not counted, searched or purged. They still deliver what they have.
+A purge that covers the owed messages was not built: where the source never heard of the arrival, the target cannot tell them from new ones.
+
+**Cost.** Such a queue cannot be purged to make room, though it can be drained or deleted. Before the upgrade is finalized no source can list them, so all of the shard's older queues count as owed.
+
+**Test.** `targetThatCannotTakeItsLostArrivalsIsNotCountedOrPurgedWithoutThem`. Its neighbour, in which the target still delivers, had waited for a count, which was the wrong one.

@@ -1,17 +1,23 @@
-# After a loss, a topic's copy that had moved on is in both queues
+# After a loss, a topic's copy that had moved on was in both queues
 
-**Open.** No fix has been built.
+**Fixed,** for copies that arrive once the upgrade is finalized.
 
 **Found by** an independent test of accepted losses. The survivor had missed ten copies and their moves to a dead-letter queue on a sound shard. All ten were then in both queues. Under random moves 72 of 120 copies were doubled, and none of 320 plain sends. 0.3.0 does the same.
 
-**Cause,** from reading. A message that came by a move names that move when it leaves, so `Recall.markMoved` leaves a stranded lease, which stops it when it comes again. A copy has no `MoveId`. Nothing ties the topic's resend to the move.
+**Cause.** A message that came by a move names that move when it leaves, so the recall leaves a stranded lease, which leads it on when it comes again. A copy had no `MoveId`. Nothing tied the topic's resend to the move. For the same reason a copy that a worker held came again with no lease, and so had two workers.
 
-**The design that we would build.**
+| Option | Verdict |
+|---|---|
+| Send no copy again | It loses acknowledged publishes. |
+| Look the copy up in the `ArrivalNotes` as it leaves | They are keyed by log position and last five minutes, and a leader can die before it writes one. It does nothing for leases. |
+| Make a copy a move in all respects, with a row | Rows stay while a replica of the source is away. At a topic's rates that fills disks. |
+| **Give a copy a `MoveId`, and a row only amid a recall** | Chosen, and the only one built. |
 
-1. A copy's first move names the topic's subject and the publication's number in its memo, which the target keeps. So the copy must keep both from its arrival. These are new stored forms, and need a version.
-2. `Recall` notes each such pair that another shard lists as an ended arrival, and the resend is dropped as that of a deleted copy is.
-3. The queue takes no resent copy until every shard has listed its moves.
+**Fix.** A copy's body begins with its `MoveId`. We had thought that its tag had no bit for that. But a queue's own delay is never long, so the fourth state of the two bits for long delays was free. Stranded leases, gaps and deleted queues' relays then work for copies as they are.
+Those find a message that has come again by its inbox row. So copies leave rows until every shard has repeated its moves, and [topics now count in that](fifo-send-overtook-resent-copies.md). The first try lacked that half: the copy came after the recall had heard all, and was counted until a receive led it on.
 
-Sending no copy again would end the doubles too, but would lose acknowledged publishes.
+The row is keyed by the copy's identity. By its number, [a publish in a survivor's tail](survivors-tail-reused-ids.md) would have been given a lost one's move, and dropped.
 
-**Test.** `UndoneCopiesTest.copyThatBecameADeadLetterIsNotSentAgain`, a known bug.
+**Cost.** 28 bytes in each copy's body, about 20 in its record, and an envelope to open at each receive. None of this was timed.
+
+**Tests.** Four stories in `UndoneCopiesTest`: a copy that has moved on, one that comes while its next queue is down, one that was deleted two queues on, and one that a worker holds.

@@ -422,12 +422,16 @@ public sealed interface Call<R extends Reply> extends Encodable {
   record CheckLevel() implements Call<Reply.Done> {}
 
   /**
-   * Has a shard, under any subject, make the moves again that another's loss has undone. It is
-   * refused as OVERLOADED if that takes more than a moment, and goes on meanwhile.
+   * Has a shard, under any subject, make the moves and the topics' copies again that another's loss
+   * has undone. It is refused as OVERLOADED if that takes more than a moment, and goes on
+   * meanwhile.
    *
    * @param losses how many that other shard's stream has been through
    */
   record RepeatMoves(int targetShard, long losses) implements Call<Reply.Done> {}
+
+  /** The same, but it answers at once, with the queues that it has yet to make whole. */
+  record ListOwed(int targetShard, long losses) implements Call<Reply.Owed> {}
 
   /** Asks a source up to which number no replica of it can still make a move. */
   record FindMoveFloor() implements Call<Reply.MoveFloor> {}

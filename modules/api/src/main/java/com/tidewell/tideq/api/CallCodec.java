@@ -140,6 +140,8 @@ final class CallCodec {
           CallHead.write(out, CallKind.REPEAT_MOVES)
               .number(repeat.targetShard())
               .number(repeat.losses());
+      case Call.ListOwed list ->
+          CallHead.write(out, CallKind.LIST_OWED).number(list.targetShard()).number(list.losses());
       case Call.FindMoveFloor _ -> CallHead.write(out, CallKind.FIND_MOVE_FLOOR);
     }
   }
@@ -233,6 +235,7 @@ final class CallCodec {
               in.number());
       case CHECK_LEVEL -> new Call.CheckLevel();
       case REPEAT_MOVES -> new Call.RepeatMoves(in.smallNumber(), in.number());
+      case LIST_OWED -> new Call.ListOwed(in.smallNumber(), in.number());
       case FIND_MOVE_FLOOR -> new Call.FindMoveFloor();
     };
   }

@@ -43,7 +43,8 @@ public enum CallKind {
   READ_FIGURES,
   READ_HISTORY,
   /** From version 8. */
-  CONFIRM_MOVES;
+  CONFIRM_MOVES,
+  LIST_OWED;
 
   static final CallKind[] ALL = values();
 

@@ -24,6 +24,7 @@ public final class Effects {
           FIND_MOVES,
           CONFIRM_MOVES,
           LIST_MOVES,
+          LIST_OWED,
           CHECK_LEVEL,
           FIND_MOVE_FLOOR,
           CHECK,

@@ -308,6 +308,9 @@ public sealed interface Reply extends Encodable {
   /** The source and the target are subjects. The tag and the memo are as in {@link Call.Moved}. */
   record TakenMove(long source, long target, long number, Arrival arrival, long tag, Bytes memo) {}
 
+  /** Unless the list is whole, any other subject may be owed messages too. */
+  record Owed(List<Long> subjects, boolean isWhole) implements Reply {}
+
   /** With the number of losses that the source's shard has accepted. */
   record MoveFloor(long number, long losses) implements Reply {}
 

@@ -71,6 +71,8 @@ final class ReplyCodec {
               .list(taken.moves(), ReplyCodec::takenMove)
               .number(taken.losses())
               .bool(taken.isWhole());
+      case Reply.Owed owed ->
+          out.choice(ReplyKind.OWED).list(owed.subjects(), Encoder::number).bool(owed.isWhole());
       case Reply.MoveFloor floor ->
           out.choice(ReplyKind.MOVE_FLOOR).number(floor.number()).number(floor.losses());
       case Reply.Backlogs all -> out.choice(ReplyKind.BACKLOGS).list(all.backlogs());
@@ -112,6 +114,7 @@ final class ReplyCodec {
               in.list(ReplyCodec::arrival), in.number(), in.number(), in.number(), in.number());
       case TAKEN_MOVES ->
           new Reply.TakenMoves(in.list(ReplyCodec::takenMove), in.number(), in.bool());
+      case OWED -> new Reply.Owed(in.list(Decoder::number), in.bool());
       case MOVE_FLOOR -> new Reply.MoveFloor(in.number(), in.number());
       case BACKLOGS -> new Reply.Backlogs(in.list(Backlog::decode));
       case REFUSED -> new Reply.Refused(in.choice(REFUSALS));

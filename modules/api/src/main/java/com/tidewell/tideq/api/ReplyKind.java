@@ -29,7 +29,9 @@ public enum ReplyKind {
   MATCHES,
   REMOVAL,
   PART_FIGURES,
-  SAMPLES;
+  SAMPLES,
+  /** From version 8. */
+  OWED;
 
   static final ReplyKind[] ALL = values();
 

@@ -59,6 +59,7 @@ class CodecTest {
         new Call.CheckLevel(),
         new Call.ConfirmMoves(3, new Part(1, 4), List.of(5L, 1L << 60)),
         new Call.RepeatMoves(1, 2),
+        new Call.ListOwed(1, 2),
         new Call.FindMoveFloor(),
         new Call.ListBacklogs(),
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
@@ -151,6 +152,7 @@ class CodecTest {
         new Reply.TakenMoves(
             List.of(new Reply.TakenMove(1, 2, 3, Reply.Arrival.SETTLED, -4, BODY)), 5, true),
         new Reply.MoveFloor(5, 6),
+        new Reply.Owed(List.of(5L, 6L), true),
         new Reply.PartFigures(List.of(new Figures(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13))),
         new Reply.Samples(List.of(new Sample(new Period(1, 2, 3), 4, 5, 6, 7, 8, 9, 10))),
         new Reply.Backlogs(List.of(new Backlog(new Part(1, 2), 3, 4, Backlog.Obstacle.FULL))),

@@ -15,6 +15,7 @@ import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.queue.metrics.CensusTaker;
 import com.tidewell.tideq.queue.move.Arrivals;
 import com.tidewell.tideq.queue.move.MoveMemory;
+import com.tidewell.tideq.queue.move.Repeats;
 import com.tidewell.tideq.queue.move.Standings;
 import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.queue.recovery.Discards;
@@ -41,6 +42,7 @@ public final class QueueEngine implements Engine {
   private final Shard shard;
   private final Arrivals arrivals;
   private final Standings standings;
+  private final Repeats repeats;
   private final LookUps lookUps;
   private final Inspection inspection;
   private final Management management;
@@ -60,6 +62,7 @@ public final class QueueEngine implements Engine {
     this.shard = new Shard(shard, stores, courier, names, limits, workspace);
     arrivals = new Arrivals(this.shard);
     standings = new Standings(this.shard);
+    repeats = new Repeats(this.shard);
     lookUps = new LookUps(stream);
     inspection = new Inspection(this.shard);
     management = new Management(this.shard);
@@ -192,7 +195,8 @@ public final class QueueEngine implements Engine {
       case Call.ConfirmMoves call -> shard.openBatches().confirm(exchange, call);
       case Call.FindMoves call -> standings.find(exchange, call);
       case Call.ListMoves call -> standings.list(exchange, call);
-      case Call.RepeatMoves call -> shard.settler().repeat(exchange, call);
+      case Call.RepeatMoves call -> repeats.await(exchange, call);
+      case Call.ListOwed call -> repeats.list(exchange, call);
       case Call.CheckLevel _ -> shard.recall().checkLevel(exchange);
       case Call.FindMoveFloor _ -> shard.inboxSweeper().findFloor(exchange);
       case Call.FindSends call -> lookUps.findSends(exchange, call);

@@ -100,7 +100,7 @@ public final class Shard implements Views.Observer {
     openBatches = moveCalls.batches();
     doorstep = new Doorstep(this);
     mover = new Mover(stores, views, moveCalls, moveMemory, other -> recall().awaitsListOf(other));
-    settler = new Settler(stores, views, mover, moveMemory);
+    settler = new Settler(stores, views, moveCalls, moveMemory);
     departed = new Departed(stores, mover, moveCalls);
     inboxSweeper = new InboxSweeper(this);
     recall = new Recall(this);
@@ -235,7 +235,7 @@ public final class Shard implements Views.Observer {
     return mover;
   }
 
-  Settler settler() {
+  public Settler settler() {
     return settler;
   }
 

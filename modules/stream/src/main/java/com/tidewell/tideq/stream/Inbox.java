@@ -52,16 +52,25 @@ public interface Inbox {
    *
    * @param base what the sender's epoch adds to a sequence number to make a serial number
    * @param isAgreed whether no replica of the sender can have other messages before that epoch
+   * @param rowNumber unless 0, the message leaves a row under that number, which decides no repeat
    */
-  record Span(long base, boolean isAgreed) {
+  record Span(long base, boolean isAgreed, long rowNumber) {
+    public Span(long base, boolean isAgreed) {
+      this(base, isAgreed, 0);
+    }
+
+    public Span withRow(long number) {
+      return new Span(base, isAgreed, number);
+    }
+
     public static @Nullable Span of(Bytes memo) {
       if (memo.length() == 0) return null;
       var in = new Decoder(memo);
-      return new Span(in.number(), in.bool());
+      return new Span(in.number(), in.bool(), in.number());
     }
 
     public Bytes toMemo() {
-      return new Encoder(11).number(base).bool(isAgreed).toBytes();
+      return new Encoder(21).number(base).bool(isAgreed).number(rowNumber).toBytes();
     }
   }
 
@@ -84,7 +93,7 @@ public interface Inbox {
 
   /**
    * The same for a sender whose numbers always rise, and that sends each only after all earlier
-   * ones. It leaves no rows: each message raises the floor, or that of its {@link Span}.
+   * ones. It needs no rows: each message raises the floor, or that of its {@link Span}.
    */
   void appendInOrder(
       Channel channel,
@@ -110,7 +119,8 @@ public interface Inbox {
 
   /**
    * Removes the channel's rows from {@code first} to {@code last}, and raises its floor to the
-   * last. The sender must have ended all its messages up to there, for good.
+   * last. The sender must have ended all its messages up to there, for good. The floors of a
+   * channel that has had a {@link Span} stay as they are.
    */
   void forget(Channel channel, long losses, long first, long last, Consumer<StreamOutcome> done);
 }

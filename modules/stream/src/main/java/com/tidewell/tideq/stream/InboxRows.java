@@ -84,13 +84,13 @@ final class InboxRows {
     var end = RowKind.after(key(channel, forget.last()));
     for (var row : scan(key(channel, forget.first()), end, Inbox.MOST_FORGOTTEN))
       table.delete(key(channel, row.number()));
-    raiseFloor(channel, forget.losses(), forget.last());
+    if (bounds(channel).spans.isEmpty()) raiseFloor(channel, forget.losses(), forget.last());
   }
 
   void raiseFloor(Channel channel, long losses, long number) {
     var bounds = bounds(channel);
     if (losses < bounds.losses || bounds.covers(losses, number, null)) return;
-    put(channel, new Bounds(losses, number, bounds.highest, List.of()));
+    put(channel, new Bounds(losses, number, bounds.highest, bounds.spans));
   }
 
   /** The floors of earlier spans become the channel's own, once their sender cannot lose them. */

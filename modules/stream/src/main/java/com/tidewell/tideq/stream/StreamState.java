@@ -278,9 +278,9 @@ final class StreamState {
   private StreamOutcome appendToInbox(
       Command.AppendToInbox append, long logIndex, long timeMillis, long address, int length) {
     var channel = append.channel();
-    var earlier = inbox.find(channel, append.number());
-    if (earlier != null) return new Done(earlier.sequence(), true);
     var span = append.inOrder() ? Inbox.Span.of(append.memo()) : null;
+    var earlier = append.inOrder() ? null : inbox.find(channel, append.number());
+    if (earlier != null) return new Done(earlier.sequence(), true);
     if (inbox.isForgotten(channel, append.losses(), append.number(), span))
       return new Done(0, true);
     if (inbox.shutsOut(append.fences())) return Refused.STALE_VERSION;
@@ -288,6 +288,9 @@ final class StreamState {
     if (subject.sealed) return Refused.SEALED;
     var content = append.content();
     long sequence = subject.last + 1;
+    if (span != null && span.rowNumber() != 0)
+      inbox.add(
+          new Inbox.Row(channel, span.rowNumber(), sequence, content.tag(), logIndex, Bytes.EMPTY));
     if (span != null) inbox.raiseFloor(channel, span, append.number());
     else if (append.inOrder()) inbox.raiseFloor(channel, append.losses(), append.number());
     else

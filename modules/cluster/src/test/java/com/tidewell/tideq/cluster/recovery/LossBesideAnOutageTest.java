@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -93,9 +92,10 @@ class LossBesideAnOutageTest extends UndoneMovesScenario {
   }
 
   @Test
-  @KnownBug("A recovered shard with no room or second voter serves without its moved messages")
-  void targetThatCannotTakeItsLostArrivalsIsNotCountedWithoutThem() {
-    send(healthy, 20);
+  void targetThatCannotTakeItsLostArrivalsIsNotCountedOrPurgedWithoutThem() {
+    var other = neighbour();
+    send(other, 3);
+    var jobs = send(healthy, 20);
     fallBehind(Behind.STREAM);
     move(healthy, lost, /* isRedrive= */ true, 20);
     // It gets no second voter.
@@ -103,9 +103,15 @@ class LossBesideAnOutageTest extends UndoneMovesScenario {
     acceptLoss();
     cluster.simulation.runFor(60_000);
 
-    var count = cluster.call(2, queue(lost), new Call.Count());
+    var key = cluster.sendOf("").messages().getFirst().key();
+    for (Call<?> call :
+        List.<Call<?>>of(new Call.Count(), new Call.ListMessages(0, 10), new Call.Purge(key)))
+      assertThat(succeeds(cluster.call(2, queue(lost), call))).as("%s", call).isFalse();
+    assertThat(call(other, new Call.Count()).visible()).isEqualTo(3);
+    purge(other);
 
-    if (succeeds(count)) assertThat(count.join().visible()).isEqualTo(20);
+    cluster.feedAll();
+    assertThat(drain(lost)).isEqualTo(jobs);
   }
 
   @Test
@@ -118,8 +124,9 @@ class LossBesideAnOutageTest extends UndoneMovesScenario {
     for (int node = 2; node <= 5; node++) cluster.starve(node, Groups.stream(SHARD));
 
     acceptLoss();
+    cluster.simulation.runFor(60_000);
 
-    assertThat(drain(lost)).isEqualTo(kept);
+    assertThat(cluster.drain(2, queue(lost))).isEqualTo(kept);
   }
 
   @Test

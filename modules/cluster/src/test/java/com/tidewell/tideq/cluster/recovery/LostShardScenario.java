@@ -191,9 +191,13 @@ abstract class LostShardScenario {
     return cluster.finish(call.handle((_, refusal) -> refusal == null));
   }
 
-  /** What a topic is sent for one copy to that queue. */
-  final Call.Send publish(String body, String to) {
-    var addressees = List.of(new Addressee(queue(to).parts().getFirst(), ACCOUNT, 0, true));
+  /** What a topic is sent for one copy to each of those queues. */
+  final Call.Send publish(String body, String... to) {
+    var addressees =
+        Stream.of(to)
+            .map(name -> new Addressee(queue(name).parts().getFirst(), ACCOUNT, 0, true))
+            .sorted(Addressee.ORDER)
+            .toList();
     var out = new Encoder(64);
     Publication.begin(out, 0, addressees);
     var key = cluster.sendOf(body).messages().getFirst().key();

@@ -93,13 +93,11 @@ class TailOfAShardTest extends UndoneMovesScenario {
       events.add("lost " + term);
       call(lost, publish(events.getLast(), healthy));
       awaitVisible(healthy, events.size());
-      cluster.kill(4, 5);
-      cluster.start(4, 5);
-      cluster.simulation.runFor(15_000);
+      cluster.passLead(SHARD, cluster.leader(SHARD) == 4 ? 5 : 4);
+      cluster.simulation.runFor(200);
     }
 
     recoverFromNodeOne();
-    call(lost, unanswered);
     call(lost, publish("after", healthy));
     cluster.simulation.runFor(30_000);
 

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.cluster.TestCluster;
-import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.stream.Inbox;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A topic sends the copies again that a loss has taken from their queue's stream. */
@@ -38,24 +42,93 @@ class UndoneCopiesTest extends UndoneMovesScenario {
     assertThat(call(topic, new Call.Count()).visible()).isZero();
   }
 
-  @Test
-  @KnownBug("After an accepted loss, a topic's copy that had moved on can be in both queues")
-  void copyThatBecameADeadLetterIsNotSentAgain() {
+  @ParameterizedTest
+  @CsvSource({"BOTH, false", "BOTH, true", "STREAM, false", "STREAM, true", "STATE, false"})
+  void copyThatHasMovedOnIsOnlyInItsNextQueue(Behind behind, boolean isRedrive) {
     var topic = queueOn(0, Topics.entryName("events"), TestCluster.SETTINGS);
-    fallBehind(Behind.BOTH);
+    fallBehind(behind);
     call(topic, publish("event", lost));
     awaitVisible(lost, 1);
-    move(lost, healthy, /* isRedrive= */ false, 1);
+    move(lost, healthy, isRedrive, 1);
 
     loseTheOthersAndRecover();
     cluster.simulation.runFor(10_000);
 
+    assertThat(call(lost, new Call.Count()).visible()).isZero();
     assertThat(drain(healthy)).containsExactly("event");
+    assertThat(drain(lost)).isEmpty();
+    cluster.simulation.runFor(3 * UNTIL_RETIRED_MILLIS);
+    var inbox = cluster.node(1).shards().getLast().stream().inbox();
+    assertThat(inbox.rowsAfter(Inbox.Channel.FIRST, 0, 1)).isEmpty();
+    call(topic, publish("later", lost));
+    awaitVisible(lost, 1);
+    assertThat(drain(lost)).containsExactly("later");
+  }
+
+  @Test
+  void copyThatComesAgainWhileItsNextQueueIsDownMovesOnOnceThatIsBack() {
+    var topic = queueOn(SHARD, Topics.entryName("events"), TestCluster.SETTINGS);
+    var subject = queue(topic).parts().getFirst().subject();
+    var stream = cluster.node(1).shards().getLast().stream();
+    fallBehind(Behind.STATE);
+    var leaders = cluster.node(cluster.leader(SHARD)).shards().getLast().stream();
+    var _ = cluster.call(2, queue(topic), publish("event", lost));
+    cluster.simulation.runUntil(() -> leaders.last(subject) > 0);
+    cluster.starve(1, Groups.stream(SHARD));
+    awaitVisible(lost, 1);
+    move(lost, healthy, /* isRedrive= */ false, 1);
+    assertThat(stream.last(queue(lost).parts().getFirst().subject())).isZero();
+    stopTheHealthyShard();
+
+    recoverWithTheSourceDown();
+    cluster.simulation.runFor(40_000);
+    assertThat(stream.inbox().rowsAfter(Inbox.Channel.FIRST, 0, 9)).as("copies again").hasSize(1);
+    cluster.feedAll();
+    awaitRecovery();
+
+    assertThat(call(lost, new Call.Count()).visible()).isZero();
+    assertThat(drain(lost)).isEmpty();
+    assertThat(drain(healthy)).containsExactly("event");
+  }
+
+  @Test
+  void copyThatWasDeletedTwoQueuesOnStaysGoneAndItsSiblingComes() {
+    var topic = queueOn(0, Topics.entryName("events"), TestCluster.SETTINGS);
+    var middle = neighbour();
+    var sibling = neighbour("sibling");
+    fallBehind(Behind.BOTH);
+    call(topic, publish("event", lost, sibling));
+    awaitVisible(lost, 1);
+    move(lost, middle, /* isRedrive= */ false, 1);
+    move(middle, healthy, /* isRedrive= */ true, 1);
+    delete(healthy, receive(healthy, 1, 30).getFirst());
+
+    loseTheOthersAndRecover();
+    cluster.simulation.runFor(10_000);
+
+    assertThat(List.of(drain(lost), drain(middle), drain(healthy))).allMatch(List::isEmpty);
+    assertThat(drain(sibling)).containsExactly("event");
+  }
+
+  @Test
+  void copyThatAWorkerHoldsKeepsItsLeaseAndItsReceipt() {
+    var topic = queueOn(0, Topics.entryName("events"), TestCluster.SETTINGS);
+    fallBehind(Behind.STREAM);
+    call(topic, publish("event", lost));
+    awaitVisible(lost, 1);
+    var held = receive(lost, 1, 300).getFirst();
+    cluster.simulation.runFor(1_000);
+
+    loseTheOthersAndRecover();
+    cluster.simulation.runFor(10_000);
+
+    assertThat(drain(lost)).isEmpty();
+    assertThat(delete(lost, held)).isEqualTo(Reply.Verdict.OK);
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
     assertThat(drain(lost)).isEmpty();
   }
 
   @Test
-  @KnownBug("After an accepted loss, a FIFO send can overtake a topic's earlier messages")
   void fifoSendStaysBehindTheCopiesThatAreSentAgain() {
     var fifo = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);
     var topic = queueOn(0, Topics.entryName("events"), fifo);

@@ -31,7 +31,7 @@ public final class Claim extends Candidate implements WriteListener {
 
   private int payloadBytes;
 
-  /** Only for a message that was moved here. */
+  /** Only for a message that was moved here, or a topic's copy. */
   private @Nullable Envelope envelope;
 
   private long receipt;
@@ -56,7 +56,7 @@ public final class Claim extends Candidate implements WriteListener {
   void foundBody(Encoder bodies, int start) {
     int length = bodies.size() - start;
     payloadBytes = length;
-    if (Tag.isMoved(tag())) {
+    if (Tag.hasEnvelope(tag())) {
       envelope = Envelope.open(tag(), Bytes.wrap(bodies.array(), start, length));
       payloadBytes = envelope.payload().length();
       record.setBroughtBy(envelope.move());

@@ -74,6 +74,7 @@ public final class CensusTaker {
 
   private @Nullable Figures figures(Call.Identified part) {
     long subject = part.subject();
+    if (shard.recall().mayLackMessages(subject)) return null;
     var views = shard.views();
     // A queue that has been empty since the start has no view, and must not get one for this.
     var view = views.areAllLoaded() ? views.ifLoaded(subject) : views.get(subject);

@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Reply.Arrival;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.call.ShardExchange;
 import com.tidewell.tideq.queue.recovery.ArrivalNotes;
+import com.tidewell.tideq.queue.store.Envelope;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.stream.Inbox;
@@ -76,11 +77,24 @@ public final class Arrivals {
     long deadlineMillis = exchange.streamDeadlineMillis();
     var done = ifDecided(exchange, outcomes -> appended(exchange, call, unended, outcomes));
     if (call.inOrder()) {
+      if (!shard.recall().hasHeardAll()) {
+        messages = messages.stream().map(Arrivals::withRow).toList();
+        shard.inboxSweeper().notice();
+      }
       stream.inbox().appendInOrder(channel, messages, deadlineMillis, done);
     } else {
       shard.inboxSweeper().notice();
       stream.inbox().append(channel, call.losses(), fences, messages, deadlineMillis, done);
     }
+  }
+
+  /** A copy that may be coming again leaves a row, by which its lost lease or move finds it. */
+  private static Stream.Numbered withRow(Stream.Numbered copy) {
+    var span = Inbox.Span.of(copy.memo());
+    var move = Envelope.open(copy.draft().tag(), copy.draft().body()).move();
+    if (span == null || move == null) return copy;
+    return new Stream.Numbered(
+        copy.number(), copy.draft(), span.withRow(move.rowNumber()).toMemo());
   }
 
   private void appended(

@@ -7,6 +7,7 @@ import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.call.ShardExchange;
 import com.tidewell.tideq.queue.recovery.StrandedLease;
 import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.stream.Inbox;
 import com.tidewell.tideq.stream.Inbox.Channel;
 import com.tidewell.tideq.stream.StreamOutcome;
@@ -56,14 +57,17 @@ public final class InboxSweeper {
   public void findFloor(ShardExchange exchange) {
     if (!exchange.isLoaded()) return;
     var view = shard.views().get(exchange.subject());
-    boolean mayResume =
-        !shard.recall().hasEnded() || StrandedLease.isAnyIn(stores, exchange.subject());
+    boolean mayResume = mayResume(exchange.subject());
     long last = view == null || mayResume ? 0 : Math.min(view.floor(), view.nextKeptBody(1) - 1);
     long number = last == 0 ? 0 : stores.stream().serial(exchange.subject(), last);
     long losses = stores.stream().replica().lossesAccepted();
     if (number == 0) exchange.answer(new Reply.MoveFloor(0, losses));
     else
       stores.awaitLevel(level -> exchange.answer(new Reply.MoveFloor(level ? number : 0, losses)));
+  }
+
+  private boolean mayResume(long subject) {
+    return !shard.recall().hasEnded() || StrandedLease.isAnyIn(stores, subject);
   }
 
   private void visitAfter(Channel previous) {
@@ -75,6 +79,12 @@ public final class InboxSweeper {
     }
     hasRows = true;
     var channel = rows.getFirst().channel();
+    if (Tag.isCopy(rows.getFirst().tag())) {
+      // Only this shard's own recall needs them.
+      long last = mayResume(channel.subject()) ? 0 : Long.MAX_VALUE;
+      forget(channel, rows.getFirst().number(), new Reply.MoveFloor(last, 0));
+      return;
+    }
     shard
         .courier()
         .call(
@@ -97,7 +107,7 @@ public final class InboxSweeper {
                 .max()
                 .orElse(0);
     if (last == 0) {
-      visitAfter(channel);
+      stores.loop().execute(() -> visitAfter(channel));
       return;
     }
     inbox()

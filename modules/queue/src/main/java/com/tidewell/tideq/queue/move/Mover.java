@@ -172,11 +172,12 @@ public final class Mover {
         .toList();
   }
 
-  /** Whether that shard may have taken a batch whose answer was lost. */
-  boolean isInDoubtAbout(int shard) {
-    return lanes.values().stream()
-        .filter(lane -> lane.target.shard() == shard && lane.sentThrough > 0)
-        .anyMatch(lane -> lane.failing || lane.isInherited);
+  /** Adds the targets that may have taken a batch whose answer was lost. */
+  void addDoubts(Debts debts) {
+    lanes.values().stream()
+        .filter(lane -> debts.concern(lane.target) && lane.sentThrough > 0)
+        .filter(lane -> lane.failing || lane.isInherited)
+        .forEach(lane -> debts.add(lane.target));
   }
 
   /** Whether some queue's moves to one target have been waiting or going on for that long. */

@@ -1,15 +1,12 @@
 package com.tidewell.tideq.queue.move;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Arrival;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.queue.call.ShardExchange;
 import com.tidewell.tideq.queue.store.Spaces;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.support.SequenceSet;
@@ -43,21 +40,17 @@ public final class Settler {
   private static final long LONGEST_PASS_PAUSE_MILLIS = 8_000;
 
   private static final long IDLE_BATCH_PAUSE_MILLIS = 200;
-  private static final long REPEAT_POLL_MILLIS = 50;
-  private static final int REPEAT_POLLS = 40;
 
   private final Stores stores;
   private final Views views;
-  private final Mover mover;
   private final MoveCalls calls;
   private final MoveMemory memory;
   private final Map<Long, Job> jobs = new LinkedHashMap<>();
 
-  public Settler(Stores stores, Views views, Mover mover, MoveMemory memory) {
+  public Settler(Stores stores, Views views, MoveCalls calls, MoveMemory memory) {
     this.stores = stores;
     this.views = views;
-    this.mover = mover;
-    calls = mover.calls();
+    this.calls = calls;
     this.memory = memory;
   }
 
@@ -68,30 +61,16 @@ public final class Settler {
     job.stepAfter(PASS_PAUSE_MILLIS);
   }
 
-  public void repeat(ShardExchange exchange, Call.RepeatMoves call) {
-    repeat(exchange, call, REPEAT_POLLS);
-  }
-
-  private void repeat(ShardExchange exchange, Call.RepeatMoves call, int pollsLeft) {
-    if (!stores.isLeader()) exchange.retry();
-    else if (!hurry(call.targetShard(), call.losses())
-        && !mover.isInDoubtAbout(call.targetShard())
-        && views.areAllLoaded()) exchange.answer(new Reply.Done());
-    else if (pollsLeft == 0) exchange.refuse(Refusal.OVERLOADED);
-    else stores.loop().schedule(REPEAT_POLL_MILLIS, () -> repeat(exchange, call, pollsLeft - 1));
-  }
-
-  /** Returns whether any queue has moves to that shard which that loss may have undone. */
-  private boolean hurry(int shard, long losses) {
-    boolean found = false;
+  /** Adds the targets of the moves that the loss may have undone. */
+  void hurry(Debts debts) {
     for (var job : jobs.values()) {
       var outbox = job.outbox();
-      if (outbox == null || outbox.lossesSurvived(target -> target.shard() == shard) >= losses)
-        continue;
-      found = true;
-      if (job.pause != null) job.stepAfter(0);
+      if (outbox == null) continue;
+      var targets =
+          outbox.targetsUnheardSince(debts.loss().count()).filter(debts::concern).toList();
+      targets.forEach(debts::add);
+      if (!targets.isEmpty() && job.pause != null) job.stepAfter(0);
     }
-    return found;
   }
 
   /** The work on one queue. It takes one batch at a time, and asks that batch's targets at once. */

@@ -194,6 +194,7 @@ public final class Standings {
     if (call.which() == Which.GAPS) return note.isGap();
     return note.isWaiting()
         && note.move().isKnown()
+        && !note.move().isCopy()
         && note.move().source().shard() == call.sourceShard();
   }
 

@@ -7,19 +7,15 @@ import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.call.ShardExchange;
-import com.tidewell.tideq.queue.move.MoveMemo;
-import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.MoveId;
 import com.tidewell.tideq.queue.store.Spaces;
 import com.tidewell.tideq.queue.store.Stores;
-import com.tidewell.tideq.queue.store.Tag;
-import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.WriteListener;
-import com.tidewell.tideq.state.WriteOutcome;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -45,19 +41,13 @@ import org.slf4j.LoggerFactory;
  *   <li>It ends once every shard is level and has no gap, so that no stale copy is left to come.
  * </ol>
  *
- * <p>No message is shown, delivered, deleted or purged until every shard has answered, since any of
- * them may have taken it, or hold one that is missing here. That lasts a while longer if one has
- * moves to repeat. Other calls, and queues that are newer than the recovery, wait only for the
- * first round of questions, and those moves.
+ * <p>Meanwhile a {@link RecallGate} holds calls back.
  */
 public final class Recall {
   private static final Logger LOG = LoggerFactory.getLogger(Recall.class);
   private static final long POLL_MILLIS = 20;
   private static final long RETRY_MILLIS = 1_000;
   private static final long WATCH_MILLIS = 10_000;
-
-  /** No move is taken without a second voter and room, and only clients may make that room. */
-  private static final long LONGEST_HOLD_MILLIS = 30_000;
 
   // How far it has come. The stored number is the count of losses times four, plus one of these.
   private static final int OPENED = 1;
@@ -86,48 +76,13 @@ public final class Recall {
     return endedArrivals;
   }
 
-  /**
-   * Whether such a call must wait. Those of moves must not, or two shards would wait for each
-   * other.
-   */
   public boolean holdsBack(CallKind kind, long subject) {
-    if (running == null || running.isOpen || isOfMoves(kind)) return false;
-    if (stores.loop().nowMillis() < running.holdsAllUntilMillis) return true;
-    // Figures are read for many queues through any one of them.
-    return kind == CallKind.READ_FIGURES
-        || (judgesMessages(kind) && Part.revisionOf(subject) <= running.newestRevision);
+    return running != null && running.gate.holdsBack(kind, subject);
   }
 
-  /** Whether its answer depends on which messages the queue has. */
-  private static boolean judgesMessages(CallKind kind) {
-    return switch (kind) {
-      case RECEIVE,
-          DELETE,
-          CHANGE_VISIBILITY,
-          COUNT,
-          LIST_MESSAGES,
-          GET,
-          FIND_DEAD_LETTER,
-          SEARCH,
-          REMOVE,
-          PURGE,
-          RECORDED_PURGE,
-          MEASURE,
-          START_TASK,
-          MOVE_STEP,
-          START_REDRIVE ->
-          true;
-      default -> false;
-    };
-  }
-
-  private static boolean isOfMoves(CallKind kind) {
-    return kind.isMove()
-        || kind == CallKind.CONFIRM_MOVES
-        || kind == CallKind.FIND_MOVES
-        || kind == CallKind.LIST_MOVES
-        || kind == CallKind.CHECK_LEVEL
-        || kind == CallKind.REPEAT_MOVES;
+  /** Whether another shard may yet have to send the queue messages that the loss took from it. */
+  public boolean mayLackMessages(long subject) {
+    return running != null && running.gate.mayLackMessages(subject);
   }
 
   /** Until the lists have been tried, it is too early to take a move or to call it lost. */
@@ -136,7 +91,7 @@ public final class Recall {
   }
 
   /** Whether every shard has repeated the moves that it knows to have arrived here. */
-  boolean hasHeardAll() {
+  public boolean hasHeardAll() {
     return hasReached(HEARD_ALL);
   }
 
@@ -212,7 +167,7 @@ public final class Recall {
     if (hasEnded()) {
       stores.loop().execute(this::forgetGaps);
     } else {
-      running = new Run(hasReached(OPENED));
+      running = new Run();
       stores.loop().execute(running::askOnceLoaded);
     }
   }
@@ -249,14 +204,14 @@ public final class Recall {
     private final Set<Integer> gapsUnlisted = new TreeSet<>();
     private final Set<Integer> owing = new TreeSet<>();
     private final MoveGaps gaps = new MoveGaps(stores, losses());
-    private final long newestRevision = Recovered.read(stores).newestRevision();
+    private final RecalledMoves recalled = new RecalledMoves(shard, this::isOver);
+    private final RecallGate gate =
+        new RecallGate(stores, shard.names().shards(), hasReached(OPENED), hasHeardAll());
     private boolean isSearchDue;
     private boolean hasSearched;
     private boolean areAllLevel;
     private boolean isListingHeld = true;
     private boolean isListing = true;
-    private boolean isOpen;
-    private long holdsAllUntilMillis = stores.loop().nowMillis() + LONGEST_HOLD_MILLIS;
 
     /** The end of the first round in which every shard answered. */
     private long answeredMillis = Long.MAX_VALUE;
@@ -264,8 +219,7 @@ public final class Recall {
     /** Whether a shard that may have moves to repeat has fallen silent in this round. */
     private boolean isAnySilent;
 
-    Run(boolean isOpen) {
-      this.isOpen = isOpen;
+    Run() {
       IntStream.range(0, shard.names().shards()).forEach(unlisted::add);
       lostUnlisted.addAll(unlisted);
       gapsUnlisted.addAll(unlisted);
@@ -359,23 +313,37 @@ public final class Recall {
                 new Part(other, 0),
                 call,
                 reply -> {
-                  if (reply instanceof Reply.Done) heard.accept(!lostUnlisted.contains(other));
-                  else probe(other, () -> heard.accept(false));
+                  if (reply instanceof Reply.Done) {
+                    noteOwed(other, List.of());
+                    heard.accept(!lostUnlisted.contains(other));
+                  } else {
+                    probe(other, call.losses(), () -> heard.accept(false));
+                  }
                 });
     }
 
     /** A shard that has more to repeat may keep that call until it times out. */
-    private void probe(int other, Runnable next) {
-      var pastAll = new Call.ListMoves(ownShard(), Which.HELD, Long.MAX_VALUE, 0, 0);
+    private void probe(int other, long losses, Runnable next) {
+      Call<?> question =
+          stores.version().atLeast(ClusterVersion.V8)
+              ? new Call.ListOwed(ownShard(), losses)
+              : new Call.ListMoves(ownShard(), Which.HELD, Long.MAX_VALUE, 0, 0);
       shard
           .courier()
           .call(
               new Part(other, 0),
-              pastAll,
+              question,
               reply -> {
-                isAnySilent |= !(reply instanceof Reply.TakenMoves);
+                isAnySilent |= !(reply instanceof Reply.Owed || reply instanceof Reply.TakenMoves);
+                if (reply instanceof Reply.Owed owed && owed.isWhole())
+                  noteOwed(other, owed.subjects());
                 next.run();
               });
+    }
+
+    /** A shard that has had a loss itself may yet learn of more moves that it had made. */
+    private void noteOwed(int other, List<Long> subjects) {
+      if (!lostUnlisted.contains(other)) gate.noteOwed(other, subjects);
     }
 
     private int ownShard() {
@@ -387,8 +355,9 @@ public final class Recall {
       boolean haveAllAnswered = !isAnySilent && lostUnlisted.isEmpty() && gapsUnlisted.isEmpty();
       if (haveAllAnswered) answeredMillis = Math.min(answeredMillis, nowMillis);
       boolean isDone = owing.isEmpty() && gapsUnlisted.isEmpty() && !isSearchDue;
-      isOpen |= haveAllAnswered && (isDone || nowMillis - answeredMillis >= LONGEST_HOLD_MILLIS);
-      if (!isOpen) {
+      if (haveAllAnswered
+          && (isDone || nowMillis - answeredMillis >= RecallGate.LONGEST_HOLD_MILLIS)) gate.open();
+      if (!gate.isOpen()) {
         askAgain();
         return;
       }
@@ -397,16 +366,15 @@ public final class Recall {
     }
 
     private void askAgain() {
-      if (unlisted.isEmpty() && stores.loop().nowMillis() < holdsAllUntilMillis) {
+      if (unlisted.isEmpty() && gate.holdsAll()) {
         stores.loop().schedule(POLL_MILLIS, this::ask);
         return;
       }
-      if (holdsAllUntilMillis != Long.MIN_VALUE)
+      if (gate.stopHoldingAll())
         LOG.atWarn()
             .addKeyValue("shard", ownShard())
             .addKeyValue("awaited", unlisted.isEmpty() ? Sets.union(owing, gapsUnlisted) : unlisted)
             .log("Receives, counts and purges wait until those shards have told of their moves");
-      holdsAllUntilMillis = Long.MIN_VALUE;
       stores.loop().schedule(RETRY_MILLIS, this::ask);
     }
 
@@ -492,7 +460,7 @@ public final class Recall {
       else
         Gather.<Reply.TakenMove, Boolean>all(
             page.moves(),
-            (move, marked) -> markMoved(other, move, lossesSurvived, marked),
+            (move, marked) -> recalled.mark(other, move, lossesSurvived, marked),
             marked -> taken.accept(!marked.contains(false)));
     }
 
@@ -506,59 +474,6 @@ public final class Recall {
     private static MoveGaps.Gap gapOf(int other, Reply.TakenMove listed) {
       var arrival = MoveId.decode(new Decoder(listed.memo()));
       return new MoveGaps.Gap(arrival.message(), arrival.count(), new Part(other, listed.target()));
-    }
-
-    private void markMoved(int other, Reply.TakenMove move, long losses, Consumer<Boolean> marked) {
-      long subject = move.source();
-      var stream = stores.stream();
-      var memo = MoveMemo.decode(move.memo());
-      var broughtBy = memo.broughtBy();
-      Consumer<MessageRecord> change =
-          record -> {
-            if (record.broughtBy() == null) record.setBroughtBy(broughtBy);
-            // Never as settled: a view learns of a finished message only from the record before.
-            record
-                .move(new Part(other, move.target()), !Tag.isDeadLetter(move.tag()))
-                .numbered(move.number())
-                .skipping(memo.skipped())
-                .arrive(
-                    Reply.Arrival.taken(move.arrival().sequence()), losses, stores.stateMillis());
-          };
-      long sequence = stream.sequenceOf(subject, move.number());
-      if (broughtBy == null
-          || stores.entry(subject, sequence) != null
-          || broughtBy.arrivedAs(stream, subject, move.number())) {
-        changeIfLive(subject, sequence, change, marked);
-        return;
-      }
-      var moved = new MessageRecord().clear(memo.tag());
-      change.accept(moved);
-      // It may have come again while that shard was silent.
-      Consumer<Boolean> noted =
-          sure -> {
-            if (!sure || isOver()) marked.accept(false);
-            else changeIfLive(subject, broughtBy.arrivalIn(stream, subject), change, marked);
-          };
-      shard.strandedLeases().movedOn(subject, broughtBy, moved, noted);
-    }
-
-    private void changeIfLive(
-        long subject, long sequence, Consumer<MessageRecord> change, Consumer<Boolean> marked) {
-      var view = shard.views().get(subject);
-      var entry = stores.entry(subject, sequence);
-      if (view == null || entry == null || view.stateOf(sequence) == null) {
-        marked.accept(!shard.views().isLoading(subject));
-        return;
-      }
-      var record = new MessageRecord();
-      if (!stores.read(subject, sequence, record)) record.clear(entry.tag());
-      change.accept(record);
-      stores.put(
-          subject,
-          sequence,
-          record,
-          Replica.NO_DEADLINE,
-          WriteListener.of(outcome -> marked.accept(outcome instanceof WriteOutcome.Written)));
     }
   }
 }

@@ -86,14 +86,14 @@ final class StaleSearch {
       }
       entries.add(entry);
       after = entry.sequence();
-      if (Tag.isMoved(entry.tag())) bytes += entry.bodyBytes();
+      if (Tag.hasEnvelope(entry.tag())) bytes += entry.bodyBytes();
     }
     return entries;
   }
 
   private void identify(long subject, Stores.Entry entry, Consumer<Boolean> checked) {
     if (!isLive(subject, entry)) checked.accept(true);
-    else if (!Tag.isMoved(entry.tag())) check(subject, entry, null, checked);
+    else if (!Tag.hasEnvelope(entry.tag())) check(subject, entry, null, checked);
     else
       stores.stream()
           .read(

@@ -67,7 +67,10 @@ public record StrandedLease(
     var move = lease.broughtBy();
     if (move == null
         || lossesBefore(sequence) >= stores.stream().losses()
-        || move.arrivalIn(stores.stream(), subject) == sequence) return null;
+        || move.arrivalIn(stores.stream(), subject) == sequence
+        || (move.isCopy()
+            && move.arrivedAs(stores.stream(), subject, stores.stream().serial(subject, sequence))))
+      return null;
     // One that had left comes again only if its next queue has lost it too. A lease may wait there.
     if (lease.isPinned()) lease.moveAs(lease);
     return new StrandedLease(subject, sequence, 0, 0, /* isGap= */ false, lease)

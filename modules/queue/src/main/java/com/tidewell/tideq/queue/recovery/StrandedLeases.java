@@ -135,7 +135,14 @@ public final class StrandedLeases {
     if (note == null || note.lease().isFinished() || note.lease().claim() != claim) return sequence;
     if (!note.isWaiting()) return follow(subject, note.carriedTo(), claim);
     carry(note, () -> {});
-    return SequenceSet.NONE;
+    return isGivenUp(note) ? sequence : SequenceSet.NONE;
+  }
+
+  /** A topic keeps a delivered message for minutes only. */
+  private boolean isGivenUp(StrandedLease note) {
+    return note.move().isCopy()
+        && shard.recall().hasHeardAll()
+        && note.move().arrivalIn(stores.stream(), note.subject()) == 0;
   }
 
   /** Notes a move that follows a lost arrival. False means "not known". */

@@ -65,7 +65,7 @@ public final class Removal {
     else if (record.revision() != call.revision()) answer(Outcome.CHANGED);
     // A new leader's clock may be behind the one by which the lease was seen to lapse.
     else if (view.isInFlight(sequence)) exchange.retry();
-    else if (envelope == null && Tag.isMoved(entry.tag()))
+    else if (envelope == null && Tag.hasEnvelope(entry.tag()))
       Inspection.readEnvelope(exchange, entry, read -> judgeAgain(read.withoutPayload()));
     else
       remove(

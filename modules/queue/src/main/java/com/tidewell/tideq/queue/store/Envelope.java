@@ -9,8 +9,9 @@ import com.tidewell.tideq.base.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stored body: the gateway's payload and, for a moved message, what it brings from its past. A
- * message that was sent directly is its payload alone, so the main job copies nothing.
+ * A stored body: the gateway's payload and, for a moved message or a topic's copy, what it brings
+ * from its past. A message that was sent directly is its payload alone, so the main job copies
+ * nothing.
  *
  * @param move the last one, unless it began before version 7
  * @param sourceName of a dead letter's source, or empty if that is not known
@@ -26,6 +27,9 @@ public record Envelope(
     Bytes payload) {
   /** Fixed, so that a listing need read only dead letters, which alone may have more. */
   private static final int HEADER_BYTES = 45;
+
+  /** A topic's copy has only its move. */
+  private static final int COPY_HEADER_BYTES = 28;
 
   private static final int HAS_ORIGIN = 1;
   private static final int HAS_NAME = 2;
@@ -45,8 +49,12 @@ public record Envelope(
   public static final Envelope NO_PAST = new Envelope(null, 0, 0, null, "", 0, Bytes.EMPTY);
 
   public static Envelope open(long tag, Bytes body) {
-    if (!Tag.isMoved(tag)) return new Envelope(null, 0, 0, null, "", 0, body);
+    if (!Tag.hasEnvelope(tag)) return new Envelope(null, 0, 0, null, "", 0, body);
     var in = new Decoder(body);
+    if (Tag.isCopy(tag)) {
+      var copy = MoveId.ofCopy(new Part(in.fixed32(), in.fixed64()), in.fixed64(), in.fixed64());
+      return new Envelope(null, 0, 0, copy, "", 0, in.rest());
+    }
     int flags = in.u8();
     var origin =
         new Message.Origin(in.fixed64(), in.fixed64(), new Part(in.fixed32(), in.fixed64()));
@@ -70,6 +78,12 @@ public record Envelope(
         in.rest());
   }
 
+  public static Bytes bodyOfCopy(MoveId copy, Bytes payload) {
+    var out = new Encoder(COPY_HEADER_BYTES + payload.length());
+    out.fixed32(copy.source().shard()).fixed64(copy.source().subject());
+    return out.fixed64(copy.number()).fixed64(copy.message()).raw(payload).toBytes();
+  }
+
   private static MoveId move(Part source, long number, long message, long counts) {
     return new MoveId(source, number, message, (int) counts, (int) (counts >>> Integer.SIZE));
   }
@@ -80,6 +94,7 @@ public record Envelope(
 
   /** Too high for a dead letter, by its move and its source's name. */
   public static int payloadBytes(long tag, int bodyBytes) {
+    if (Tag.isCopy(tag)) return bodyBytes - COPY_HEADER_BYTES;
     return Tag.isMoved(tag) ? bodyBytes - HEADER_BYTES : bodyBytes;
   }
 

@@ -231,7 +231,7 @@ public final class MessageRecord implements Encodable {
     if (kind == MOVING) targetSequence = 0;
     finish(nowMillis);
     if (mayHaveMoved) kind = FORWARDED;
-    if (Tag.isMoved(tag)) claim = 0;
+    if (Tag.hasEnvelope(tag)) claim = 0;
     broughtBy = null;
     return this;
   }

@@ -27,6 +27,23 @@ public record MoveId(Part source, long number, long message, int count, int skip
         : new MoveId(source, number, last.message, last.count + 1 + skipped, skipped);
   }
 
+  /** A topic's copy comes by its first move, which skips the stay that it never had. */
+  public static MoveId ofCopy(Part source, long number, long message) {
+    return new MoveId(source, number, message, 1, 1);
+  }
+
+  public boolean isCopy() {
+    return skipped == count;
+  }
+
+  /**
+   * That of its row in the inbox. A copy has one only if it came amid a recall, and its own number
+   * may be a lost publish's too.
+   */
+  public long rowNumber() {
+    return isCopy() ? 1 + (message & (Long.MAX_VALUE >>> 1)) : number;
+  }
+
   /** A hash of where it was sent. Neighbours stay neighbours, so that their keys share pages. */
   public static long identity(Part first, long serial) {
     return HashCommon.murmurHash3(HashCommon.murmurHash3(first.subject()) + first.shard()) + serial;
@@ -40,7 +57,7 @@ public record MoveId(Part source, long number, long message, int count, int skip
   /** The move before this one, if there was any. Its source and number cannot be told. */
   public @Nullable MoveId before() {
     int earlier = count - skipped - 1;
-    return earlier == 0 ? null : new MoveId(Part.NOWHERE, 0, message, earlier, 0);
+    return earlier <= 0 ? null : new MoveId(Part.NOWHERE, 0, message, earlier, 0);
   }
 
   /** Whether it has its source and number. */
@@ -60,13 +77,13 @@ public record MoveId(Part source, long number, long message, int count, int skip
 
   /** The sequence number that it got in that subject, or 0 if the inbox has no row of it. */
   public long arrivalIn(Stream stream, long subject) {
-    var row = stream.inbox().find(channelTo(subject), number);
+    var row = stream.inbox().find(channelTo(subject), rowNumber());
     return row == null ? 0 : row.sequence();
   }
 
   /** Whether its source may yet ask about it, and some replica of the stream lacks its arrival. */
   public boolean isMissingOnAReplica(Stream stream, long subject) {
-    var row = stream.inbox().find(channelTo(subject), number);
+    var row = isCopy() ? null : stream.inbox().find(channelTo(subject), number);
     return row != null && row.index() > stream.replica().heldByAll();
   }
 

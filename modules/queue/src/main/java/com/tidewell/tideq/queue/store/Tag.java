@@ -16,7 +16,8 @@ import it.unimi.dsi.fastutil.HashCommon;
  * bits 10-0   delay in seconds; for a moved message, which has none, its earlier receives
  * </pre>
  *
- * <p>A message with a long delay has a {@code SleepTag} in its low 24 bits instead.
+ * <p>A message with a long delay has a {@code SleepTag} in its low 24 bits instead. From version 8,
+ * a topic's copy has bit 23 beside its delay, which is never long, and an envelope too.
  */
 public final class Tag {
   public static final int MAX_DELAY_SECONDS = SentTag.MAX_DELAY_SECONDS;
@@ -24,8 +25,21 @@ public final class Tag {
   private static final long NUMBER_MASK = SentTag.DELAY_MASK;
   private static final long MOVED_BIT = 0x800;
   private static final long ID_MASK = 0xFFF000;
+  private static final long COPY_BIT = 0x800000;
 
   private Tag() {}
+
+  public static long ofCopy(long sentTag) {
+    return sentTag | COPY_BIT;
+  }
+
+  public static boolean isCopy(long tag) {
+    return (tag & (ID_MASK | MOVED_BIT)) == COPY_BIT;
+  }
+
+  public static boolean hasEnvelope(long tag) {
+    return isMoved(tag) || isCopy(tag);
+  }
 
   public static long ofRedriven(long tag) {
     return group(tag) | MOVED_BIT;
@@ -74,7 +88,7 @@ public final class Tag {
 
   /** 0 for one of the {@code Sleepers}. */
   public static int delaySeconds(long tag) {
-    return SentTag.delaySeconds(tag);
+    return SentTag.delaySeconds(isCopy(tag) ? tag & ~COPY_BIT : tag);
   }
 
   public static long delayedAtMost(long tag, long seconds) {

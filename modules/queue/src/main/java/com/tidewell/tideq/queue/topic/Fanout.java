@@ -9,7 +9,9 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.move.BatchLimit;
+import com.tidewell.tideq.queue.move.Debts;
 import com.tidewell.tideq.queue.move.MoveMemory;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +50,10 @@ public final class Fanout {
   private final Map<Way, Lane> lanes = new LinkedHashMap<>();
   private final LaneOrder order;
   private final Lane.Junction junction = new Junction();
+
+  /** The topic's last message as each loss was heard of. Any up to it may have been delivered. */
+  private final Map<Debts.Loss, Long> lastBefore = new HashMap<>();
+
   private long sorted;
   private boolean sorting;
   private boolean saving;
@@ -91,6 +97,21 @@ public final class Fanout {
       if (lane.cursor.hasWaiting()) byQueue.merge(lane.cursor.queue, lane.backlog(), Backlog::plus);
     }
     return List.copyOf(byQueue.values());
+  }
+
+  void hearOf(Debts.Loss loss) {
+    lastBefore.putIfAbsent(loss, last());
+  }
+
+  /** Adds the queues that have yet to get the copies which the loss may have taken. */
+  void hurry(Debts debts) {
+    long last = lastBefore.getOrDefault(debts.loss(), 0L);
+    if (sorted < last) debts.addUnknown();
+    for (var lane : lanes.values()) {
+      if (!debts.concern(lane.cursor.queue)) continue;
+      lane.hearOf(debts.loss().count());
+      if (lane.owesAnyThrough(last)) debts.add(lane.cursor.queue);
+    }
   }
 
   private long last() {

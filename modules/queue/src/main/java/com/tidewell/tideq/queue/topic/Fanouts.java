@@ -11,6 +11,7 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.move.Debts;
 import com.tidewell.tideq.queue.move.MoveCalls;
 import com.tidewell.tideq.queue.move.MoveMemory;
 import com.tidewell.tideq.queue.store.Spaces;
@@ -20,7 +21,9 @@ import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Keeps a {@link Fanout} for each topic that holds messages, while this replica leads. */
@@ -31,6 +34,7 @@ public final class Fanouts {
   private final MoveMemory memory;
   private final CopyCounts counts = new CopyCounts();
   private final Long2ObjectMap<Fanout> running = new Long2ObjectLinkedOpenHashMap<>();
+  private final Set<Debts.Loss> lossesHeard = new HashSet<>();
 
   public Fanouts(Shard shard, MoveCalls calls, MoveMemory memory) {
     this.shard = shard;
@@ -43,18 +47,31 @@ public final class Fanouts {
     var fanout = running.get(view.subject());
     if (fanout == null) {
       if (view.floor() >= view.lastSequence()) return;
-      fanout = new Fanout(new Hosted(view), () -> stop(view));
+      fanout = new Fanout(new Hosted(view), () -> end(view));
       running.put(view.subject(), fanout);
     }
     fanout.wake();
   }
 
+  /** The view has been thrown away, and its successor may owe what it did. */
   public void stop(QueueView view) {
+    if (running.containsKey(view.subject())) lossesHeard.clear();
+    end(view);
+  }
+
+  private void end(QueueView view) {
     var fanout = running.remove(view.subject());
     if (fanout != null) fanout.stop();
   }
 
+  /** A topic that was empty when this leader heard of a loss owes nothing for it. */
+  public void hurry(Debts debts) {
+    if (lossesHeard.add(debts.loss())) running.values().forEach(each -> each.hearOf(debts.loss()));
+    running.values().forEach(each -> each.hurry(debts));
+  }
+
   public void stopAll() {
+    lossesHeard.clear();
     running.values().forEach(Fanout::stop);
     running.clear();
   }

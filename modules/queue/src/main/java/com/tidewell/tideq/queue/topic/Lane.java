@@ -13,6 +13,9 @@ import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.queue.move.BatchLimit;
 import com.tidewell.tideq.queue.move.MoveMemory;
+import com.tidewell.tideq.queue.store.Envelope;
+import com.tidewell.tideq.queue.store.MoveId;
+import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.stream.Inbox;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +73,9 @@ final class Lane {
   private long awaitedSinceMillis;
   private boolean asking;
 
+  /** The queue had the copies up to here before a loss, so no hold keeps them from it. */
+  private long undoneThrough;
+
   Lane(Topic topic, Way way, Cursor cursor, Junction junction) {
     this.way = way;
     this.junction = junction;
@@ -113,7 +119,7 @@ final class Lane {
     cursor.settle(topic.floor(), 0);
     if (!cursor.hasWaiting()) {
       sending = false;
-    } else if (topic.isOnHold(cursor.queue)) {
+    } else if (topic.isOnHold(cursor.queue) && cursor.sent() >= undoneThrough) {
       pause(Obstacle.FULL);
     } else if (obstacle != Obstacle.NONE || topic.memory().isSilent(cursor.queue.shard())) {
       probe();
@@ -139,7 +145,9 @@ final class Lane {
 
   private Stretch nextStretch() {
     long marks = Publication.marksOf(way.addressee());
-    return new Stretch(topic, cursor.sent(), junction.limitOf(this), marks, limit.messages());
+    long last = junction.limitOf(this);
+    if (cursor.sent() < undoneThrough) last = Math.min(last, undoneThrough);
+    return new Stretch(topic, cursor.sent(), last, marks, limit.messages());
   }
 
   /** A loss that is heard of meanwhile has moved the cursor back, and voids the batch. */
@@ -183,7 +191,10 @@ final class Lane {
     if (!stream.replica().version().atLeast(ClusterVersion.V8))
       return new Call.Moved(number, tag, payload);
     var span = new Inbox.Span(serial - number, stream.isEpochAgreed());
-    return new Call.Moved(number, tag, payload, span.toMemo());
+    var move =
+        MoveId.ofCopy(way.sourceFor(topic.part()), number, way.identityOf(topic.part(), serial));
+    return new Call.Moved(
+        number, Tag.ofCopy(tag), Envelope.bodyOfCopy(move, payload), span.toMemo());
   }
 
   private void send(List<Call.Moved> copies, List<Addressee> takers, long through) {
@@ -319,12 +330,21 @@ final class Lane {
             done.accept(new Reply.Refused(Refusal.UNAVAILABLE));
             return;
           }
-          if (losses > cursor.losses()) rewind(losses);
+          hearOf(losses);
           done.accept(reply);
         });
   }
 
-  private void rewind(long losses) {
+  /** Copies that a hold keeps back are not owed, or the queue could not be purged to end it. */
+  boolean owesAnyThrough(long last) {
+    return cursor.hasWaiting()
+        && cursor.sent() < (topic.isOnHold(cursor.queue) ? undoneThrough : last);
+  }
+
+  /** The queue's shard has accepted so many losses. */
+  void hearOf(long losses) {
+    if (losses <= cursor.losses()) return;
+    undoneThrough = Math.max(undoneThrough, cursor.sent());
     awaited = null;
     long repeated = cursor.rewind(losses);
     wake();

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.Publication;
+import com.tidewell.tideq.queue.store.MoveId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +36,21 @@ record Way(Part addressee, Part target) {
    * each, and a detour's are older than what the topic has sent it by other ways.
    */
   Part sourceFor(Part topic) {
-    if (!isDetour()) return topic;
-    var hash =
-        Hashing.farmHashFingerprint64()
-            .newHasher()
-            .putLong(topic.subject())
-            .putLong(addressee.subject())
-            .putLong(target.subject())
-            .hash();
-    return new Part(topic.shard(), DETOUR_BIT | (hash.asLong() >>> 2));
+    return isDetour() ? new Part(topic.shard(), DETOUR_BIT | (hash(topic) >>> 2)) : topic;
+  }
+
+  /** What the copy of that publication is known by, in all its moves. */
+  long identityOf(Part topic, long serial) {
+    return MoveId.identity(new Part(topic.shard(), hash(topic)), serial);
+  }
+
+  private long hash(Part topic) {
+    return Hashing.farmHashFingerprint64()
+        .newHasher()
+        .putLong(topic.subject())
+        .putLong(addressee.subject())
+        .putLong(target.subject())
+        .hash()
+        .asLong();
   }
 }

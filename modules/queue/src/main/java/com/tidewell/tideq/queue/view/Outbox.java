@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.support.SequenceSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A queue's messages that have moved away, and whose bodies it keeps until they are settled. */
 public final class Outbox {
@@ -38,6 +39,11 @@ public final class Outbox {
         .mapToLong(Word::losses)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Those that last spoke of some move before their shard had accepted so many losses. */
+  public Stream<Part> targetsUnheardSince(long losses) {
+    return words.elementSet().stream().filter(word -> word.losses < losses).map(Word::target);
   }
 
   void add(long sequence, MessageRecord moved) {

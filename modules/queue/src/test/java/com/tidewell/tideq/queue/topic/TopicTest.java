@@ -5,9 +5,12 @@ import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.Backlog;
@@ -323,7 +326,7 @@ class TopicTest {
   }
 
   private void publish(List<String> bodies, List<Addressee> addressees) {
-    topic.sendAll(
+    var messages =
         bodies.stream()
             .map(body -> {
               var out = new Encoder(64);
@@ -333,7 +336,17 @@ class TopicTest {
                   Publication.tagFor(addressees),
                   out.raw(Bytes.utf8(body)).toBytes());
             })
-            .toList());
+            .toList();
+    for (var batch : Lists.partition(messages, 200)) {
+      var send = new Call.Send(batch);
+      // The last batch's copies can fill these nodes' small logs until their next sync.
+      var reply = topic.reply(send);
+      if (reply.equals(new Reply.Refused(Refusal.OVERLOADED))) {
+        shards.simulation.runFor(10);
+        reply = topic.reply(send);
+      }
+      assertThat(reply).isInstanceOf(Reply.Sent.class);
+    }
   }
 
   private List<Backlog> backlogs() {
