@@ -4,7 +4,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
-- [A restore drops a living partner's grant, and its table can hide that](bugs/restore-drops-and-hides-grants.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
@@ -61,6 +60,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [An accepted loss gave one ID to two messages](bugs/survivors-tail-reused-ids.md)
 - [An oversized send was left in doubt](bugs/oversized-send-left-in-doubt.md)
 - [A restore dropped a living partner's grant](bugs/restore-dropped-a-living-partner.md)
+- [A restore dropped a living partner's grant, and its table could hide that](bugs/restore-drops-and-hides-grants.md)
+- [A rotation of the admin key failed each time behind a balancer](bugs/rotation-met-a-cut-off-node.md)
+- [A repeat with --keep-grants mended nothing](bugs/repeated-restore-kept-no-grants.md)
 - [A rotation expired the new admin key, and kept the old one](bugs/rotation-kept-the-old-admin-key.md)
 - [In a new cluster, a stranger got a removed partner's grant](bugs/stranger-got-a-removed-partners-grant.md)
 - [A survivor that had missed a rotation could not be backed up](bugs/survivor-could-not-be-backed-up.md)

@@ -21,11 +21,11 @@ Only the last was built. Nothing was measured, as no option touches the data pat
 | Refuse a shared queue until the operator chooses | Its owner's own topics would come back without it, and drop its copies. |
 | Leave the grants out | Chosen. An owner and its topics need no grant, so only partners notice. |
 
-A statement that names only accounts loses just the barred ones. At first it went whole, which [shut out a living partner](bugs/restore-dropped-a-living-partner.md). Any other goes whole: editing conditions value by value could widen a negated one. Denials always stay.
+A statement loses just the barred accounts. At first it went whole, which shut out [a living partner](bugs/restore-dropped-a-living-partner.md) and [its topics](bugs/restore-drops-and-hides-grants.md). Denials always stay.
 
 A page of queues does not say whose its partners' accounts were, and 0.3.0's backups must restore. So the command reads the tenants' pages first, and passes their names along with each page.
 
 ## Cost
 
-At first a restore of a whole cluster [lost every grant](bugs/new-cluster-lost-every-grant.md) too. A grant that was left out must be made again by its owner, since a restore changes nothing that exists.
+At first a restore of a whole cluster [lost every grant](bugs/new-cluster-lost-every-grant.md) too. A grant that was left out comes back with [a repeat](bugs/repeated-restore-kept-no-grants.md), until the owner changes the queue.
 A tenant is known by its name and account together: another company that is given both is taken for the first.

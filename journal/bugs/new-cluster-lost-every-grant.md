@@ -8,8 +8,8 @@
 
 **Cause.** [Leaving grants out](../what-a-restore-shares.md) was the default everywhere, even where no partner could use one before the operator had looked.
 
-**Fix.** With `--founding`, a grant stays unless its partner is already active, and the report names it. Letting a repeat add grants was rejected: a queue that lacks one looks just like a queue whose owner withdrew it.
+**Fix.** With `--founding`, a grant stays unless its partner is already active, and the report names it. Letting a repeat add grants was rejected at first, and [done later](repeated-restore-kept-no-grants.md).
 
 **Test.** `RestoredGrantsTest.aNewClusterKeepsGrantsToPartnersThatAreStillSuspended`.
 
-**Cost.** Resuming a partner there revives a grant that was withdrawn after the backup, as it does a revoked key. Grants to active partners or to a wildcard still need `--keep-grants` the first time, and 0.3.0's own command keeps none through a newer node.
+**Cost.** Resuming a partner there revives a grant that was withdrawn after the backup, as it does a revoked key. Grants to active partners still need `--keep-grants`, and 0.3.0's own command keeps none through a newer node.

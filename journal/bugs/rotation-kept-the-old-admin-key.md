@@ -8,6 +8,6 @@
 
 **Fix.** That call is always signed with the newest key.
 
-**Cost.** If it reaches a node that cannot learn of that key, the command fails and must be run again, as in 0.3.0.
+**Cost.** If it reaches a node that cannot learn of that key, the call fails, and [is retried](rotation-met-a-cut-off-node.md).
 
 **Test.** `AdminKeyChoiceTest.aRotationFailsRatherThanSpareTheEarlierKey` failed before.

@@ -12,4 +12,7 @@
 
 **Test.** `RestoredGrantsTest.aNewClusterHasNoGrantToATenantThatWasRemoved`.
 
-**Cost.** A grant that was made ahead of its tenant's creation is left out too, and named. One case is open: with `--tenant`, a partner's grant is kept so that it can be restored next, and nothing reserves its ID meanwhile. `aStrangerGetsNoGrantOfAPartnerThatWasLeftBehind` shows it.
+**Cost.** A grant that was made ahead of its tenant's creation is left out too, and named.
+
+**What the first fix missed.** With `--tenant`, a partner's grant is kept so that it can be restored next, and nothing reserved its ID meanwhile.
+Before it creates the queue, a restore now records such a partner as a removed tenant, so the rule that guards those IDs guards this one. That needs no new form. `aStrangerGetsNoGrantOfAPartnerThatWasLeftBehind` failed before.

@@ -2,7 +2,6 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.simkit.KnownBug;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -157,8 +156,6 @@ class RestoredGrantsTest {
   }
 
   @Test
-  @KnownBug(
-      "In a new cluster, a tenant that takes the account ID of a partner that was not restored gets its grants")
   void aStrangerGetsNoGrantOfAPartnerThatWasLeftBehind() throws Exception {
     share(owner.createQueue("invoices"), partner.accountId());
     backUp();
@@ -167,9 +164,45 @@ class RestoredGrantsTest {
 
       var creation = fresh.run("tenant", "create", "stranger", "--account-id", partner.accountId());
 
-      assertThat(creation.status() == 0 && policyOfInvoices(fresh).contains(partner.accountId()))
-          .as("the stranger has the grant")
-          .isFalse();
+      assertThat(creation.fails()).contains("still grants access");
+      restoreInto(fresh, partner).succeeds();
+      assertThat(policyOfInvoices(fresh)).contains(partner.accountId());
+    }
+  }
+
+  @Test
+  void aRepeatThatKeepsGrantsBringsBackThoseThatTheOwnerHasNotWithdrawnSince() throws Exception {
+    try (var ownersApp = new Publisher(owner);
+        var partnersApp = new Publisher(partner)) {
+      String topic = ownersApp.createTopic("events");
+      ownersApp
+          .sns()
+          .addPermission(r ->
+              r.topicArn(topic)
+                  .label("p")
+                  .awsAccountIds(partner.accountId())
+                  .actionNames("Subscribe"));
+      String admission =
+          "{'Statement':{'Effect':'Allow','Principal':{'Service':'sns.amazonaws.com'},'Action':'*'}}";
+      String inbox = partner.createQueue("inbox", "Policy", admission.replace('\'', '"'));
+      partnersApp.subscribe(topic, "inbox");
+      String untouched = owner.createQueue("invoices");
+      String withdrawn = owner.createQueue("orders");
+      Stream.of(untouched, withdrawn).forEach(url -> share(url, partner.accountId()));
+      backUp();
+      Stream.of(untouched, withdrawn).forEach(url -> owner.sqs().deleteQueue(r -> r.queueUrl(url)));
+      ownersApp.sns().deleteTopic(r -> r.topicArn(topic));
+      restore(owner).succeeds();
+      share(withdrawn, partner.accountId());
+      owner.sqs().removePermission(r -> r.queueUrl(withdrawn).label(partner.accountId()));
+
+      restore(owner, "--keep-grants").succeeds();
+
+      assertThat(partner.receive(untouched)).isEmpty();
+      assertThat(partner.errorOf("ReceiveMessage", Map.of("QueueUrl", withdrawn)))
+          .isEqualTo("QueueDoesNotExist");
+      ownersApp.sns().publish(r -> r.topicArn(topic).message("shipped"));
+      assertThat(partner.take(inbox).body()).contains("shipped");
     }
   }
 

@@ -1,16 +1,17 @@
 package com.tidewell.tideq.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Saves and restores the catalog's tenants, keys and queues, from one loop.
  *
  * <p>A restore only adds what is missing, as if it were created anew. So it is safe on a cluster
- * that serves, and safe to repeat. A queue comes back empty, on subjects that were never used.
+ * that serves, and safe to repeat. A repeat also adds grants that were left out, unless the queue
+ * has been changed since. A queue comes back empty, on subjects that were never used.
  */
 public interface Backups {
   /**
@@ -45,8 +46,12 @@ public interface Backups {
    */
   record Outcome(String tenant, String queue, Result result, String remark) {}
 
-  /** The settings that a queue comes back with, and what to tell the operator of them. */
-  record Screened(QueueSettings settings, String remark) {}
+  /**
+   * The settings that a queue comes back with, and what to tell the operator of them.
+   *
+   * @param partners the backup's tenants with which it is shared
+   */
+  record Screened(QueueSettings settings, String remark, List<Tenant> partners) {}
 
   /** The rules about a queue's documents, which only the gateway can read. */
   interface Screen {
@@ -58,10 +63,18 @@ public interface Backups {
     /**
      * Throws {@link RejectedException} if the queue cannot come back now.
      *
-     * @param holders gives the tenant that has an account, or had it last
+     * @param holders by account, the tenant that has it, or had it last
      */
-    default Screened admit(Queue saved, LongFunction<Optional<Tenant>> holders) {
-      return new Screened(saved.settings(), "");
+    default Screened admit(Queue saved, Map<Long, Tenant> holders) {
+      return new Screened(saved.settings(), "", List.of());
+    }
+
+    /**
+     * The same, if an earlier restore gave it those settings and this one would share it with more.
+     */
+    default Optional<Screened> readmit(
+        Queue saved, QueueSettings restored, Map<Long, Tenant> holders) {
+      return Optional.empty();
     }
   }
 

@@ -93,6 +93,7 @@ public final class BlockingClient implements AutoCloseable {
     for (var call = firstAttempt(credentials, target, request); ; call = call.nextAttempt()) {
       var outcome = chosen.call(call).join();
       if (!outcome.isRetryable()) return resultOf(target, outcome, wasInDoubt);
+      chosen.hangUp();
       LockSupport.parkNanos(REPEAT_PAUSE.toNanos());
       chosen = choose(credentials);
       if (System.nanoTime() > endNanos) return resultOf(target, outcome, wasInDoubt);

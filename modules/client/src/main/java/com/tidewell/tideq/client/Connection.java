@@ -109,6 +109,11 @@ public final class Connection implements AutoCloseable {
     }
   }
 
+  /** Has the next call dial again, so that a balancer may give it to another node. */
+  void hangUp() {
+    loop.execute(this::dropSocket);
+  }
+
   /** Ends a call that is under way as unknown or never sent. */
   @Override
   public void close() {

@@ -106,7 +106,7 @@ public record QueueEntry(Phase phase, Queue queue, @Nullable TopicTerms formerTe
   public boolean mayBeNew() {
     return phase == Phase.CONFIGURING
         && formerTerms == null
-        && queue.createdSeconds() == queue.modifiedSeconds();
+        && queue.modifiedSeconds() <= queue.createdSeconds();
   }
 
   /** Whether the queue has changed since that part was made. */

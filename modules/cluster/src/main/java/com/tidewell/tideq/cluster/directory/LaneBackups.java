@@ -21,9 +21,9 @@ import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Backups of the catalog, for one loop. */
 final class LaneBackups implements Backups {
@@ -155,34 +155,99 @@ final class LaneBackups implements Backups {
     boolean hasOwner = isPresent(saved.tenant(), queue.account());
     if (!hasOwner && !(rehearsal && isFree(saved.tenant(), queue.account()))) {
       job.reject("Its tenant was not restored.");
-    } else if (hasOwner && known != null && known.phase() != QueueEntry.Phase.DELETING) {
-      job.succeed(new Verdict(Result.PRESENT, changesSince(queue, known.queue())));
-    } else {
-      create(job, queue, rehearsal, screen);
+      return;
+    }
+    try {
+      if (hasOwner && known != null && known.phase() != QueueEntry.Phase.DELETING)
+        complete(job, queue, known.queue(), rehearsal, screen);
+      else create(job, queue, rehearsal, screen);
+    } catch (RejectedException refused) {
+      job.fail(refused);
     }
   }
 
-  private void create(Job<Verdict> job, Queue queue, boolean rehearsal, Screen screen) {
-    Screened admitted;
-    try {
-      admitted = screen.admit(queue, account -> Optional.ofNullable(tables.accounts.get(account)));
-    } catch (RejectedException refused) {
-      job.fail(refused);
+  private void create(Job<Verdict> job, Queue saved, boolean rehearsal, Screen screen) {
+    var admitted = screen.admit(saved, tables.accounts.sorted());
+    long modifiedSeconds = Math.min(saved.modifiedSeconds(), loop.wallMillis() / 1000 - 1);
+    write(
+        job,
+        admitted,
+        rehearsal,
+        creation ->
+            changes.restore(
+                creation, QueueName.of(saved), detached(admitted.settings()), modifiedSeconds));
+  }
+
+  /** Gives a queue the grants and subscriptions that an earlier restore left out. */
+  private void complete(
+      Job<Verdict> job, Queue saved, Queue present, boolean rehearsal, Screen screen) {
+    var original = saved.withSettings(detached(saved.settings()), saved.modifiedSeconds());
+    var admitted =
+        isAsRestored(saved, present)
+            ? screen
+                .readmit(original, detached(present.settings()), tables.accounts.sorted())
+                .orElse(null)
+            : null;
+    if (admitted == null) {
+      job.succeed(new Verdict(Result.PRESENT, changesSince(saved, present)));
       return;
     }
+    var name = QueueName.of(saved);
+    UnaryOperator<QueueSettings> share =
+        current -> {
+          var now = tables.queues.get(name);
+          if (now == null || now.queue().id() != present.id() || !isAsRestored(saved, now.queue()))
+            throw new RejectedException("It was changed meanwhile. Check its policy.");
+          return current.with(draft -> {
+            draft.documents.putAll(admitted.settings().documents());
+            QueueLink.in(current).forEach(link -> link.putInto(draft));
+          });
+        };
+    write(job, admitted, rehearsal, change -> changes.update(change, name, share));
+  }
+
+  /**
+   * Only a restored queue has settings that are older than itself, and any change by its owner ends
+   * that. So a grant that it lacks was not withdrawn from this queue.
+   */
+  private static boolean isAsRestored(Queue saved, Queue present) {
+    return present.modifiedSeconds() < present.createdSeconds()
+        && present.modifiedSeconds() <= saved.modifiedSeconds()
+        && !present.owner().equals(saved.owner());
+  }
+
+  private void write(
+      Job<Verdict> job, Screened admitted, boolean rehearsal, Consumer<Job<Queue>> change) {
     var restored = new Verdict(Result.RESTORED, admitted.remark());
     if (rehearsal) {
       job.succeed(restored);
-    } else {
-      var name = QueueName.of(queue);
-      var _ =
-          Job.<Queue>start(
-                  loop, creation -> changes.create(creation, name, detached(admitted.settings())))
-              .whenComplete((_, failure) -> {
-                if (failure instanceof RuntimeException refused) job.fail(refused);
-                else job.succeed(restored);
-              });
+      return;
     }
+    var _ =
+        Job.<Queue>start(
+                loop, step -> reserve(step, admitted.partners(), () -> change.accept(step)))
+            .whenComplete((_, failure) -> {
+              if (failure instanceof RuntimeException refused) job.fail(refused);
+              else job.succeed(restored);
+            });
+  }
+
+  /** A partner that is unknown here counts as removed, so that {@link Legacies} guards its ID. */
+  private void reserve(Job<?> job, List<Tenant> partners, Runnable next) {
+    long asOf = catalog.revision();
+    var edits = new ArrayList<Edit>();
+    for (var partner : partners) {
+      var holder = tables.accounts.get(partner.account());
+      if (holder == null) {
+        edits.add(tables.accounts.put(partner.account(), partner.with(Tenant.State.REMOVED)));
+      } else if (!holder.name().equals(partner.name())) {
+        job.reject(
+            "Another tenant has taken the ID of its partner %s. Restore again.", partner.name());
+        return;
+      }
+    }
+    if (edits.isEmpty()) next.run();
+    else catalog.write(job, asOf, edits, _ -> reserve(job, partners, next));
   }
 
   private static String changesSince(Queue saved, Queue now) {

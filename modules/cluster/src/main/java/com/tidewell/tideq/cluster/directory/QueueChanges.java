@@ -67,8 +67,9 @@ final class QueueChanges {
     recent = new RecentCalls(loop, catalog);
   }
 
-  void create(Job<Queue> job, QueueName name, QueueSettings settings) {
-    create(job, name, settings, _ -> {}, recent.unnoted());
+  /** Creates a queue whose settings date from an earlier time. */
+  void restore(Job<Queue> job, QueueName name, QueueSettings settings, long modifiedSeconds) {
+    create(job, name, settings, modifiedSeconds, _ -> {}, recent.unnoted(), null);
   }
 
   /**
@@ -81,7 +82,7 @@ final class QueueChanges {
       QueueSettings settings,
       Consumer<QueueSettings> checkExisting,
       ChangeAttempt attempt) {
-    create(job, name, settings, checkExisting, attempt, null);
+    create(job, name, settings, Long.MAX_VALUE, checkExisting, attempt, null);
   }
 
   /**
@@ -92,13 +93,15 @@ final class QueueChanges {
       Job<Queue> job,
       QueueName name,
       QueueSettings settings,
+      long modifiedBySeconds,
       Consumer<QueueSettings> checkExisting,
       ChangeAttempt attempt,
       @Nullable Deletion waitedOut) {
     long asOf = catalog.revision();
     var entry = queues.get(name);
     var deletion = recent.lastDeletion(name);
-    Runnable again = () -> create(job, name, settings, checkExisting, attempt, waitedOut);
+    Runnable again =
+        () -> create(job, name, settings, modifiedBySeconds, checkExisting, attempt, waitedOut);
     if (entry != null && !attempt.hasSucceeded() && matchesAsShown(entry, checkExisting)) {
       job.succeed(entry.queue());
     } else if (entry != null && entry.phase() != QueueEntry.Phase.SETTLED) {
@@ -112,14 +115,19 @@ final class QueueChanges {
     } else if (deletion != null && !deletion.equals(waitedOut) && recent.keepsNamesFree()) {
       loop.schedule(
           CallLimits.PROMPT_MILLIS,
-          () -> job.resume(() -> create(job, name, settings, checkExisting, attempt, deletion)));
+          () ->
+              job.resume(() ->
+                  create(
+                      job, name, settings, modifiedBySeconds, checkExisting, attempt, deletion)));
     } else {
       place(
           job,
           name,
           settings.width(),
           parts -> {
-            var queue = newQueue(name, parts, settings);
+            var made = newQueue(name, parts, settings);
+            var queue =
+                made.withSettings(settings, Math.min(modifiedBySeconds, made.createdSeconds()));
             steps.begin(
                 job,
                 asOf,
@@ -219,6 +227,10 @@ final class QueueChanges {
     return tenant == null
         || (tenant.state() != Tenant.State.REMOVED
             && tenants.queuesOf(account) < tenant.quotas().queues());
+  }
+
+  void update(Job<Queue> job, QueueName name, UnaryOperator<QueueSettings> change) {
+    update(job, name, change, recent.unnoted());
   }
 
   void update(

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.Queue;
@@ -9,15 +8,17 @@ import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.gateway.policy.Glob;
 import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueEncryption;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongFunction;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,6 @@ record RestoreScreen(
     @Nullable Map<String, String> formerHolders,
     boolean barsActive)
     implements Backups.Screen {
-  private static final int MOST_NAMED = 20;
 
   @Override
   public boolean favours(QueueSettings settings, long account) {
@@ -43,49 +43,74 @@ record RestoreScreen(
   }
 
   @Override
-  public Backups.Screened admit(Queue saved, LongFunction<Optional<Tenant>> holders) {
+  public Backups.Screened admit(Queue saved, Map<Long, Tenant> holders) {
+    return screen(saved, Sharing.partnersOf(saved.account(), saved.settings()), holders);
+  }
+
+  @Override
+  public Optional<Backups.Screened> readmit(
+      Queue saved, QueueSettings restored, Map<Long, Tenant> holders) {
+    var leftOut = Sharing.partnersOf(saved.account(), saved.settings());
+    leftOut.removeAll(Sharing.partnersOf(saved.account(), restored));
+    return leftOut.stream().anyMatch(partner -> keeps(partner, saved, holders))
+            && Sharing.without(leftOut, saved.settings()).equals(restored)
+        ? Optional.of(screen(saved, leftOut, holders))
+        : Optional.empty();
+  }
+
+  private Backups.Screened screen(Queue saved, Set<String> inQuestion, Map<Long, Tenant> holders) {
     checkVersion(saved);
-    var barred = Sharing.partnersOf(saved.account(), saved.settings());
-    barred.removeIf(partner -> keeps(partner, holders));
+    var barred = new TreeSet<>(inQuestion);
+    barred.removeIf(partner -> keeps(partner, saved, holders));
     var remarks = new ArrayList<String>();
     if (!barred.isEmpty()) {
       remarks.add(
           "Its grants and subscriptions for %s are left out: %s."
               .formatted(
-                  named(barred),
+                  String.join(", ", barred),
                   formerHolders == null || barsActive
                       ? "they may have been withdrawn"
                       : "the backup has no tenant with the ID, or another has taken it"));
     }
     var settings = Sharing.without(barred, saved.settings());
     var kept = Sharing.partnersOf(saved.account(), settings);
-    if (barsActive && !kept.isEmpty())
+    if (!kept.isEmpty())
       remarks.add(
-          "It is shared with "
-              + named(kept)
-              + ". Have later withdrawals repeated before you resume them.");
+          "It is shared with %s. Have later withdrawals repeated%s."
+              .formatted(String.join(", ", kept), barsActive ? " before you resume them" : ""));
     String alias = QueueEncryption.operatorsAliasIn(saved.settings().documents());
     if (alias != null && !hasKey.test(alias))
       remarks.add("It refuses sends until 'tideq encryption use' gives " + alias + " a key.");
-    return new Backups.Screened(settings, String.join(" ", remarks));
+    return new Backups.Screened(settings, String.join(" ", remarks), formerHoldersOf(kept));
   }
 
-  private static String named(Set<String> partners) {
-    return String.join(", ", Iterables.limit(partners, MOST_NAMED))
-        + (partners.size() > MOST_NAMED ? " and others" : "");
+  private List<Tenant> formerHoldersOf(Set<String> partners) {
+    var tenants = new ArrayList<Tenant>();
+    for (String partner : partners) {
+      String name = formerHolders == null ? null : formerHolders.get(partner);
+      Long account = Longs.tryParse(partner);
+      if (name != null && account != null) tenants.add(new Tenant(name, account));
+    }
+    return tenants;
   }
 
-  private boolean keeps(String partner, LongFunction<Optional<Tenant>> holders) {
+  private boolean keeps(String partner, Queue saved, Map<Long, Tenant> holders) {
     if (formerHolders == null) return false;
     Long account = Longs.tryParse(partner);
     // A pattern is no one tenant's, but may match one that is active.
-    if (account == null) return !barsActive;
+    if (account == null) {
+      return holders.values().stream()
+          .filter(holder -> isTooLateFor(holder) && holder.account() != saved.account())
+          .noneMatch(holder -> Glob.matches(partner, QueueName.accountId(holder.account())));
+    }
     String former = formerHolders.get(partner);
+    var holder = holders.get(account);
     return former != null
-        && holders.apply(account).stream()
-            .allMatch(holder ->
-                holder.name().equals(former)
-                    && !(barsActive && holder.state() == Tenant.State.ACTIVE));
+        && (holder == null || (holder.name().equals(former) && !isTooLateFor(holder)));
+  }
+
+  private boolean isTooLateFor(Tenant partner) {
+    return barsActive && partner.state() == Tenant.State.ACTIVE;
   }
 
   private void checkVersion(Queue saved) {

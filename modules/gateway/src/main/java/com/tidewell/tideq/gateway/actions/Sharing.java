@@ -23,8 +23,7 @@ final class Sharing {
 
   /** Their IDs. A grant to topics may have a pattern in place of one. */
   static SortedSet<String> partnersOf(long owner, QueueSettings settings) {
-    var partners = new TreeSet<String>();
-    Policy.of(settings).grantees().forEach(partners::addAll);
+    var partners = new TreeSet<>(Policy.of(settings).grantees());
     Subscriptions.in(settings).flatMap(Sharing::parties).forEach(partners::add);
     partners.remove(QueueName.accountId(owner));
     return partners;

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.policy;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.List;
@@ -98,9 +100,9 @@ public final class AccessPolicy {
             .anyMatch(condition -> condition.names(id));
   }
 
-  /** For each statement, the IDs of the accounts that it may let in, or patterns of them. */
-  public List<Set<String>> grantees() {
-    return statements.stream().map(Statement::grantees).toList();
+  /** The IDs of the accounts that it may let in, or patterns of them. */
+  public Set<String> grantees() {
+    return statements.stream().flatMap(each -> each.grantees().stream()).collect(toImmutableSet());
   }
 
   /** Whether it only grants whole actions to named accounts, with no conditions. */

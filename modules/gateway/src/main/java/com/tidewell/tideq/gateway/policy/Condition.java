@@ -14,7 +14,13 @@ import tools.jackson.databind.JsonNode;
  * @param needsSource whether only a service's requests have the key
  * @param holdsIfAbsent its outcome for a request without the key
  */
-record Condition(List<Value> values, boolean negated, boolean needsSource, boolean holdsIfAbsent) {
+record Condition(
+    String operator,
+    String key,
+    List<Value> values,
+    boolean negated,
+    boolean needsSource,
+    boolean holdsIfAbsent) {
   private static final Pattern OPERATOR =
       Pattern.compile(
           "((?<all>ForAllValues:)|(?<any>ForAnyValue:))?"
@@ -51,6 +57,11 @@ record Condition(List<Value> values, boolean negated, boolean needsSource, boole
     return needsSource && !negated ? values.stream().map(Value::account).toList() : List.of();
   }
 
+  /** The account, or pattern of them, in one of its values as the policy writes it. */
+  String accountIn(String text) {
+    return parse(operator, key, List.of(text)).values.getFirst().account();
+  }
+
   boolean names(String account) {
     return values.stream().anyMatch(value -> value.account().equals(account));
   }
@@ -61,6 +72,8 @@ record Condition(List<Value> values, boolean negated, boolean needsSource, boole
     if (texts.isEmpty()) throw incomplete();
     boolean negated = parts.group("not") != null;
     return new Condition(
+        operator,
+        key,
         texts.stream().map(text -> value(parts.group("base"), key, text)).toList(),
         negated,
         !Ascii.equalsIgnoreCase(key, SECURE_TRANSPORT),

@@ -14,7 +14,7 @@ public final class Glob {
    * The name is in ASCII. It keeps a bit for each length of the name that the pattern can have
    * matched so far, and so never goes back: retrying a star takes quadratic time.
    */
-  static boolean matches(String pattern, String name) {
+  public static boolean matches(String pattern, String name) {
     if (!isPartial(pattern)) return pattern.equals("*") || pattern.equals(name);
     int words = name.length() / Long.SIZE + 1;
     long[] placesOf = new long[(Ascii.MAX + 1) * words];

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -99,17 +100,30 @@ record Statement(
   Set<String> grantees() {
     if (!allows) return Set.of();
     var accounts = new TreeSet<>(principals);
-    if (accounts.removeAll(List.of(ANYONE, AccessRequest.TOPICS))) {
-      accounts.addAll(
-          conditions.stream()
-              .map(Condition::sourceAccounts)
-              .filter(sources -> !sources.isEmpty())
-              .min(
-                  Comparator.comparing(
-                      sources -> !sources.stream().allMatch(ACCOUNT.asMatchPredicate())))
-              .orElse(List.of(ANYONE)));
-    }
+    accounts.removeIf(Statement::coversTopics);
+    accounts.addAll(sourceAccounts());
     return ImmutableSet.copyOf(accounts);
+  }
+
+  /** The accounts, or patterns of them, to whose topics it may apply. */
+  List<String> sourceAccounts() {
+    if (principals.stream().noneMatch(Statement::coversTopics)) return List.of();
+    var bound = boundOnSources();
+    return bound == null ? List.of(ANYONE) : bound.sourceAccounts();
+  }
+
+  /** A condition that says whose topics are meant, and if possible one with no pattern. */
+  @Nullable Condition boundOnSources() {
+    return conditions.stream()
+        .filter(each -> !each.sourceAccounts().isEmpty())
+        .min(
+            Comparator.comparing(
+                each -> !each.sourceAccounts().stream().allMatch(ACCOUNT.asMatchPredicate())))
+        .orElse(null);
+  }
+
+  static boolean coversTopics(String principal) {
+    return principal.equals(ANYONE) || principal.equals(AccessRequest.TOPICS);
   }
 
   boolean isPlainGrant(Resource resource) {
@@ -135,7 +149,7 @@ record Statement(
     return principals.build();
   }
 
-  private static String account(String principal) {
+  static String account(String principal) {
     var match = ACCOUNT.matcher(principal);
     if (!match.matches())
       throw new InvalidPolicyException(

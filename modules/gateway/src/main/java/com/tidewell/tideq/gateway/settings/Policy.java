@@ -1,17 +1,16 @@
 package com.tidewell.tideq.gateway.settings;
 
-import com.google.common.collect.Sets;
 import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.policy.AccessPolicy;
 import com.tidewell.tideq.gateway.policy.InvalidPolicyException;
+import com.tidewell.tideq.gateway.policy.Narrowing;
 import com.tidewell.tideq.gateway.policy.Resource;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,38 +123,10 @@ public final class Policy {
     return Map.of(ATTRIBUTE, kept.isEmpty() ? "" : policy.toString());
   }
 
-  /**
-   * Without those {@linkplain AccessPolicy#grantees grantees}. A statement that lets one in by a
-   * condition goes whole, since editing a condition could widen it.
-   */
+  /** Without those {@linkplain AccessPolicy#grantees grantees}. */
   public static QueueSettings withoutGrantsTo(Set<String> barred, QueueSettings settings) {
-    String text = settings.documents().get(ATTRIBUTE);
-    var grantees = of(settings).grantees();
-    if (text == null || grantees.stream().allMatch(each -> Collections.disjoint(each, barred)))
-      return settings;
-    var policy = stored(text);
-    var all = statements(policy);
-    var kept = policy.putArray("Statement");
-    for (int i = 0; i < all.size(); i++) {
-      var unwanted = Sets.intersection(grantees.get(i), barred);
-      if (unwanted.isEmpty() || narrow(all.get(i), unwanted)) kept.add(all.get(i));
-    }
     return settings.with(draft ->
-        draft.documents.compute(ATTRIBUTE, (_, _) -> kept.isEmpty() ? null : policy.toString()));
-  }
-
-  /** Takes accounts out of a statement that names only accounts. False if it must go whole. */
-  private static boolean narrow(JsonNode statement, Set<String> accounts) {
-    if (!(statement.path("Principal") instanceof ObjectNode principal) || principal.has("Service"))
-      return false;
-    var others =
-        Documents.items(principal.path("AWS")).stream()
-            .map(JsonNode::asString)
-            .filter(name -> accounts.stream().noneMatch(name::contains))
-            .toList();
-    if (others.isEmpty() || others.contains("*")) return false;
-    put(principal, "AWS", others);
-    return true;
+        draft.documents.computeIfPresent(ATTRIBUTE, (_, text) -> Narrowing.without(barred, text)));
   }
 
   /** Throws unless all of it can be enforced on that resource. */

@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.gateway.policy.AccessRequest;
+import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreScreenTest {
   @ParameterizedTest
@@ -55,7 +60,6 @@ class RestoreScreenTest {
           true  | 'ArnLike':{'aws:SourceArn':'arn:aws:sns:*:000000000007:*'}
           true  | 'ArnLike':{'aws:SourceArn':'arn:aws:sns:*:*:a'},'StringEquals':{'aws:SourceAccount':'000000000007'}
           false | 'ArnLike':{'aws:SourceArn':'arn:aws:sns:*:*:a'}
-          false | 'StringEquals':{'aws:SourceAccount':['000000000007','000000000008']}
           false | 'StringNotEquals':{'aws:SourceAccount':'000000000007'}
           false | 'Bool':{'aws:SecureTransport':'true'}
           """)
@@ -71,9 +75,59 @@ class RestoreScreenTest {
     assertThat(restored.remark().isEmpty()).isEqualTo(stays);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'Principal':'*','Condition':{'ArnEquals':{'aws:SourceArn':['arn:aws:sns:r:000000000008:a','arn:aws:sns:r:000000000009:a']}}",
+        "'Principal':{'AWS':'*'},'Condition':{'StringEquals':{'aws:SourceOwner':['000000000009','000000000008','000000000007']}}",
+        "'Principal':{'Service':'sns.amazonaws.com'},'Condition':{'ArnLike':{'aws:SourceArn':'arn:aws:sns:*:*:a'},'StringEquals':{'aws:SourceAccount':['000000000007','000000000008','000000000009']}}",
+        "'Principal':{'AWS':'000000000009','Service':'sns.amazonaws.com'},'Condition':{'StringEqualsIfExists':{'aws:SourceAccount':'000000000008'}}"
+      })
+  void aGrantToTopicsLosesOnlyThoseThatAreBarred(String grant) {
+    var queue =
+        queue("jobs", "Policy", "{'Statement':{'Effect':'Allow','Action':'*'," + grant + "}}");
+
+    var restored = inANewCluster().admit(queue, Map.of());
+
+    assertThat(partnersLetIn(restored)).containsExactly("000000000008");
+    assertThat(restored.settings().documents().get("Policy")).doesNotContain("000000000009");
+    assertThat(partnersLetIn(admit(ClusterVersion.V8, queue))).isEmpty();
+    assertThat(admit(ClusterVersion.V8, queue).remark())
+        .contains("000000000008, 000000000009 are left out");
+  }
+
+  @Test
+  void aNewClusterKeepsAWildcardUnlessAnActivePartnerMatchesIt() {
+    var queue =
+        queue(
+            "jobs",
+            "Policy",
+            "{'Statement':{'Effect':'Allow','Action':'*','Principal':{'Service':'sns.amazonaws.com'}}}");
+    var partner = new Tenant("partner", 8);
+
+    assertThat(
+            inANewCluster()
+                .admit(queue, Map.of(8L, partner.with(Tenant.State.SUSPENDED)))
+                .settings())
+        .isEqualTo(queue.settings());
+    assertThat(partnersLetIn(inANewCluster().admit(queue, Map.of(8L, partner)))).isEmpty();
+  }
+
+  private static RestoreScreen inANewCluster() {
+    return new RestoreScreen(
+        new ClusterVersion(ClusterVersion.V8), _ -> false, Map.of("000000000008", "partner"), true);
+  }
+
+  private static Stream<String> partnersLetIn(Backups.Screened restored) {
+    return Stream.of("000000000008", "000000000009", "000000000010")
+        .filter(id ->
+            Policy.of(restored.settings())
+                .permits(AccessRequest.byTopic("arn:aws:sns:r:" + id + ":a", "SendMessage"), 7));
+  }
+
   private static Backups.Screened admit(int version, Queue queue) {
     return new RestoreScreen(new ClusterVersion(version), _ -> false, null, false)
-        .admit(queue, _ -> Optional.empty());
+        .admit(queue, Map.of());
   }
 
   private static Queue queue(String name, String document, String text) {

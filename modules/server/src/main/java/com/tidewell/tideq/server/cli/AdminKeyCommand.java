@@ -3,6 +3,8 @@ package com.tidewell.tideq.server.cli;
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,6 +13,12 @@ import tools.jackson.databind.JsonNode;
 
 @Command(name = "admin-key", description = "Manage the key that signs operators' commands.")
 final class AdminKeyCommand extends Subcommand {
+  /** Its steps are safe to repeat, and one that stops half way leaves a leaked key valid. */
+  static final List<String> ROTATION = List.of("CreateAdminKey", "ExpireOtherAdminKeys");
+
+  /** Outlasts two nodes that each wait in vain for a majority. */
+  static final Duration PATIENCE = Duration.ofSeconds(25);
+
   @Command(description = "List the admin keys, without their secrets.")
   void list(@Mixin Output output) {
     output.print(tideq().admin("ListAdminKeys", Map.of()), AdminKeyCommand::table);

@@ -120,7 +120,7 @@ final class CatalogCommand extends Subcommand {
         tenant == null || !plan.isEmpty(), "the backup has no tenant " + tenant + ".");
     if (!dryRun && plan.restoresAnything())
       confirmation.require(
-          "creates "
+          (keepGrants ? "creates or shares again " : "creates ")
               + plan.restored()
               + (keepGrants
                   ? ""

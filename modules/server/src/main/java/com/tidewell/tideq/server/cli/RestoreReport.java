@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -62,18 +63,28 @@ record RestoreReport(String taken, boolean rehearsal, List<JsonNode> outcomes) {
             .filter(outcome -> !outcome.path("remark").asString().isEmpty())
             .sorted(Comparator.comparing(outcome -> !has(outcome, Backups.Result.NOT_RESTORED)))
             .toList();
+    var shown =
+        Stream.concat(
+                remarks.stream().filter(outcome -> !isSaidOnce(outcome)).limit(MOST_ROWS),
+                remarks.stream().filter(RestoreReport::isSaidOnce))
+            .toList();
     var table = new Table("Tenant", "Queue", "Result", "Remark");
-    for (var outcome : remarks.subList(0, Math.min(MOST_ROWS, remarks.size())))
+    for (var outcome : shown)
       table.row(
           Arrays.stream(new String[] {"tenant", "queue", "result", "remark"})
               .map(field -> outcome.path(field).asString())
               .toArray());
     if (!remarks.isEmpty()) lines.add("\n" + table);
-    if (remarks.size() > MOST_ROWS)
-      lines.add("--json lists " + (remarks.size() - MOST_ROWS) + " more.");
+    if (remarks.size() > shown.size())
+      lines.add("--json lists " + (remarks.size() - shown.size()) + " more.");
     lines.add("");
     lines.addAll(LIMITS);
     return String.join("\n", lines);
+  }
+
+  /** What became of a queue's grants is never cut, since no repeat would say it again. */
+  private static boolean isSaidOnce(JsonNode outcome) {
+    return has(outcome, Backups.Result.RESTORED) && !outcome.path("queue").asString().isEmpty();
   }
 
   private String counted(Backups.Result result) {

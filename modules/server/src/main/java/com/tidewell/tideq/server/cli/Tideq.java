@@ -163,7 +163,10 @@ public final class Tideq implements ClusterSource {
   }
 
   JsonNode admin(BlockingClient client, String action, Object request) {
-    return client.call(adminKeys.choose(cluster(), client, action), Actions.admin(action), request);
+    var key = adminKeys.choose(cluster(), client, action);
+    return AdminKeyCommand.ROTATION.contains(action)
+        ? client.insist(key, Actions.admin(action), request, AdminKeyCommand.PATIENCE, () -> {})
+        : client.call(key, Actions.admin(action), request);
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Credentials;
@@ -14,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,9 +40,34 @@ class AdminKeyChoiceTest {
     assertThat(dir.resolve("backup")).content().contains("sealed");
   }
 
+  @Test
+  void aRotationGetsPastACutOffNodeThatABalancerGaveItsConnection(@TempDir Path dir)
+      throws IOException {
+    var cutOff = new ConcurrentHashMap<String, InetSocketAddress>();
+    HttpHandler balancer =
+        exchange -> {
+          String target = String.valueOf(exchange.getRequestHeaders().getFirst("X-Amz-Target"));
+          if (target.contains("AdminKey")) cutOff.putIfAbsent(target, exchange.getRemoteAddress());
+          answer(exchange, !cutOff.containsValue(exchange.getRemoteAddress()));
+        };
+
+    assertThat(run(balancer, dir, "admin-key", "rotate")).isZero();
+    assertThat(accepted.getLast()).endsWith("ExpireOtherAdminKeys");
+  }
+
   private int run(Path dir, String... command) throws IOException {
+    HttpHandler survivor =
+        exchange ->
+            answer(
+                exchange,
+                String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"))
+                    .contains("=EARLIER/"));
+    return run(survivor, dir, command);
+  }
+
+  private int run(HttpHandler handler, Path dir, String... command) throws IOException {
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    node.createContext("/", this::answer);
+    node.createContext("/", handler);
     node.start();
     try {
       var endpoint = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
@@ -56,10 +83,9 @@ class AdminKeyChoiceTest {
     }
   }
 
-  private void answer(HttpExchange exchange) throws IOException {
+  private void answer(HttpExchange exchange, boolean isKnown) throws IOException {
     try (exchange) {
       var headers = exchange.getRequestHeaders();
-      boolean isKnown = String.valueOf(headers.getFirst("Authorization")).contains("=EARLIER/");
       if (isKnown) accepted.add(String.valueOf(headers.getFirst("X-Amz-Target")));
       String json =
           isKnown
