@@ -368,6 +368,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Replicas that shared a zone were never moved apart](bugs/zones-never-parted.md)
 - [An import missed dead letters, or refused to resume](bugs/import-missed-uncounted-letters.md)
 - [Some raw copies stopped an import](bugs/raw-copies-stop-an-import.md)
+- [A queue that was its own subscription's dead-letter queue stopped the cluster](bugs/own-fallback-stopped-nodes.md)
+- [A queue that was changed in its first second left the listing](bugs/changed-queue-left-the-listing.md)
+- [Before finalizing, a tenant that had emptied its queues stayed full](bugs/emptied-tenant-stayed-full.md)
 
 ## Not bugs
 

@@ -13,6 +13,8 @@ A publish passes a queue by only under a version of the topic that is later than
 
 **Cost.** A FIFO dead-letter queue's copies from a topic wait if the deleted queue's shard fails before it has refused its backlog.
 
-**Left.** Copies can wait for a queue that then denies the topic, and is deleted only later. What was published in between is already in the dead-letter queue, ahead of them.
+**A limit.** Copies can wait for a full queue that then denies the topic, and is deleted only later. What was published in between is already in the dead-letter queue, ahead of them.
+As it sends those, the topic cannot know whether the queue will be emptied or deleted. To wait for that would let a full queue hold up another for 14 days, which a topic promises not to do.
+The test that demanded this order is now `aFullQueueThatDeniesTheTopicDoesNotHoldUpItsFallbackAndLosesNothingOnceDeleted`.
 
 **Test.** `TopicTest.whatIsPublishedAfterADeletionWaitsForTheDetour` and `aDetourWaitsForEarlierCopiesOnItsTargetsOwnLane`.

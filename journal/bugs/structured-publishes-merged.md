@@ -8,5 +8,6 @@
 
 **Cost.** The two builds give such a message different dedup IDs, so the new one waits for version 8: else any retry that met another build's node would be stored twice. A structured publish whose retry straddles the moment of finalizing can still be, unless it has a dedup ID.
 Looking each one up under its old ID too would have closed that. But it costs a call for ever, and would merge it with a plain publish of the same text.
+An independent test of upgrades showed that duplicate on real processes. The old ID cannot say whether the rest of the message was equal, so the node takes the side that loses nothing, and the changelog has the upgrade step.
 
 **Test.** `TopicsTest.structuredMessagesAreDuplicatesOnlyIfTheyAreEqualThroughout`.

@@ -39,7 +39,9 @@ class AudienceTest {
   @Test
   void aDeadLetterQueueThatStandsInForOneSubscriptionIsStillAnothersFallback() {
     assertThat(addressees(topicWith(QueueLink.to(audit).broken())))
-        .containsExactly(addressee(billing).withFallback(addressee(spare)), addressee(spare));
+        .containsExactly(
+            addressee(billing).withFallback(addressee(spare)),
+            addressee(spare).withFallback(addressee(spare)));
   }
 
   @Test

@@ -104,9 +104,7 @@ public record QueueEntry(Phase phase, Queue queue, @Nullable TopicTerms formerTe
 
   /** True of every creation that is pending, and false once a client has changed the queue. */
   public boolean mayBeNew() {
-    return phase == Phase.CONFIGURING
-        && formerTerms == null
-        && queue.modifiedSeconds() <= queue.createdSeconds();
+    return phase == Phase.CONFIGURING && queue.modifiedSeconds() <= queue.createdSeconds();
   }
 
   /** Whether the queue has changed since that part was made. */

@@ -275,7 +275,9 @@ final class QueueChanges {
       return;
     }
     Invariant.check(settings.width() >= old.settings().width(), "queue %s would lose parts", name);
-    var changed = old.withSettings(settings, loop.wallMillis() / 1000);
+    // A later second tells a pending change from a pending creation.
+    long atSeconds = Math.max(loop.wallMillis() / 1000, old.createdSeconds() + 1);
+    var changed = old.withSettings(settings, atSeconds);
     Runnable again = () -> update(job, name, change, attempt);
     Runnable write =
         () ->

@@ -15,7 +15,9 @@ import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -59,6 +61,9 @@ final class StorageMeter {
   private final TenantIndex index;
   private final Router router;
 
+  /** By account, what this leader has counted while the catalog could not keep it. */
+  private final Map<Long, StoredBytes> beforeV8 = new HashMap<>();
+
   StorageMeter(Loop home, Catalog catalog, TenantIndex index, Router router) {
     this.home = home;
     this.catalog = catalog;
@@ -69,10 +74,12 @@ final class StorageMeter {
 
   void round() {
     if (catalog.isLeader()) forgetUnmetered();
+    else beforeV8.clear();
     measureAfter(-1);
   }
 
   private void forgetUnmetered() {
+    beforeV8.keySet().retainAll(index.metered());
     write(
         tables.storedBytes.sorted().keySet().stream()
             .filter(account -> !index.metered().contains(account))
@@ -133,17 +140,23 @@ final class StorageMeter {
     if (tenant == null || !index.metered().contains(account) || !catalog.isLeader()) return;
     long limitBytes = (long) tenant.quotas().storedMb() << 20;
     var kept = Objects.requireNonNullElse(tables.storedBytes.get(account), StoredBytes.NONE);
-    // A mark from before version 8 has no counts, so the silent shards may hold everything.
-    boolean isUnexplained = tenant.full() && kept.total() < limitBytes;
-    if (isUnexplained && !tally.silent.isEmpty()) return;
+    var last = beforeV8.getOrDefault(account, kept);
+    // If no counts explain a mark, the silent shards may hold everything.
+    if (tenant.full() && last.total() < limitBytes && !tally.silent.isEmpty()) return;
 
-    var found = tally.filledInFrom(kept);
+    var found = tally.filledInFrom(last);
     boolean full = found.total() >= limitBytes;
     var edits = new ArrayList<Edit>();
     if (full != tenant.full()) edits.add(tables.accounts.put(account, tenant.withFull(full)));
-    if (catalog.version().atLeast(ClusterVersion.V8)
-        && (!edits.isEmpty() || isUnexplained || found.distanceTo(kept) >= limitBytes / SHARES))
+    if (!catalog.version().atLeast(ClusterVersion.V8)) {
+      beforeV8.put(account, found);
+    } else if (!edits.isEmpty()
+        || full != (kept.total() >= limitBytes)
+        || found.distanceTo(kept) >= limitBytes / SHARES) {
       edits.add(tables.storedBytes.put(account, found));
+    } else {
+      beforeV8.remove(account);
+    }
     write(edits);
   }
 

@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.stream.IntStream;
@@ -37,8 +38,10 @@ class StorageMeterTest {
     cluster.eventually(5_000, () -> !isFull(tenant));
   }
 
-  @Test
-  void emptyQueueOnADeadShardKeepsNoTenantFull() {
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.V7, ClusterVersion.V8})
+  void emptyQueueOnADeadShardKeepsNoTenantFull(int version) {
+    cluster = TestCluster.onVersion(version, 1, 6, 2);
     var tenant = tenant(1);
     var queue = queueOn(SOUND, tenant);
     queueOn(DOOMED, tenant);

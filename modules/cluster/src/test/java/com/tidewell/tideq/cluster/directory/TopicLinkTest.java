@@ -15,6 +15,7 @@ import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.Publication;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TopicLinkTest {
   private static final String TOPIC = LinkedQueues.TOPIC;
 
-  private final TestCluster cluster = new TestCluster(62, 3, 4);
+  private TestCluster cluster = new TestCluster(62, 3, 4);
 
   @Test
   void aTopicsStuckChangeHoldsUpNoChangeThatLeavesItsLinkAlone() {
@@ -92,6 +93,17 @@ class TopicLinkTest {
     cluster.feedAll();
     cluster.simulation.runFor(15_000);
     assertThat(listed()).containsExactly(cluster.lookUp(2, "billing"));
+  }
+
+  @Test
+  void aQueueThatIsChangedInTheSecondOfItsCreationStaysListed() {
+    cluster = TestCluster.onVersion(ClusterVersion.V7, 62, 3, 4);
+    createTopic(List.of(cluster.create(1, "billing")));
+
+    var changing = change(1, "billing", draft -> draft.delaySeconds = 9);
+
+    while (!changing.isDone()) assertThat(listed()).hasSize(1);
+    assertThat(changing).isCompleted();
   }
 
   @Test

@@ -123,12 +123,9 @@ public final class Audience {
     var spare = openLink(topic, subscription.deadLetterQueue(), directory);
     var link = own != null ? own : spare;
     if (link == null) return;
-    var addressee = Addressee.of(link, subscription.isRaw());
-    listeners.add(
-        new Listener(
-            own == null ? addressee : addressee.withFallback(fallbackOf(subscription, spare)),
-            own == null,
-            filters.add(subscription)));
+    var addressee =
+        Addressee.of(link, subscription.isRaw()).withFallback(fallbackOf(subscription, spare));
+    listeners.add(new Listener(addressee, own == null, filters.add(subscription)));
     heapBytes += LISTENER_BYTES + BYTES_PER_FILTER_CHARACTER * subscription.filterLength();
   }
 

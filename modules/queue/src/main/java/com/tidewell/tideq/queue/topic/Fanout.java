@@ -70,8 +70,9 @@ public final class Fanout {
       sorted = saved.number();
       for (var cursor : saved.list(Cursor::decode)) open(Way.to(cursor.queue), cursor);
       while (saved.remaining() > 0) {
-        var way = new Way(Part.decode(saved), Part.decode(saved));
-        order.noteFallback(open(way, Cursor.decode(saved)), saved.fixed64());
+        var way = new Way(Part.decode(saved), Part.decode(saved), saved.fixed64());
+        var lane = open(way, Cursor.decode(saved));
+        saved.list(Decoder::fixed64).forEach(name -> order.noteFallback(lane, name));
       }
     }
     lanes.values().forEach(Lane::wake);
@@ -156,7 +157,7 @@ public final class Fanout {
 
   /** A lane that has gone back to an older cursor diverts the same copies again. */
   private void add(Part addressee, Addressee taker, long sequence) {
-    var way = new Way(addressee, taker.part());
+    var way = new Way(addressee, taker.part(), taker.nameHash());
     var lane = lanes.get(way);
     if (lane == null) lane = open(way, new Cursor(taker.part(), taker.account()));
     if (way.isDetour() && sequence <= lane.cursor.last()) return;
@@ -189,7 +190,7 @@ public final class Fanout {
       detour.stop();
       order.forget(detour);
       var next = open(detour.way, detour.cursor.handedTo(successor));
-      order.noteFallback(next, detour.fallbackName);
+      order.noteFallback(next, detour.way.targetName());
       next.wake();
     }
   }
@@ -216,12 +217,13 @@ public final class Fanout {
 
   /** Detours and lanes with a fallback follow the list. Only version 8 makes any. */
   private Bytes progress() {
-    var direct = lanes.values().stream().filter(lane -> lane.fallbackName == 0);
+    var direct = lanes.values().stream().filter(lane -> order.fallbacksOf(lane).isEmpty());
     var out = new Encoder(64).number(sorted).list(direct.map(lane -> lane.cursor).toList());
     for (var lane : lanes.values()) {
-      if (lane.fallbackName == 0) continue;
-      out.value(lane.way.addressee()).value(lane.way.target());
-      out.value(lane.cursor).fixed64(lane.fallbackName);
+      var names = order.fallbacksOf(lane);
+      if (names.isEmpty()) continue;
+      out.value(lane.way.addressee()).value(lane.way.target()).fixed64(lane.way.targetName());
+      out.value(lane.cursor).list(names, Encoder::fixed64);
     }
     return out.toBytes();
   }

@@ -55,9 +55,6 @@ final class Lane {
   final Way way;
   final Cursor cursor;
 
-  /** The name's hash of a detour's target, or else of the latest fallback, or 0. */
-  long fallbackName;
-
   private final Topic topic;
   private final Junction junction;
   private final MoveMemory.Hold memory;
@@ -248,7 +245,7 @@ final class Lane {
             topic.owner(),
             cursor.queue,
             cursor.account,
-            fallbackName,
+            way.targetName(),
             successor -> {
               if (stopped || successor == null) pause(Obstacle.UNAVAILABLE);
               else if (successor.equals(Part.NOWHERE)) ifNone.run();

@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue.topic;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * queue's own lane. So the feeder that ends first can always go on.
  */
 final class LaneOrder {
+  /** A subscription can be given any number while its copies wait. */
+  private static final int MOST_FALLBACKS = 8;
+
   private final Topic topic;
+  private final SetMultimap<Lane, Long> fallbackNames = LinkedHashMultimap.create();
   private final SetMultimap<Long, Lane> byFallbackName = LinkedHashMultimap.create();
 
   LaneOrder(Topic topic) {
@@ -21,14 +26,22 @@ final class LaneOrder {
   }
 
   void noteFallback(Lane lane, long nameHash) {
-    if (lane.fallbackName == nameHash) return;
-    forget(lane);
-    lane.fallbackName = nameHash;
+    if (!fallbackNames.put(lane, nameHash)) return;
     byFallbackName.put(nameHash, lane);
+    var names = fallbackNames.get(lane);
+    if (names.size() <= MOST_FALLBACKS) return;
+    long oldest = names.iterator().next();
+    names.remove(oldest);
+    byFallbackName.remove(oldest, lane);
+  }
+
+  /** The hashes of their names. A detour's is its target's. */
+  Set<Long> fallbacksOf(Lane lane) {
+    return fallbackNames.get(lane);
   }
 
   void forget(Lane lane) {
-    byFallbackName.remove(lane.fallbackName, lane);
+    fallbackNames.removeAll(lane).forEach(name -> byFallbackName.remove(name, lane));
   }
 
   /** The last message that the lane may send now. The other is its queue's own lane, if any. */
@@ -41,7 +54,7 @@ final class LaneOrder {
     // A copy of the catalog that lags may know neither the deleted queues nor this one.
     var queues = topic.subscribers();
     boolean isKnown = queues.areKnownAsOf(topic.version());
-    long name = lane.way.isDetour() ? lane.fallbackName : queues.nameHashOf(lane.cursor.queue);
+    long name = lane.way.isDetour() ? lane.way.targetName() : queues.nameHashOf(lane.cursor.queue);
     for (var other : name == 0 && !isKnown ? byFallbackName.values() : byFallbackName.get(name)) {
       if (other.cursor.hasWaiting()
           && other.cursor.last() < limit

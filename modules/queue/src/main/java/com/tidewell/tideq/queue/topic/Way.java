@@ -10,25 +10,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which copies a {@link Lane} carries: those that are addressed to one queue, and go to that queue
  * or, by a detour, to their fallback. The target is as the publications name it, though a later
- * queue of its name may have taken its place.
+ * queue of its name may have taken its place. So a queue can be its own fallback.
+ *
+ * @param targetName the hash of a detour's fallback, or else 0
  */
-record Way(Part addressee, Part target) {
+record Way(Part addressee, Part target, long targetName) {
   /** Above every subject. */
   private static final long DETOUR_BIT = 1L << 62;
 
   static Way to(Part queue) {
-    return new Way(queue, queue);
+    return new Way(queue, queue, 0);
   }
 
   boolean isDetour() {
-    return !addressee.equals(target);
+    return targetName != 0;
   }
 
   /** Null unless the publication has a copy that goes this way. */
   @Nullable Addressee takerOf(Publication publication) {
     var found = publication.find(addressee.subject());
     var taker = found != null && isDetour() ? found.fallback() : found;
-    return taker != null && taker.part().equals(target) ? taker : null;
+    return taker != null && taker.part().equals(target) && taker.nameHash() == targetName
+        ? taker
+        : null;
   }
 
   /**
@@ -50,6 +54,7 @@ record Way(Part addressee, Part target) {
         .putLong(topic.subject())
         .putLong(addressee.subject())
         .putLong(target.subject())
+        .putLong(targetName)
         .hash()
         .asLong();
   }

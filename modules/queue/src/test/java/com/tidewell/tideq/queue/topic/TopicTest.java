@@ -254,21 +254,70 @@ class TopicTest {
   }
 
   @Test
-  @KnownBug(
-      "A FIFO dead-letter queue gets waiting copies late if their queue first denies the topic")
-  void copiesThatWaitForAQueueWhichDeniesTheTopicAndIsThenDeletedKeepTheirPlace() {
+  void aQueueThatIsItsOwnFallbackHandsWhatWaitsToTheNextOfItsName() {
+    shards.silentShards.add(1);
+    publish(numbered("invoice ", 300), withSpare(far, far));
+    far.call(new Call.Drop());
+    publish(List.of("later"), withSpare(near, near));
+
+    shards.silentShards.clear();
+    shards.simulation.runFor(20_000);
+
+    assertThat(near.drain()).isEqualTo(invoicesAnd("later"));
+    assertThat(topic.heldBytes()).isZero();
+  }
+
+  @Test
+  void aFallbackThatWasReplacedAndNamedAgainGetsItsCopiesInOrder() {
+    var other = shards.queueOn(0, FIFO);
+    shards.silentShards.add(1);
+    publish(numbered("invoice ", 300), withSpare(far, near));
+    publish(List.of("between"), withFallback(far, other.part, BILLING));
+    far.call(new Call.Drop());
+    shards.simulation.runFor(5_000);
+    shards.failOver(0);
+    publish(List.of("later"), withSpare(near, near));
+    shards.simulation.runFor(5_000);
+
+    shards.silentShards.clear();
+    shards.simulation.runFor(20_000);
+
+    assertThat(near.drain()).isEqualTo(invoicesAnd("later"));
+    assertThat(other.drain()).containsExactly("between");
+  }
+
+  @Test
+  void twoFallbacksThatWereAbsentAtThePublishEachGetTheirOwn() {
+    var other = shards.queueOn(0, FIFO);
+    shards.silentShards.add(1);
+    publish(List.of("first"), withFallback(far, Part.NOWHERE, SPARE));
+    publish(List.of("second"), withFallback(far, Part.NOWHERE, BILLING));
+    far.call(new Call.Drop());
+    shards.subscribers.byNameHash.put(SPARE, near.part);
+    shards.subscribers.byNameHash.put(BILLING, other.part);
+
+    shards.silentShards.clear();
+    shards.simulation.runFor(20_000);
+
+    assertThat(near.drain()).containsExactly("first");
+    assertThat(other.drain()).containsExactly("second");
+  }
+
+  @Test
+  void aFullQueueThatDeniesTheTopicDoesNotHoldUpItsFallbackAndLosesNothingOnceDeleted() {
     shards.subscribers.byNameHash.put(BILLING, far.part);
     shards.fullShards.add(1);
     publish(List.of("waiting"), withSpare(far, near));
     publish(List.of("denied"), near);
     shards.simulation.runFor(5_000);
+    assertThat(near.drain()).containsExactly("denied");
 
     shards.subscribers.byNameHash.remove(BILLING);
     far.call(new Call.Drop());
     shards.fullShards.clear();
     shards.simulation.runFor(20_000);
 
-    assertThat(near.drain()).containsExactly("waiting", "denied");
+    assertThat(near.drain()).containsExactly("waiting");
   }
 
   @Test
@@ -308,8 +357,12 @@ class TopicTest {
   /** The fallback takes the name of the subscription's dead-letter queue. */
   private List<Addressee> withSpare(TestQueue queue, TestQueue fallback) {
     shards.subscribers.byNameHash.put(SPARE, fallback.part);
+    return withFallback(queue, fallback.part, SPARE);
+  }
+
+  private static List<Addressee> withFallback(TestQueue queue, Part fallback, long nameHash) {
     return List.of(
-        addressee(queue).withFallback(new Addressee(fallback.part, ACCOUNT, 0, true, SPARE, null)));
+        addressee(queue).withFallback(new Addressee(fallback, ACCOUNT, 0, true, nameHash, null)));
   }
 
   private void configure(Rules rules) {
