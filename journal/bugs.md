@@ -371,6 +371,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A queue that was its own subscription's dead-letter queue stopped the cluster](bugs/own-fallback-stopped-nodes.md)
 - [A queue that was changed in its first second left the listing](bugs/changed-queue-left-the-listing.md)
 - [Before finalizing, a tenant that had emptied its queues stayed full](bugs/emptied-tenant-stayed-full.md)
+- [Filters with many dotted keys let a publish end a node](bugs/dotted-keys-ended-nodes.md)
+- [A topic's owner was charged for what the cluster chose to keep](bugs/topic-charged-for-what-others-held.md)
 
 ## Not bugs
 

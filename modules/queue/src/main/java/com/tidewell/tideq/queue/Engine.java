@@ -11,6 +11,7 @@ import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.queue.recovery.FormerCopy;
 import com.tidewell.tideq.queue.recovery.Reconciler;
+import com.tidewell.tideq.queue.topic.Hold;
 import com.tidewell.tideq.queue.topic.Subscribers;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,12 +42,9 @@ public interface Engine {
     /** Whether the subject was given out, and no queue has it any more. */
     boolean isGone(long subject);
 
-    /**
-     * Whether the queue subscribes to that topic of another tenant's, and its own tenant is
-     * suspended or has spent its quota of stored bytes.
-     */
-    default boolean isSubscriberOnHold(long topic, long queue) {
-      return false;
+    /** Only a queue that still subscribes has any. */
+    default Hold holdOn(long topic, long queue) {
+      return Hold.NONE;
     }
 
     /** Empty if no queue has the subject. */

@@ -11,6 +11,7 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.queue.topic.Hold;
 import com.tidewell.tideq.queue.view.QueueMemory;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.SimulatedNodes;
@@ -40,8 +41,14 @@ public final class SimulatedShards {
 
   public final FakeSubscribers subscribers = new FakeSubscribers();
 
+  public final Set<Long> suspendedQueues = new HashSet<>();
   private final Engine.Names noNames =
       new Engine.Names() {
+        @Override
+        public Hold holdOn(long topic, long queue) {
+          return suspendedQueues.contains(queue) ? Hold.SUSPENDED : Hold.NONE;
+        }
+
         @Override
         public FakeSubscribers subscribers() {
           return subscribers;

@@ -13,6 +13,7 @@ import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.queue.topic.Hold;
 import com.tidewell.tideq.queue.topic.Subscribers;
 import com.tidewell.tideq.raft.Terms;
 import java.util.ArrayList;
@@ -50,14 +51,17 @@ record CatalogNames(
 
   /** A tenant's own topic never waits, or what it holds could keep the tenant full for good. */
   @Override
-  public boolean isSubscriberOnHold(long topicSubject, long queueSubject) {
+  public Hold holdOn(long topicSubject, long queueSubject) {
     var topic = index.withSubject(topicSubject);
     var queue = index.withSubject(queueSubject);
-    if (topic == null || queue == null || topic.account() == queue.account()) return false;
+    if (topic == null || queue == null || topic.account() == queue.account()) return Hold.NONE;
     var tenant = tables.accounts.get(queue.account());
-    return tenant != null
-        && (tenant.full() || tenant.state() == Tenant.State.SUSPENDED)
-        && QueueLink.find(topic.settings(), queue.account(), queue.name()) != null;
+    if (tenant == null) return Hold.NONE;
+    boolean isSuspended = tenant.state() == Tenant.State.SUSPENDED;
+    if (!(isSuspended || tenant.full())
+        || QueueLink.find(topic.settings(), queue.account(), queue.name()) == null)
+      return Hold.NONE;
+    return isSuspended ? Hold.SUSPENDED : Hold.FULL;
   }
 
   @Override

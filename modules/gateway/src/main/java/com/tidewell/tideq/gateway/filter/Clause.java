@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.filter;
 
+import com.tidewell.tideq.gateway.filter.Fields.Kind;
 import java.util.List;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
@@ -14,14 +15,14 @@ sealed interface Clause {
   record Leaf(int path, Set<String> strings, List<Condition> others) implements Clause {
     @Override
     public boolean holds(Fields message, int from, int to, Effort effort) {
-      var values = message.at(path).values;
-      int first = values.countBefore(from);
-      int end = values.countBefore(to);
+      int first = message.first(path, Kind.VALUE, from);
+      int end = message.first(path, Kind.VALUE, to);
       for (int i = first; i < end; i++) {
-        if (matches(message.value(values.get(i), effort), effort)) return true;
+        if (matches(message.value(message.placeOf(i), effort), effort)) return true;
       }
       boolean isAbsent =
-          first == end || (message.areFormer() && message.at(path).itemStarts.anyBetween(from, to));
+          first == end
+              || (message.areFormer() && message.anyBetween(path, Kind.ITEM_START, from, to));
       return isAbsent && matches(MissingNode.getInstance(), effort);
     }
 
@@ -41,17 +42,17 @@ sealed interface Clause {
     @Override
     public boolean holds(Fields message, int from, int to, Effort effort) {
       effort.step();
-      var field = message.at(path);
-      int first = field.itemStarts.countBefore(from);
-      int end = field.itemStarts.countBefore(to);
+      int first = message.first(path, Kind.ITEM_START, from);
+      int end = message.first(path, Kind.ITEM_START, to);
+      int items = message.first(path, Kind.ITEM_END, 0) - message.first(path, Kind.ITEM_START, 0);
       for (int i = first; i < end; i++) {
-        if (inner.holds(message, field.itemStarts.get(i), field.itemEnds.get(i), effort))
+        if (inner.holds(message, message.placeOf(i), message.placeOf(i + items), effort))
           return true;
       }
       if (message.areFormer()
-          && field.values.anyBetween(from, to)
+          && message.anyBetween(path, Kind.VALUE, from, to)
           && inner.holds(message, from, from, effort)) return true;
-      return (first == end || field.objects.anyBetween(from, to))
+      return (first == end || message.anyBetween(path, Kind.OBJECT, from, to))
           && inner.holds(message, from, to, effort);
     }
   }

@@ -6,7 +6,7 @@ import com.tidewell.tideq.gateway.wire.JsonScanner.NotJsonException;
 import com.tidewell.tideq.gateway.wire.JsonScanner.Token;
 import com.tidewell.tideq.gateway.wire.Slice;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -29,44 +29,26 @@ public final class Fields {
 
   private static final int DECODING_EFFORT = 16;
 
-  /** Places in the text, in rising order. */
-  static final class Places {
-    private final IntArrayList all = new IntArrayList();
-
-    int get(int index) {
-      return all.getInt(index);
-    }
-
-    boolean anyBetween(int from, int to) {
-      return countBefore(from) < countBefore(to);
-    }
-
-    int countBefore(int place) {
-      int found = Arrays.binarySearch(all.elements(), 0, all.size(), place);
-      return found >= 0 ? found : -found - 1;
-    }
-  }
-
-  /** All that lies at one path. Arrays within arrays count as one. */
-  static final class Field {
-    private static final Field ABSENT = new Field();
-
+  /** What can lie at a path. Arrays within arrays count as one. */
+  enum Kind {
     /** Those that are no objects. */
-    final Places values = new Places();
-
-    /** Objects that are items of an array. */
-    final Places itemStarts = new Places();
-
-    final Places itemEnds = new Places();
-
-    /** Other objects, and keys with dots that stand for one. */
-    final Places objects = new Places();
+    VALUE,
+    /** Of an object that is an item of an array. */
+    ITEM_START,
+    ITEM_END,
+    /** Any other object, or a key with dots that stands for one. */
+    OBJECT
   }
+
+  private static final int KINDS = Kind.values().length;
 
   private final Slice text;
   private final FieldPaths paths;
   private final JsonScanner json;
-  private final Int2ObjectOpenHashMap<Field> byPath = new Int2ObjectOpenHashMap<>();
+
+  /** Each a path, a kind and a place, and sorted so. There is at most one for a byte of text. */
+  private final LongArrayList finds = new LongArrayList();
+
   private final Int2ObjectOpenHashMap<JsonNode> decoded = new Int2ObjectOpenHashMap<>();
 
   private Fields(Slice text, FieldPaths paths) {
@@ -82,6 +64,7 @@ public final class Fields {
       if (fields.json.next() != Token.OBJECT) return null;
       fields.readMembers(FieldPaths.ROOT, 0);
       fields.json.finish();
+      fields.finds.unstableSort(null);
       return fields;
     } catch (NotJsonException _) {
       return null;
@@ -92,8 +75,18 @@ public final class Fields {
     return paths.areFormer();
   }
 
-  Field at(int path) {
-    return byPath.getOrDefault(path, Field.ABSENT);
+  /** The index of the first such find from that place on. Later ones follow it. */
+  int first(int path, Kind kind, int place) {
+    int found = Arrays.binarySearch(finds.elements(), 0, finds.size(), find(path, kind, place));
+    return found >= 0 ? found : -found - 1;
+  }
+
+  int placeOf(int index) {
+    return (int) finds.getLong(index);
+  }
+
+  boolean anyBetween(int path, Kind kind, int from, int to) {
+    return first(path, kind, from) < first(path, kind, to);
   }
 
   JsonNode value(int place, Effort effort) {
@@ -128,7 +121,7 @@ public final class Fields {
       var names = paths.namesIn(json.text(), depth);
       int path = parent;
       for (int i = 0; i < names.size() && path != FieldPaths.NONE; i++) {
-        if (i > 0) field(path).objects.all.add(json.start());
+        if (i > 0) note(path, Kind.OBJECT, json.start());
         path = paths.find(path, names.get(i));
       }
       if (path == FieldPaths.NONE) json.skip(json.next());
@@ -137,7 +130,6 @@ public final class Fields {
   }
 
   private void readValue(int path, int depth) throws NotJsonException {
-    var field = field(path);
     int openArrays = 0;
     Token previous = null;
     do {
@@ -148,23 +140,28 @@ public final class Fields {
           openArrays--;
           if (areFormer() && previous == Token.ARRAY) {
             // An empty array counts as an empty object.
-            field.itemStarts.all.add(json.start());
-            field.itemEnds.all.add(json.start());
+            note(path, Kind.ITEM_START, json.start());
+            note(path, Kind.ITEM_END, json.start());
           }
         }
         case OBJECT -> {
           boolean isItem = openArrays > 0 || areFormer();
-          (isItem ? field.itemStarts : field.objects).all.add(json.start());
+          note(path, isItem ? Kind.ITEM_START : Kind.OBJECT, json.start());
           readMembers(path, depth);
-          if (isItem) field.itemEnds.all.add(json.end());
+          if (isItem) note(path, Kind.ITEM_END, json.end());
         }
-        default -> field.values.all.add(json.start());
+        default -> note(path, Kind.VALUE, json.start());
       }
       previous = token;
     } while (openArrays > 0);
   }
 
-  private Field field(int path) {
-    return byPath.computeIfAbsent(path, (int _) -> new Field());
+  private void note(int path, Kind kind, int place) {
+    finds.add(find(path, kind, place));
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private static long find(int path, Kind kind, int place) {
+    return ((long) path * KINDS + kind.ordinal()) << Integer.SIZE | place;
   }
 }

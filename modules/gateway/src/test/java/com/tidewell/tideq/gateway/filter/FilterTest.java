@@ -3,7 +3,9 @@ package com.tidewell.tideq.gateway.filter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import com.tidewell.tideq.gateway.wire.Slice;
+import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +124,24 @@ class FilterTest {
     var paths = FieldPaths.inBodies();
     var filter = Filter.of(json(policy), paths);
     return filter.passes(Fields.in(Slice.utf8(message.replace('\'', '"')), paths), new Effort());
+  }
+
+  @Test
+  void aBodyThatTouchesManyPathsIsIndexedInLittleMemory() {
+    var paths = FieldPaths.inBodies();
+    var body = JsonMapper.shared().createObjectNode();
+    for (int i = 0; i < 10_000; i++) {
+      String key = i + ".".repeat(15);
+      var _ = Filter.of(json("{'" + key + "': [1]}"), paths);
+      body.put(key, 0);
+    }
+    var text = Slice.utf8(body.toString());
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long beforeBytes = thread.getCurrentThreadAllocatedBytes();
+
+    assertThat(Fields.in(text, paths)).isNotNull();
+
+    assertThat(thread.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(20 << 20);
   }
 
   private static JsonNode json(String text) {

@@ -35,10 +35,12 @@ public final class Inspection {
   /** How much a page may read of dead letters' bodies, which hold their IDs. */
   private static final int MAX_LISTING_BYTES = 4 << 20;
 
+  private final Shard shard;
   private final Departed departed;
   private final Stores stores;
 
   public Inspection(Shard shard) {
+    this.shard = shard;
     departed = shard.departed();
     stores = shard.stores();
   }
@@ -51,7 +53,7 @@ public final class Inspection {
           long visible = view.visibleCount();
           long inFlight = view.inFlightCount();
           long delayed = view.delayedCount();
-          long heldBytes = stores.stream().heldBytes(view.subject());
+          long chargedBytes = shard.fanouts().chargedBytes(view.subject());
           departed.find(
               exchange,
               view,
@@ -59,7 +61,7 @@ public final class Inspection {
               arrived ->
                   exchange.answer(
                       new Reply.Counts(
-                          visible, inFlight - arrived.size(), delayed, ageMillis, heldBytes)));
+                          visible, inFlight - arrived.size(), delayed, ageMillis, chargedBytes)));
         });
   }
 

@@ -81,6 +81,13 @@ public final class Fanouts {
     return fanout == null ? List.of() : fanout.backlogs();
   }
 
+  /** What the queue or topic counts for in its owner's quota. */
+  public long chargedBytes(long subject) {
+    long heldBytes = stores.stream().heldBytes(subject);
+    var fanout = running.get(subject);
+    return fanout == null ? heldBytes : Math.round(heldBytes * fanout.chargedShare());
+  }
+
   public void list(ShardExchange exchange) {
     exchange.confirmState(view -> exchange.answer(new Reply.Backlogs(backlogs(view.subject()))));
   }
@@ -173,8 +180,8 @@ public final class Fanouts {
     }
 
     @Override
-    public boolean isOnHold(Part queue) {
-      return shard.names().isSubscriberOnHold(view.subject(), queue.subject());
+    public Hold holdOn(Part queue) {
+      return shard.names().holdOn(view.subject(), queue.subject());
     }
 
     @Override

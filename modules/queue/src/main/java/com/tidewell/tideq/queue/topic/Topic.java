@@ -45,7 +45,11 @@ public interface Topic {
   void call(Part queue, Call<?> call, Consumer<Reply> done);
 
   /** Whether copies for that queue must wait until its tenant is active, and under its quota. */
-  boolean isOnHold(Part queue);
+  default boolean isOnHold(Part queue) {
+    return holdOn(queue) != Hold.NONE;
+  }
+
+  Hold holdOn(Part queue);
 
   /** Sets the heap that the topic's tenant is charged for. */
   void charge(long bytes);

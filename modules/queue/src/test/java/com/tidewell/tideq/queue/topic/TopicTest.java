@@ -20,7 +20,6 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.stream.Inbox;
 import java.util.Arrays;
 import java.util.List;
@@ -74,7 +73,6 @@ class TopicTest {
   }
 
   @Test
-  @KnownBug("While a node is down, delivered publishes count in their tenant's storage quota")
   void whatIsDeliveredIsNotChargedWhileAReplicaIsAway() {
     shards.nodes.powerCut(3);
     publish(numbered("invoice ", 20), far);
@@ -83,6 +81,20 @@ class TopicTest {
     shards.simulation.runFor(30_000);
 
     assertThat(topic.call(new Call.Count()).storedBytes()).isZero();
+  }
+
+  @Test
+  void whatWaitsForASuspendedTenantIsNotChargedButWhatWaitsForAnotherQueueIs() {
+    shards.suspendedQueues.add(near.part.subject());
+    publish(numbered("invoice ", 20), near, far);
+    shards.simulation.runFor(5_000);
+    assertThat(topic.call(new Call.Count()).storedBytes()).isZero();
+
+    shards.silentShards.add(1);
+    publish(numbered("invoice ", 20), near, far);
+    shards.simulation.runFor(5_000);
+
+    assertThat(topic.call(new Call.Count()).storedBytes()).isEqualTo(topic.heldBytes() / 2);
   }
 
   @Test
