@@ -19,10 +19,8 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
 - [What the harness and the simulator left out](bugs/harness-blind-spots.md)
 - [Markers of deleted queues stay for ever](bugs/markers-stay.md)
-- [A node that had woken refused new heartbeats as late](bugs/new-change-refused-after-pause.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
-- [With no ID, a slow client's change gets 503 after a faster client made the same one](bugs/slow-clock-change-refused.md)
 - [Five failures of earlier builds that were never explained](bugs/stalls-of-earlier-builds.md)
 - [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
 - [The cluster's tidying after a widening stopped a queue with one shard down](bugs/tidying-stopped-a-wide-queue.md)
@@ -46,6 +44,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bugs/named-receive-has-no-order.md)
 - [A receive was empty while a message waited](bugs/empty-while-a-message-waited.md)
 - [Three retries that no node can recognise](bugs/retries-that-no-header-tells.md)
+- [A FIFO queue does not apply its dedup window to a topic's copies](bugs/copy-passes-the-queues-dedup.md)
+- [With no ID, a slow client's change gets 503 after a faster client made the same one](bugs/slow-clock-change-refused.md)
+- [A node that had woken refused new heartbeats as late](bugs/new-change-refused-after-pause.md)
 
 ## Fixed
 

@@ -12,6 +12,6 @@ That is at most 60 s, or 315 s for a client that is slow to retry: notes further
 1. The last is the first attempt at the answered call, which a proxy held up. Making it would undo a change that followed that call's answer.
 2. It is a new call from a client whose clock is slow.
 
-A node gets the same bytes at the same times. It must not make the change in the first, so it cannot in the second. A 503 is true in both. `RetriedChangeTest.aNewChangeWithNoIdIsMadeThoughAFasterClockHasSignedAnEqualOne` is expected to fail.
+A node gets the same bytes at the same times. It must not make the change in the first, so it cannot in the second. A 503 is true in both. A test that demanded success was marked as a known bug, and is gone, since no build could pass both it and the one above.
 
 **What to do.** Keep clients' clocks in step, or send an invocation ID.

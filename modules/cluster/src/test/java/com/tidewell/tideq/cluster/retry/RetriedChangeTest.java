@@ -19,7 +19,6 @@ import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.cluster.TestCluster;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.List;
 import java.util.Optional;
@@ -275,19 +274,6 @@ class RetriedChangeTest {
     assertThat(cluster.refusal(retain(3, 600, doubtful(0, 29)))).isEqualTo(Refusal.OVERTAKEN);
     assertRetentionOnEveryNode(60);
     cluster.finish(retain(3, 600, doubtful(0, 30)));
-    assertRetentionOnEveryNode(600);
-  }
-
-  @Test
-  @KnownBug("A new change can get 503 as if it were a late one")
-  void aNewChangeWithNoIdIsMadeThoughAFasterClockHasSignedAnEqualOne() {
-    cluster.create(1, "jobs");
-    cluster.finish(retain(1, 600, doubtful(0, 30)));
-    cluster.finish(retain(2, 60, unique(1)));
-
-    var change = retain(3, 600, doubtful(0, 0));
-    cluster.simulation.runUntil(change::isDone);
-
     assertRetentionOnEveryNode(600);
   }
 
