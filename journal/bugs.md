@@ -23,8 +23,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
 - [Five failures of earlier builds that were never explained](bugs/stalls-of-earlier-builds.md)
 - [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
-- [The cluster's tidying after a widening stopped a queue with one shard down](bugs/tidying-stopped-a-wide-queue.md)
-- [A queue that was widened unasked needs all its shards](bugs/widened-queue-needs-all-shards.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bugs/volumes-of-an-old-release.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
 - [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
@@ -37,6 +35,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 Each has two histories that no node can tell apart, and [the manual](../docs/guarantees.md#where-the-promises-end) has its remedy.
 
+- [A queue that was widened unasked needs all its shards](bugs/widened-queue-needs-all-shards.md)
 - [Replicas that were named as gone served their old state](bugs/gone-replicas-served.md)
 - [The AWS CLI retried a purge just as its lock-out ended](bugs/lock-out-ended-as-the-cli-retried.md)
 - [Sequence numbers can fall after a cold restore](bugs/numbers-after-a-restore.md)
@@ -50,6 +49,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [The cluster's tidying after a widening stopped a queue with one shard down](bugs/tidying-stopped-a-wide-queue.md)
 - [A recovered shard acknowledged stale receipts while it waited for another](bugs/held-recovery-took-stale-receipts.md)
 - [A new node was given the addresses at which removed founders began](bugs/joined-where-founders-began.md)
 - [A restore into a new cluster lost every grant](bugs/new-cluster-lost-every-grant.md)

@@ -1,6 +1,6 @@
 # Widening a queue unasked
 
-**Decision.** The catalog's leader widens a standard queue that has been too busy for one node for 30 s, on a sound cluster of over three nodes. The queue's attributes do not change. It now [waits about 5 s](where-the-other-half-goes.md#the-busiest-queue-was-never-widened).
+**Decision.** The catalog's leader widens a standard queue that has been too busy for one node for 30 s, on a sound cluster of over three nodes. The queue's attributes do not change. A wait of [about 5 s](where-the-other-half-goes.md#the-busiest-queue-was-never-widened) was [taken back](bugs/widened-queue-needs-all-shards.md).
 
 ## The problem
 

@@ -70,6 +70,11 @@ public interface Directory {
    */
   CompletableFuture<Queue> whenTopicsFollow(Queue queue);
 
+  /** The queue, once none of its parts can go by earlier settings. */
+  default CompletableFuture<Queue> whenPartsFollow(Queue queue) {
+    return CompletableFuture.completedFuture(queue);
+  }
+
   /** The queue that has this subject, as far as this node's copy knows. */
   @Nullable Queue queueOf(long subject);
 

@@ -181,7 +181,7 @@ public final class Node {
       backends.add(
           new Backend(
               loop,
-              router,
+              directory.calls(),
               directory.queues(),
               directory.directory(),
               directory.tenants(),

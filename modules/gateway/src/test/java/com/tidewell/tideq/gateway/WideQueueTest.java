@@ -44,6 +44,44 @@ class WideQueueTest {
   }
 
   @Test
+  void sendsThatNoRetryCanRepeatKeepAwayFromASilentPart() {
+    var silent = node.shards.partsSentTo().iterator().next();
+    node.shards.down.add(silent);
+    node.calls.silent.add(silent);
+
+    for (int i = 0; i < MESSAGES; i++) {
+      var send = node.request("SendMessage", "{'QueueUrl':'wide','MessageBody':'job'}");
+      assertThat(node.connect().write(send).read())
+          .isNotNull()
+          .matches(answer -> answer.body().contains("MessageId"));
+    }
+
+    assertThat(node.shards.held).isEmpty();
+  }
+
+  @Test
+  void aSendWithAnInvocationIdKeepsItsKeyThoughItsPartIsSilent() {
+    String send = "{'QueueUrl':'wide','MessageBody':'job'}";
+    for (int copy = 0; copy < 2; copy++) {
+      for (int i = 0; i < MESSAGES; i++) {
+        var _ =
+            node.connect()
+                .write(node.request("SendMessage", send, "amz-sdk-invocation-id", "id-" + i))
+                .read();
+      }
+      node.calls.silent.add(node.shards.partsSentTo().iterator().next());
+    }
+
+    var keys =
+        node.shards.callsOf(Call.Send.class).stream()
+            .flatMap(call -> call.messages().stream())
+            .map(message -> message.key().low())
+            .toList();
+    assertThat(keys).hasSize(3 * MESSAGES);
+    assertThat(keys.stream().distinct()).hasSize(2 * MESSAGES);
+  }
+
+  @Test
   void aCountAndAPurgeCoverEveryPart() {
     var counted = node.call("GetQueueAttributes", "{'QueueUrl':'wide','AttributeNames':['All']}");
     node.call("PurgeQueue", "{'QueueUrl':'wide'}");

@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 /**
  * The calls that concern more than one part of a queue. On a narrow queue each is one plain call.
  *
- * <p>A route is given out only once every part refuses older ones. So whatever was done at a former
- * width is final by the time that it is looked for.
+ * <p>A part gets calls under a route only once it refuses older ones. So whatever was done at a
+ * former width is final by the time that it is looked for.
  */
 public final class WideCalls {
   /** Where a message is stored. */

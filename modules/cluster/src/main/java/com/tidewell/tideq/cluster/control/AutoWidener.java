@@ -24,13 +24,8 @@ public final class AutoWidener {
    */
   static final double SATURATED_LOAD = 0.8;
 
-  /**
-   * A node that is to blame itself has passed the lead on by the second time that it is seen
-   * saturated.
-   */
-  private static final int SIGHTINGS = 3;
-
-  private static final long LEAST_GAP_MILLIS = 1_500;
+  /** A shorter burst is over before more parts could repay what they cost for good. */
+  private static final long LASTING_MILLIS = 30_000;
 
   /** It takes some seconds to saturate the next leader. */
   private static final long MOST_GAP_MILLIS = 8_000;
@@ -41,7 +36,7 @@ public final class AutoWidener {
    */
   private static final long MOST_BACKLOG_SECONDS = 10;
 
-  private record Streak(long version, int sightings, long seenMillis) {}
+  private record Streak(long version, long sinceMillis, long seenMillis) {}
 
   private final Catalog catalog;
   private final BusyQueues busyQueues;
@@ -84,16 +79,14 @@ public final class AutoWidener {
 
   private boolean hasLasted(QueueName name, Queue queue, long now) {
     var earlier = streaks.get(name);
-    if (earlier != null && now - earlier.seenMillis < LEAST_GAP_MILLIS) return false;
-    int sightings =
-        earlier != null && earlier.version == queue.version() ? earlier.sightings + 1 : 1;
-    streaks.put(name, new Streak(queue.version(), sightings, now));
-    return sightings >= SIGHTINGS;
+    long since = earlier != null && earlier.version == queue.version() ? earlier.sinceMillis : now;
+    streaks.put(name, new Streak(queue.version(), since, now));
+    return now - since >= LASTING_MILLIS;
   }
 
   /**
    * One part for each node at most. None is added where every node stores every message anyway, or
-   * during a fault: a widening stops its queue until all of its shards have committed it.
+   * during a fault: a new part might be on the next shard to fail.
    */
   private int widest(Survey survey) {
     var topology = catalog.topology();

@@ -125,8 +125,21 @@ public final class ChangeSteps {
     catalog.write(job, queue.version(), List.of(edit), _ -> next.run());
   }
 
-  /** Goes on once a client's change may give the queue those settings, or hold it. */
+  /**
+   * Goes on once a client's change may give the queue those settings, or hold it. A wide queue's
+   * shards must all answer first, since its settings cannot be shown while only some parts have
+   * them.
+   */
   void beforeOverwriting(Job<?> job, Queue queue, QueueSettings settings, Runnable next) {
+    if (queue.parts().size() == 1) {
+      awaitTopics(job, queue, settings, next);
+    } else {
+      turns.stepAsideSoon(job);
+      routes.awaitShards(job, queue.parts(), () -> awaitTopics(job, queue, settings, next));
+    }
+  }
+
+  private void awaitTopics(Job<?> job, Queue queue, QueueSettings settings, Runnable next) {
     if (links.existTo(QueueName.of(queue))) {
       turns.stepAsideSoon(job);
       links.prepare(job, queue, settings, next);

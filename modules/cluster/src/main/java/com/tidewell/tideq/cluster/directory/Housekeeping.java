@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.directory;
 import static com.tidewell.tideq.stream.Stream.DEDUP_WINDOW_MILLIS;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.topic.Topics;
@@ -12,6 +13,7 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.PeriodicTask;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.HashMap;
@@ -38,6 +40,7 @@ final class Housekeeping {
   private final SourceMender sources;
   private final Holds holds;
   private final Queues calls;
+  private final Router router;
 
   /** When this node ended each queue's hold. Its caller may only have been slow. */
   private final Map<QueueName, Long> holdEndedMillis = new HashMap<>();
@@ -54,7 +57,9 @@ final class Housekeeping {
       LinkSteps links,
       SourceMender sources,
       Holds holds,
-      Queues calls) {
+      Queues calls,
+      Router router) {
+    this.router = router;
     this.home = home;
     this.catalog = catalog;
     this.queues = queues;
@@ -150,14 +155,24 @@ final class Housekeeping {
                 job -> forgetFormerWidths(job, entry.queue())));
   }
 
-  /** A change stops the whole queue until every part has it, so this waits for all to answer. */
+  /**
+   * A change hides the queue's settings until every part has it, so this waits for all to answer.
+   * With the first part down they are hidden anyway, and the look-ups there fail the other parts'
+   * sends.
+   */
   private void forgetFormerWidths(Job<Queue> job, Queue queue) {
     var _ =
         WideCalls.onEveryPart(calls, queue, new Call.Check())
             .whenComplete((_, failure) ->
                 job.resume(() -> {
-                  if (failure == null) changes.forgetFormerWidths(job, queue);
+                  if (failure == null || mayGoOnWithout(queue.parts().getFirst()))
+                    changes.forgetFormerWidths(job, queue);
                   else job.succeed(queue);
                 }));
+  }
+
+  /** A node of version 7 gives no route until every part has it. */
+  private boolean mayGoOnWithout(Part part) {
+    return catalog.version().atLeast(ClusterVersion.V8) && router.isDown(part);
   }
 }

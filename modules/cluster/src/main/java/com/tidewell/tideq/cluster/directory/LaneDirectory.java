@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.CallContext;
+import com.tidewell.tideq.api.Calls;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
@@ -31,6 +32,7 @@ public final class LaneDirectory {
   private final FormerQueues former;
   private final SendTraces sends;
   private final ChangeSteps steps;
+  private final PartGates gates;
   private final RouteFinder finder;
   private final LinkSteps links;
   private final SourceMender sources;
@@ -57,7 +59,8 @@ public final class LaneDirectory {
     former = new FormerQueues(router);
     sends = new SendTraces(loop, router, catalog.version());
     links = new LinkSteps(catalog, index, routes, mender, lobby);
-    finder = new RouteFinder(catalog, routes, links);
+    gates = new PartGates(loop, catalog, router, lobby);
+    finder = new RouteFinder(loop, catalog, routes, links, gates);
     steps = new ChangeSteps(loop, catalog, routes, links, lobby);
     sources = new SourceMender(loop, catalog, index, routes, steps);
     holds = new Holds(loop, catalog, routes, steps);
@@ -74,12 +77,16 @@ public final class LaneDirectory {
             disks);
     tenants = new LaneTenants(loop, catalog, tenantIndex, holds);
     calls = new QueueCalls(loop, catalog, changes, steps);
-    queues = new RoutedQueues(loop, router, "");
+    queues = new RoutedQueues(loop, gates, "");
     router.refreshWith(this::refresh);
   }
 
   public Directory directory() {
     return new QueueDirectory(loop, catalog, index, finder, links, former, sends, calls, 0);
+  }
+
+  public Calls calls() {
+    return gates;
   }
 
   public Queues queues() {
@@ -101,7 +108,17 @@ public final class LaneDirectory {
   /** Call it once a node, on the home loop. */
   public void startPeriodicTasks() {
     new Housekeeping(
-            loop, catalog, index, tenantIndex, changes, routes, links, sources, holds, queues)
+            loop,
+            catalog,
+            index,
+            tenantIndex,
+            changes,
+            routes,
+            links,
+            sources,
+            holds,
+            queues,
+            router)
         .start();
     new NoteMeter(loop, catalog).start();
     new StorageMeter(loop, catalog, tenantIndex, router).round();

@@ -80,6 +80,12 @@ record QueueDirectory(
   }
 
   @Override
+  public CompletableFuture<Queue> whenPartsFollow(Queue queue) {
+    if (queue.parts().size() == 1) return CompletableFuture.completedFuture(queue);
+    return start(job -> routes.awaitEveryPart(job, QueueName.of(queue), () -> job.succeed(queue)));
+  }
+
+  @Override
   public @Nullable Queue queueOf(long subject) {
     return index.withSubject(subject);
   }

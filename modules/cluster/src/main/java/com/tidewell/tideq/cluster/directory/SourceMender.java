@@ -51,7 +51,7 @@ final class SourceMender {
     ChangeSteps.forEach(mending, sources, (source, done) -> mend(mending, source, done), end);
   }
 
-  /** A change stops a wide queue until every part has it, so they must all answer first. */
+  /** A wide queue's shards must all answer first, as {@link ChangeSteps#beforeOverwriting} says. */
   void mend(Job<?> job, QueueName source, Runnable next) {
     var mended = links.redirected(source);
     if (mended == null) {

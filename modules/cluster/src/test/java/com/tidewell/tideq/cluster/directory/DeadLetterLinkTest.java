@@ -17,7 +17,6 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,7 +76,6 @@ class DeadLetterLinkTest {
   }
 
   @Test
-  @KnownBug("A wide queue stops wholly if it is changed while one of its shards is down")
   void wideQueueThatIsTaggedWithAPartDownKeepsItsOther() {
     Queue wide =
         cluster.on(1, node -> node.directory().create(ACCOUNT, "jobs", SETTINGS.withWidth(2)));

@@ -44,6 +44,9 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     this.workspace = workspace;
   }
 
+  /** Runs once for each request, before it is read. */
+  void begin() {}
+
   abstract void read(Params params);
 
   /**
@@ -86,6 +89,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   final void start(Exchange request, MessageActionType requested, Params params) {
     exchange = request;
     type = requested;
+    begin();
     try {
       Guards.checkRight(request, type.right());
       var known = request.caller().isActive() ? KnownRoutes.route(request, params) : null;

@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
@@ -38,8 +39,19 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
 
   private static final Slice NO_ID = new Slice();
 
+  /** The width of this request's first route, or 0 before it has had one. */
+  private int firstWidth;
+
+  /** A bit for each part that was silent then, or none if all were. */
+  private long silentParts;
+
   Send(Workspace workspace) {
     super(workspace, SendEntry::new);
+  }
+
+  @Override
+  final void begin() {
+    firstWidth = 0;
   }
 
   @Override
@@ -101,7 +113,30 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
             && exchange.invocation().needsLookUpFirst(exchange.backend().version());
     if (payload.dedupId.isEmpty()) setUnnamedKey(entry, route.subject(0));
     else keys.namedSend(route.subject(0), payload, dedupsPerGroup(route), draft.key);
+    if (!exchange.invocation().hasId() && payload.dedupId.isEmpty())
+      avoidSilentParts(draft.key, route);
     return route.partFor(draft.key.low());
+  }
+
+  /**
+   * No other request has this key, so it may become one that picks a part which answers. It must
+   * come out the same under a later route, as the message may be stored by then.
+   */
+  private void avoidSilentParts(SendKey key, QueueRoute route) {
+    if (firstWidth == 0) {
+      firstWidth = route.width();
+      silentParts = firstWidth == 1 ? 0 : silentPartsOf(route);
+    }
+    while ((silentParts & 1L << Queue.partIndex(key.low(), firstWidth)) != 0) key.advance();
+  }
+
+  private long silentPartsOf(QueueRoute route) {
+    var calls = exchange().context().backend().calls();
+    long silent = 0;
+    for (int part = 0; part < route.width(); part++) {
+      if (calls.isSilent(route.queue().parts().get(part))) silent |= 1L << part;
+    }
+    return Long.bitCount(silent) == route.width() ? 0 : silent;
   }
 
   /** Returns why the message cannot be encrypted, if it cannot. */

@@ -38,7 +38,7 @@ final class SettingsActions {
               ? exchange.directory().whenTopicsFollow(queue)
               : completedFuture(queue);
       return counts.thenCombine(
-          inForce,
+          inForce.thenCompose(exchange.directory()::whenPartsFollow),
           (total, shown) -> {
             var attributes =
                 QueueAttributes.select(

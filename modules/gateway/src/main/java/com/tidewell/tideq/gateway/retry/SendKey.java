@@ -24,6 +24,11 @@ public final class SendKey {
     return new DedupKey(high, low, attempt);
   }
 
+  /** Makes it another key, which may pick another part. */
+  public void advance() {
+    low += 0x9E3779B97F4A7C15L;
+  }
+
   void set(long newHigh, long newLow, long newAttempt) {
     high = newHigh;
     low = newLow;
