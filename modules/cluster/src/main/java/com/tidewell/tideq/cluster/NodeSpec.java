@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weighing;
+import com.tidewell.tideq.queue.support.ViewCaps;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
@@ -35,6 +36,7 @@ public record NodeSpec(
     long memoryBytes,
     long replaceAfterMillis,
     Weighing weighing,
+    ViewCaps viewCaps,
     Supplier<Matcher> matchers,
     BiPredicate<Owner, Queue> admitsTopic) {
   public static final long DEFAULT_REPLACE_AFTER_MILLIS = 600_000;

@@ -24,6 +24,7 @@ import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Weighing;
+import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simkit.SimNetwork;
@@ -69,6 +70,9 @@ public final class TestCluster {
 
   /** Of the nodes that start from now on. */
   public long memoryBytes = 64 << 20;
+
+  /** Likewise. */
+  public ViewCaps viewCaps = ViewCaps.DEFAULT;
 
   public final Simulation simulation;
   public final SimNetwork network;
@@ -245,6 +249,7 @@ public final class TestCluster {
             memoryBytes,
             REPLACE_AFTER_MILLIS,
             WEIGHING,
+            viewCaps,
             () -> Matcher.RAW,
             (_, queue) -> !queue.settings().documents().containsKey("Policy"));
     Network dialled =

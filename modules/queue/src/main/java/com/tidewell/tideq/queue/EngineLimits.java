@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.base.SharedQuota;
 import com.tidewell.tideq.queue.lease.BodyMemory;
+import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.queue.view.QueueMemory;
 
 /**
@@ -14,7 +15,12 @@ import com.tidewell.tideq.queue.view.QueueMemory;
  * @param memory shared with the node's other engines
  */
 public record EngineLimits(
-    int receives, SharedQuota otherCalls, BodyMemory bodyBytes, int loadSteps, QueueMemory memory) {
+    int receives,
+    SharedQuota otherCalls,
+    BodyMemory bodyBytes,
+    int loadSteps,
+    QueueMemory memory,
+    ViewCaps caps) {
   /** About what the engine and its host keep for a receive that waits, with room to spare. */
   public static final int WAITING_RECEIVE_BYTES = 1024;
 
@@ -25,6 +31,7 @@ public record EngineLimits(
         new SharedQuota(otherCalls, 1),
         new BodyMemory(bodyBytes * 3 / 2, bodyBytes / 2, 1),
         loadSteps,
-        memory);
+        memory,
+        ViewCaps.DEFAULT);
   }
 }

@@ -15,6 +15,7 @@ import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.gateway.topic.Audience;
+import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.server.monitor.Monitor;
 import com.tidewell.tideq.server.monitor.TenantScrapes;
 import com.tidewell.tideq.storage.FounderAddresses;
@@ -102,6 +103,7 @@ public final class NodeServer implements AutoCloseable {
             config.memoryBytes(),
             config.replaceAfterMillis(),
             Weighing.DEFAULT,
+            ViewCaps.DEFAULT,
             () -> new PayloadMatcher(keyring),
             Audience::admits);
     var raftSettings = ShardSizes.raft(spec);

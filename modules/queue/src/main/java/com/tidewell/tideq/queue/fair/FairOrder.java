@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue.fair;
 
 import static com.tidewell.tideq.queue.fair.Lane.NONE;
 
+import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.stream.Labels;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
@@ -27,13 +28,6 @@ public final class FairOrder {
     boolean isFree(long sequence);
   }
 
-  private static final int MOST_NOISY = 128;
-
-  /** A group is noisy if it comes up again before so many others have. */
-  private static final int RECENT_GROUPS = 128;
-
-  private static final int MOST_UNUSED = 64;
-
   /** A lane that has found nothing by then goes on in its next turn. */
   private static final int STEPS_PER_TURN = 16;
 
@@ -46,6 +40,7 @@ public final class FairOrder {
 
   private final Backlog backlog;
   private final Labels labels;
+  private final ViewCaps caps;
   private final long subject;
 
   /** In the order of their next turns. */
@@ -67,9 +62,11 @@ public final class FairOrder {
   private int wastedSteps;
 
   /** No message from {@code firstUntouched} on has been received. */
-  public FairOrder(Backlog backlog, Labels labels, long subject, long firstUntouched) {
+  public FairOrder(
+      Backlog backlog, Labels labels, ViewCaps caps, long subject, long firstUntouched) {
     this.backlog = backlog;
     this.labels = labels;
+    this.caps = caps;
     this.subject = subject;
     LongPredicate isQuiet = group -> !noisy.containsKey(group);
     fresh = new Lane(NONE, isQuiet, firstUntouched);
@@ -94,7 +91,7 @@ public final class FairOrder {
 
   /** A message that was picked or reserved has not been claimed after all. */
   public void giveBack(long sequence) {
-    if (unused.size() < MOST_UNUSED) unused.enqueue(sequence);
+    if (unused.size() < caps.unusedPicks()) unused.enqueue(sequence);
     else becameVisible(sequence);
   }
 
@@ -133,8 +130,8 @@ public final class FairOrder {
 
   private void noteQuiet(long group) {
     if (recent.addAndMoveToLast(group)) {
-      if (recent.size() > RECENT_GROUPS) recent.removeFirstLong();
-    } else if (noisy.size() < MOST_NOISY && !noisy.containsKey(group)) {
+      if (recent.size() > caps.noisyGroups()) recent.removeFirstLong();
+    } else if (noisy.size() < caps.noisyGroups() && !noisy.containsKey(group)) {
       long from = Math.min(fresh.cursor, passed.cursor);
       noisy.put(group, new Lane(group, other -> other == group, from));
     }

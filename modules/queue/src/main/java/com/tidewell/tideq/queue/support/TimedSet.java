@@ -13,15 +13,13 @@ public abstract class TimedSet {
   /** The deadline of a member that time alone does not remove. */
   public static final long NEVER = Long.MAX_VALUE;
 
-  /** A block lies in one page of either store. */
-  private static final int BLOCK_BITS = 5;
-
   /** So many need no quota, so that a queue with little due never waits for one with much. */
   private static final int FREE_BLOCKS = 8;
 
   private static final long NO_BLOCK = -1;
   private static final int SPARE_DEADLINES = 64;
 
+  private final byte blockBits;
   private final SequenceSet members = new SequenceSet();
 
   /** Blocks. A member that is removed, or given a later deadline, leaves its old one here. */
@@ -35,6 +33,10 @@ public abstract class TimedSet {
 
   private long recentDeadlineMillis;
   private int tidyAtSize = SPARE_DEADLINES;
+
+  protected TimedSet(int blockBits) {
+    this.blockBits = (byte) blockBits;
+  }
 
   /** A member's deadline, as the stores have it now. */
   public abstract long deadlineMillis(long sequence);
@@ -154,10 +156,10 @@ public abstract class TimedSet {
   }
 
   private long firstFrom(long block) {
-    return members.next(block << BLOCK_BITS);
+    return members.next(block << blockBits);
   }
 
-  private static long blockOf(long sequence) {
-    return sequence >>> BLOCK_BITS;
+  private long blockOf(long sequence) {
+    return sequence >>> blockBits;
   }
 }

@@ -47,6 +47,7 @@ abstract class CommittedView extends MessageWindow {
   private boolean behindTime;
 
   CommittedView(ViewContext context, long subject, Profile profile) {
+    super(context.caps.window());
     this.context = context;
     this.subject = subject;
     this.profile = profile;
@@ -329,7 +330,7 @@ abstract class CommittedView extends MessageWindow {
   private void delay(long sequence, long untilMillis) {
     var overflow = ensureOverflow();
     removeVisible(sequence);
-    if (overflow.delayed == null) overflow.delayed = new Delayed(context.stores, subject);
+    if (overflow.delayed == null) overflow.delayed = new Delayed(context, subject);
     overflow.delayed.add(sequence, untilMillis);
     recharge();
   }

@@ -9,8 +9,9 @@ final class Delayed extends TimedSet {
   private final Stores stores;
   private final long subject;
 
-  Delayed(Stores stores, long subject) {
-    this.stores = stores;
+  Delayed(ViewContext context, long subject) {
+    super(context.caps.blockBits());
+    this.stores = context.stores;
     this.subject = subject;
   }
 

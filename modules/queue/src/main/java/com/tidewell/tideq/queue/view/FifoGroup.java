@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * found, however many later ones have records.
  */
 final class FifoGroup {
-  private static final int REMEMBERED = 32;
-
   final long id;
 
   /** Live messages in rising order: all that have a record, and all up to {@link #knownThrough}. */
@@ -57,8 +55,8 @@ final class FifoGroup {
     return hasForgotten() ? forgottenAfter : Math.max(searchedThrough, lastMet);
   }
 
-  boolean hasRoomFor(long sequence) {
-    return members.size() < REMEMBERED || members.getLong(REMEMBERED - 1) >= sequence;
+  boolean hasRoomFor(long sequence, int remembered) {
+    return members.size() < remembered || members.getLong(remembered - 1) >= sequence;
   }
 
   void add(long sequence) {

@@ -27,12 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class GroupOrder {
   private static final int SEARCH_STEPS = 8192;
 
-  /**
-   * A search for more of one group stops once this many wait. That bounds their memory, and leaves
-   * work for as many workers.
-   */
-  private static final int WAITING_GROUPS = 128;
-
   /** A group, its list without the members, and its places in the table and the tree. */
   public static final int GROUP_BYTES = 176;
 
@@ -231,14 +225,14 @@ public final class GroupOrder {
    * @param passed how many unblocked groups this receive or an earlier one has taken
    */
   private boolean searchForMore(FifoGroup group, int missing, int passed) {
-    if (stepsLeft <= 0 || !group.hasRoomFor(group.knownThrough(searchedThrough) + 1)) return false;
+    if (stepsLeft <= 0 || !hasRoom(group, group.knownThrough(searchedThrough) + 1)) return false;
     if (group.hasForgotten()) {
       searchAgain(group);
       return true;
     }
     long from = searchedThrough;
     wanted = missing;
-    mostUnblocked = passed + WAITING_GROUPS;
+    mostUnblocked = passed + view.context.caps.waitingGroups();
     filling = group;
     if (wantsMore()) search(pickThrough, true);
     filling = null;
@@ -274,7 +268,7 @@ public final class GroupOrder {
 
   private void found(long sequence, long tag) {
     var group = groupOf(tag);
-    boolean isKept = !group.hasForgotten() && group.hasRoomFor(sequence);
+    boolean isKept = !group.hasForgotten() && hasRoom(group, sequence);
     if (isKept) add(group, sequence);
     else group.meet(sequence, sequence - 1);
     if (isKept || sequence == group.head()) rank(group);
@@ -296,7 +290,9 @@ public final class GroupOrder {
     long next = view.nextVisible(Math.max(scoutedThrough, searchedThrough) + 1);
     if (next > pickThrough) return false;
     scouted = new ArrayList<>();
-    for (int i = 0; i < WAITING_GROUPS && next <= pickThrough; i++, stepsLeft--) {
+    for (int i = 0;
+        i < view.context.caps.waitingGroups() && next <= pickThrough;
+        i++, stepsLeft--) {
       var entry = view.context.stores.entry(view.subject(), next);
       if (entry != null) {
         var group = groupOf(entry.tag());
@@ -320,7 +316,7 @@ public final class GroupOrder {
         from,
         (sequence, _, tag, _) -> {
           if (!group.hasForgotten() || sequence > group.lastMet()) return false;
-          if (!group.hasRoomFor(sequence) || --stepsLeft < 0) {
+          if (!hasRoom(group, sequence) || --stepsLeft < 0) {
             reached[0] = sequence - 1;
             return false;
           }
@@ -338,10 +334,14 @@ public final class GroupOrder {
   }
 
   /** Whether a search that began after one message has shown the group all up to the other. */
-  private static boolean mayLearn(FifoGroup group, long from, long sequence) {
+  private boolean mayLearn(FifoGroup group, long from, long sequence) {
     return group.forgottenAfter() >= from
         && group.forgottenAfter() < sequence
-        && group.hasRoomFor(sequence);
+        && hasRoom(group, sequence);
+  }
+
+  private boolean hasRoom(FifoGroup group, long sequence) {
+    return group.hasRoomFor(sequence, view.context.caps.remembered());
   }
 
   private void knowThrough(FifoGroup group, long sequence) {

@@ -12,6 +12,7 @@ final class InFlight extends TimedSet {
   private final long subject;
 
   InFlight(ViewContext context, long subject) {
+    super(context.caps.blockBits());
     this.context = context;
     this.subject = subject;
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It does not follow the stream, so it does not matter which of the two replicas is ahead.
  */
 abstract class MessageWindow {
-  static final int WINDOW = Long.SIZE;
+  private final byte windowSize;
 
   /** Bit n of each word stands for the message n before this one. */
   private long tailAfter;
@@ -31,6 +31,10 @@ abstract class MessageWindow {
   private long windowDueMillis = TimedSet.NEVER;
 
   private @Nullable Overflow overflow;
+
+  MessageWindow(int windowSize) {
+    this.windowSize = (byte) windowSize;
+  }
 
   abstract Overflow newOverflow();
 
@@ -130,7 +134,7 @@ abstract class MessageWindow {
   }
 
   final boolean isInWindow(long sequence) {
-    return sequence <= tailAfter && sequence > tailAfter - WINDOW;
+    return sequence <= tailAfter && sequence > tailAfter - windowSize;
   }
 
   final int liveInWindow() {
@@ -139,7 +143,7 @@ abstract class MessageWindow {
 
   /** How far the window can slide before a live message leaves it. */
   final int roomInWindow() {
-    return Long.numberOfLeadingZeros(visibleBits | inFlightBits);
+    return Long.numberOfLeadingZeros(visibleBits | inFlightBits) - (Long.SIZE - windowSize);
   }
 
   /** The window's lowest message that is visible or in flight, and not below {@code from}. */
@@ -198,7 +202,7 @@ abstract class MessageWindow {
   final void removeFromTail(long first, long last) {
     if (last <= tailAfter) return;
     long firstOfTail = tailAfter + 1;
-    long lastOutside = last - WINDOW;
+    long lastOutside = last - windowSize;
     spillThrough(lastOutside);
     if (firstOfTail < first && firstOfTail <= lastOutside)
       ensureOverflow().visible.addRange(firstOfTail, Math.min(first - 1, lastOutside));
@@ -235,7 +239,7 @@ abstract class MessageWindow {
   /** The lowest message of the word that is not below {@code from}. */
   private long next(long bits, long from) {
     long left = bits & bitsAfter(from - 1);
-    return left == 0 ? NONE : tailAfter - (WINDOW - 1 - Long.numberOfLeadingZeros(left));
+    return left == 0 ? NONE : tailAfter - (Long.SIZE - 1 - Long.numberOfLeadingZeros(left));
   }
 
   private long bitOf(long sequence) {
@@ -243,10 +247,14 @@ abstract class MessageWindow {
   }
 
   private long bitsAfter(long sequence) {
-    return sequence >= tailAfter ? 0 : ~slide(-1, tailAfter - sequence);
+    return sequence >= tailAfter ? 0 : allBits() & ~slide(-1, tailAfter - sequence);
   }
 
-  private static long slide(long bits, long distance) {
-    return distance >= WINDOW ? 0 : bits << distance;
+  private long allBits() {
+    return -1L >>> (Long.SIZE - windowSize);
+  }
+
+  private long slide(long bits, long distance) {
+    return distance >= windowSize ? 0 : (bits << distance) & allBits();
   }
 }

@@ -343,7 +343,9 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
 
   private void pickFairly(int max, long last, LongList picked) {
     if (fairOrder == null)
-      fairOrder = new FairOrder(this, context.stores.stream().labels(), subject, tailAfter() + 1);
+      fairOrder =
+          new FairOrder(
+              this, context.stores.stream().labels(), context.caps, subject, tailAfter() + 1);
     fairOrder.pick(max, last, picked);
     recharge();
   }

@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue.view;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.support.TurnQuota;
+import com.tidewell.tideq.queue.support.ViewCaps;
 
 /** What the views of one shard share. */
 public final class ViewContext {
@@ -11,14 +12,16 @@ public final class ViewContext {
 
   public final Stores stores;
   final QueueMemory memory;
+  final ViewCaps caps;
   final Reservations reservations = new Reservations();
   final TurnQuota dueBlocks;
 
   private final MessageRecord record = new MessageRecord();
 
-  ViewContext(Stores stores, QueueMemory memory) {
+  ViewContext(Stores stores, QueueMemory memory, ViewCaps caps) {
     this.stores = stores;
     this.memory = memory;
+    this.caps = caps;
     dueBlocks = new TurnQuota(stores.loop(), DUE_BLOCKS_PER_TURN);
   }
 

@@ -83,7 +83,7 @@ public final class Views implements Stream.Listener, StateStore.Listener {
     this.limits = limits;
     this.stores = stores;
     this.observer = observer;
-    this.context = new ViewContext(stores, limits.memory());
+    this.context = new ViewContext(stores, limits.memory(), limits.caps());
   }
 
   public void start() {

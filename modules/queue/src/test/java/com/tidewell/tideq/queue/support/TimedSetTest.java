@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TimedSetTest {
   private final TreeMap<Long, Long> model = new TreeMap<>();
   private final TimedSet set =
-      new TimedSet() {
+      new TimedSet(ViewCaps.DEFAULT.blockBits()) {
         @Override
         public long deadlineMillis(long sequence) {
           return model.get(sequence);

@@ -4,6 +4,7 @@ import static com.tidewell.tideq.queue.support.SequenceSet.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.queue.support.TimedSet;
+import com.tidewell.tideq.queue.support.ViewCaps;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -17,11 +18,11 @@ class MessageWindowTest {
   private static final long MESSAGES = 3_000;
 
   private final MessageWindow window =
-      new MessageWindow() {
+      new MessageWindow(ViewCaps.DEFAULT.window()) {
         @Override
         Overflow newOverflow() {
           return new Overflow(
-              new TimedSet() {
+              new TimedSet(ViewCaps.DEFAULT.blockBits()) {
                 @Override
                 public long deadlineMillis(long sequence) {
                   return DEADLINE_MILLIS;
@@ -80,9 +81,9 @@ class MessageWindowTest {
   @Test
   void aWindowFullOfLeasesInOrderNeedsNoOverflow() {
     for (long sequence = 1; sequence <= MESSAGES; sequence++) {
-      if (sequence > MessageWindow.WINDOW) {
-        window.removeInFlight(sequence - MessageWindow.WINDOW);
-        window.addFinished(sequence - MessageWindow.WINDOW);
+      if (sequence > ViewCaps.DEFAULT.window()) {
+        window.removeInFlight(sequence - ViewCaps.DEFAULT.window());
+        window.addFinished(sequence - ViewCaps.DEFAULT.window());
       }
       claim(sequence);
     }

@@ -7,6 +7,7 @@ import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weighing;
+import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.util.List;
@@ -91,6 +92,7 @@ public record Shape(
         memoryBytes,
         replaceAfterMillis,
         weighing,
+        ViewCaps.DEFAULT,
         () -> Matcher.RAW,
         (_, _) -> true);
   }
