@@ -10,24 +10,18 @@ import org.jspecify.annotations.Nullable;
  * What tells the messages that were in flight or delayed in a part as a move task began. It needs
  * version 8.
  *
- * @param inFlight the lowest sequence numbers of those in flight, in rising order
- * @param stateMillis that moment in the time of the part's state store
+ * @param revision the last that the part's state store had given out
+ * @param stateMillis that moment in the time of that store
  * @param streamMillis and in that of its stream
  */
-public record Hidden(List<Long> inFlight, long stateMillis, long streamMillis)
+public record Hidden(long revision, long stateMillis, long streamMillis)
     implements Encodable {
   /** Added to a byte that it follows. */
   public static final int FLAG = 64;
 
   @Override
   public void encode(Encoder out) {
-    out.number(inFlight.size());
-    long last = 0;
-    for (long sequence : inFlight) {
-      out.number(sequence - last);
-      last = sequence;
-    }
-    out.number(stateMillis).number(streamMillis);
+    out.number(revision).number(stateMillis).number(streamMillis);
   }
 
   /** Writes that byte, which then says whether one follows. */
@@ -38,7 +32,7 @@ public record Hidden(List<Long> inFlight, long stateMillis, long streamMillis)
 
   public static @Nullable Hidden decodeAfter(Decoder in, int first) {
     if ((first & FLAG) == 0) return null;
-    long[] last = {0};
-    return new Hidden(in.list(gaps -> last[0] += gaps.number()), in.number(), in.number());
+    
+    return new Hidden(in.number(), in.number(), in.number());
   }
 }

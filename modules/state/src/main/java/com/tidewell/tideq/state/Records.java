@@ -103,7 +103,11 @@ final class Records {
     unsaved = true;
   }
 
-  long losses() {
+  long lastRevision() {
+return revision;
+}
+
+long losses() {
     return losses;
   }
 

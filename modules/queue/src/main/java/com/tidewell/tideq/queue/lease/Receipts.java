@@ -144,7 +144,8 @@ public final class Receipts extends Operation implements Encodable {
       var verdict = use.judge(view, record, nowMillis);
       if (ReceiptUse.swaps(verdict) && record.isLeased()) {
         use.verdict = verdict;
-        use.applyTo(record, nowMillis);
+        record.noteStandingAt(view.taskStart());
+use.applyTo(record, nowMillis);
         swap(view, use, record);
       } else if (confirmed) {
         use.verdict = verdict;

@@ -92,7 +92,8 @@ public final class Removal {
         answer(Outcome.NO_SOURCE);
         return;
       }
-      record.redriveById(target);
+      record.noteStandingAt(view.taskStart());
+record.redriveById(target);
     } else {
       record.expire(nowMillis);
     }

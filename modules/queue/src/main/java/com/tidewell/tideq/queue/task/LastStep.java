@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue.task;
 
+import org.jspecify.annotations.Nullable;
+import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -13,9 +15,10 @@ import com.tidewell.tideq.base.Invariant;
  * @param task the last that has begun moves here, to which all those under way belong
  * @param begun that task's moves, less those that have ended without arriving
  * @param isRefused whether a target has sent one of them back
+ * @param start the latest at which some messages were hidden, which records keep their standing at
  */
-record LastStep(long number, long task, long begun, boolean isRefused) implements Encodable {
-  static final LastStep NONE = new LastStep(0, 0, 0, false);
+record LastStep(long number, long task, long begun, boolean isRefused, @Nullable Hidden start) implements Encodable {
+  static final LastStep NONE = new LastStep(0, 0, 0, false, null);
 
   boolean hasSpent(Call.MoveStep step) {
     return step.number() <= number;
@@ -25,22 +28,31 @@ record LastStep(long number, long task, long begun, boolean isRefused) implement
     return taskId == task ? begun : 0;
   }
 
-  LastStep spending(Call.MoveStep step, int moves) {
-    if (moves == 0) return new LastStep(Math.max(number, step.number()), task, begun, isRefused);
+  LastStep knowing(@Nullable Hidden other) {
+if (other == null || (start != null && start.revision() >= other.revision())) return this;
+return new LastStep(number, task, begun, isRefused, other);
+}
+
+LastStep spending(Call.MoveStep step, int moves) {
+    if (moves == 0) return new LastStep(Math.max(number, step.number()), task, begun, isRefused, start).knowing(step.hidden());
     Invariant.check(!hasSpent(step), "step %d began moves after step %d", step.number(), number);
-    return new LastStep(step.number(), step.task(), begunBy(step.task()) + moves, false);
+    return new LastStep(step.number(), step.task(), begunBy(step.task()) + moves, false, start).knowing(step.hidden());
   }
 
   LastStep withUnmade(long moves, boolean wereRefused) {
-    return new LastStep(number, task, Math.max(0, begun - moves), isRefused || wereRefused);
+    return new LastStep(number, task, Math.max(0, begun - moves), isRefused || wereRefused, start);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.number(number).fixed64(task).number(begun).bool(isRefused);
+    Hidden.encodeAfter(out.number(number).fixed64(task).number(begun), isRefused ? 1 : 0, start);
   }
 
   static LastStep decode(Decoder in) {
-    return new LastStep(in.number(), in.fixed64(), in.number(), in.bool());
+    long number = in.number();
+long task = in.fixed64();
+long begun = in.number();
+int last = in.u8();
+return new LastStep(number, task, begun, (last & 1) != 0, Hidden.decodeAfter(in, last));
   }
 }

@@ -17,12 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells whether a message that is visible now was so when its part's task began.
  *
- * <p>A lease says since when it runs, but a new one erases it. So the task also lists the first
- * that were in flight. Any other that has been received again is taken to have been visible.
+ * <p>A tag says when a delay ended. A record says whether it was in flight, and keeps that through
+ * its changes once the part knows of the start, which is before the start is answered.
  */
 final class TaskScope implements LongPredicate {
-  private static final int MOST_LISTED = 128;
-
   private final Stores stores;
   private final long subject;
   private final @Nullable Hidden hidden;
@@ -38,13 +36,7 @@ final class TaskScope implements LongPredicate {
     var stores = view.context.stores;
     if (view.inFlightCount() + view.delayedCount() == 0
         || !stores.version().atLeast(ClusterVersion.V8)) return null;
-    var inFlight =
-        LongStream.iterate(
-            view.nextInFlight(0),
-            each -> each != SequenceSet.NONE,
-            each -> view.nextInFlight(each + 1));
-    return new Hidden(
-        inFlight.limit(MOST_LISTED).boxed().toList(), stores.stateMillis(), stores.streamMillis());
+    return new Hidden(stores.state().lastRevision(), stores.stateMillis(), stores.streamMillis());
   }
 
   /** No count says when all have moved, since a FIFO message takes along those before it. */
@@ -54,19 +46,15 @@ final class TaskScope implements LongPredicate {
 
   /** Whether one of the task's messages up to that one is on the move, and so may come back. */
   boolean isAnyMoving(QueueView view, long through) {
-    long next = view.nextDeparture(view.floor() + 1);
-    while (hidden != null && hidden.inFlight().contains(next)) next = view.nextDeparture(next + 1);
-    return next <= Math.min(through, view.lastSequence());
+    if (view.nextDeparture(view.floor() + 1) > Math.min(through, view.lastSequence())) return false;
+var departures = view.departures();
+return departures != null && departures.anyBegunAfter(hidden == null ? 0 : hidden.revision(), each -> each > view.floor() && each <= through && test(each));
   }
 
   @Override
   public boolean test(long sequence) {
     if (hidden == null) return true;
-    if (Collections.binarySearch(hidden.inFlight(), sequence) >= 0) return false;
-    if (stores.read(subject, sequence, record)
-        && record.isLeased()
-        && record.claimedMillis() < hidden.stateMillis()
-        && record.untilMillis() > hidden.stateMillis()) return false;
+    if (stores.read(subject, sequence, record) && record.wasInFlightAt(hidden)) return false;
     var entry = stores.entry(subject, sequence);
     if (entry == null) return true;
     long seconds = Tag.delaySeconds(entry.tag()) + (long) SleepTag.seconds(entry.tag());

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.task;
 
+import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.api.retry.TaskRequest;
@@ -41,7 +42,11 @@ public record Tasks(
     return active() != null || legacy.active() != null;
   }
 
-  /** The newest first. */
+  public @Nullable Hidden lastStart() {
+return lastStep.start();
+}
+
+/** The newest first. */
   List<Redrive> listed() {
     return Stream.concat(recent.stream().map(MoveTask::asListed), legacy.all().stream()).toList();
   }
@@ -101,7 +106,7 @@ public record Tasks(
 
   /** Whether there is nothing for {@link #encodeCurrent} to write. */
   public boolean areAllLegacy() {
-    return recent.isEmpty() && lastStep.number() == 0;
+    return recent.isEmpty() && lastStep.equals(LastStep.NONE);
   }
 
   public void encodeCurrent(Encoder out) {

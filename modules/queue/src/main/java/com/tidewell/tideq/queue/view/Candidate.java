@@ -23,8 +23,10 @@ public class Candidate {
   public final boolean load(Stores stores, QueueView view, long chosen) {
     sequence = chosen;
     if (!stores.stream().find(view.subject(), sequence, meta)) return false;
-    if (!view.isUntouched(sequence) && stores.read(view.subject(), sequence, record))
-      return record.isLeased();
+    if (!view.isUntouched(sequence) && stores.read(view.subject(), sequence, record)) {
+record.noteStandingAt(view.taskStart());
+return record.isLeased();
+}
     record.clear(meta.tag());
     return true;
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.view;
 
+import com.tidewell.tideq.api.Hidden;
 import static com.tidewell.tideq.queue.support.SequenceSet.NONE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -39,7 +40,8 @@ abstract class CommittedView extends MessageWindow {
   private long queueId;
   private int maxInFlight;
   private Rules.@Nullable DeadLetter deadLetter;
-  private boolean dropped;
+  private @Nullable Hidden taskStart;
+private boolean dropped;
   private boolean redriving;
   private boolean takesMoves;
   private boolean isTopic;
@@ -75,7 +77,12 @@ abstract class CommittedView extends MessageWindow {
     return profile;
   }
 
-  public Rules rules() {
+  /** That of the last move task which had to leave some of this part's messages. */
+public @Nullable Hidden taskStart() {
+return taskStart;
+}
+
+public Rules rules() {
     return profile.rules();
   }
 
@@ -314,6 +321,7 @@ abstract class CommittedView extends MessageWindow {
     isTopic = next.isTopic();
     takesMoves = next.arrivalsFrom() != 0;
     redriving = next.tasks().hasActive();
+taskStart = next.tasks().lastStart();
   }
 
   void onAppended(long sequence, long timeMillis, long tag) {

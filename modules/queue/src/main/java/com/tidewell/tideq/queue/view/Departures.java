@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.view;
 
+import java.util.function.LongPredicate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -76,7 +77,12 @@ public final class Departures {
     return lane == null ? List.of() : lane.headMap(revision + 1).values();
   }
 
-  /** That of the last of the first so many moves to one of the {@link #targets}. */
+  /** Whether the test holds for a message whose move began after that revision. */
+public boolean anyBegunAfter(long revision, LongPredicate test) {
+return lanes.values().stream().anyMatch(lane -> Iterables.any(lane.tailMap(revision + 1).values(), test::test));
+}
+
+/** That of the last of the first so many moves to one of the {@link #targets}. */
   public long revisionAt(Part target, int count) {
     var lane = Invariant.present(lanes.get(target), "a target's moves");
     return Iterables.getLast(Iterables.limit(lane.keySet(), count));
