@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue.metrics;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.metrics.Figures;
@@ -36,7 +38,7 @@ public final class CensusTaker {
         subjects.length,
         i -> {
           var view = shard.views().ifLoaded(subjects[i]);
-          if (view != null && !view.isDropped() && isOfInterest(view)) found.add(figures(view));
+          if (view != null && !view.isDropped() && isOfInterest(view)) found.add(figures(view, Set.of()));
         },
         () ->
             done.accept(
@@ -50,44 +52,38 @@ public final class CensusTaker {
 
   /** One barrier serves all the parts, so each shows what was acknowledged before the call. */
   public void read(ShardExchange exchange, Call.ReadFigures call) {
-    stores.barriers(
-        exchange.ifSure(() -> {
-          var found = new ArrayList<Figures>();
-          Tour.of(
-              stores.loop(),
-              call.parts().size(),
-              i -> {
-                var figures =
-                    exchange.isOpen() && shard.leads() ? figures(call.parts().get(i)) : null;
-                if (figures != null) found.add(figures);
-              },
-              () -> {
-                if (shard.leads()) exchange.answer(new Reply.PartFigures(found));
-                else exchange.retry();
-              });
-        }));
-  }
+    stores.barriers(exchange.ifSure(() -> {
+var page = new FiguresPage(exchange);
+Tour.of(stores.loop(), call.parts().size(), i -> {
+if (exchange.isOpen() && shard.leads()) read(call.parts().get(i), page);
+}, page::answerSoon);
+}));
+}
 
   private boolean isOfInterest(QueueView view) {
     return view.oldest() <= view.lastSequence() || mishaps.hasAny(view.subject());
   }
 
-  private @Nullable Figures figures(Call.Identified part) {
+  private void read(Call.Identified part, FiguresPage page) {
     long subject = part.subject();
-    if (shard.recall().mayLackMessages(subject)) return null;
+    if (shard.recall().mayLackMessages(subject)) return;
     var views = shard.views();
     // A queue that has been empty since the start has no view, and must not get one for this.
     var view = views.areAllLoaded() ? views.ifLoaded(subject) : views.get(subject);
-    if (view != null) return view.serves(part.queueId(), Engine.ANY_VERSION) ? figures(view) : null;
-    return views.isLoading(subject) || shard.awaitsCopy(subject)
-        ? null
-        : Figures.idle(subject, sent(subject));
-  }
+    if (view == null) {
+if (!views.isLoading(subject) && !shard.awaitsCopy(subject)) page.add(Figures.idle(subject, sent(subject)));
+} else if (view.serves(part.queueId(), Engine.ANY_VERSION)) {
+var slot = page.await();
+shard.departed().ask(view, _ -> true, arrived -> slot.accept(arrived == null || view.isDiscarded() || !shard.leads() ? null : figures(view, arrived)));
+}
+}
 
-  private Figures figures(QueueView view) {
+/** Leaves out the moving messages that have arrived in their targets. */
+private Figures figures(QueueView view, Set<Long> arrived) {
     view.catchUpWithTime();
     long subject = view.subject();
-    long ageMillis = view.oldestAgeMillis();
+    var left = Sets.filter(arrived, view::isInFlight);
+long ageMillis = view.oldestAgeMillis(left);
     long visible = view.visibleCount();
     if (view.isTopic()) {
       var backlogs = shard.fanouts().backlogs(subject);
@@ -98,10 +94,10 @@ public final class CensusTaker {
         subject,
         sent(subject),
         visible,
-        view.inFlightCount(),
+        view.inFlightCount() - left.size(),
         view.delayedCount(),
         ageMillis,
-        nearingRetention(view, ageMillis),
+        nearingRetention(view, left, ageMillis),
         mishaps.lapsedLeases.of(subject),
         mishaps.refusedReceipts.of(subject),
         mishaps.expiredMessages.of(subject),
@@ -115,10 +111,10 @@ public final class CensusTaker {
     return stores.stream().last(subject) & ((1L << StateMachine.LEAP_BITS) - 1);
   }
 
-  private long nearingRetention(QueueView view, long oldestAgeMillis) {
+  private long nearingRetention(QueueView view, Set<Long> left, long oldestAgeMillis) {
     long nearMillis = view.rules().retentionSeconds() * 1000L * 4 / 5;
     if (oldestAgeMillis <= nearMillis) return 0;
     long last = stores.stream().lastBefore(view.subject(), stores.streamMillis() - nearMillis);
-    return view.undelayedThrough(last) + view.delayedThrough(last);
+    return view.undelayedThrough(last) + view.delayedThrough(last) - left.stream().filter(each -> each <= last).count();
   }
 }

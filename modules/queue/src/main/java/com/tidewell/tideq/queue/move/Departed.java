@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.move;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
- * Finds the messages that a count, listing or read must leave out, though they are still in flight
+ * Finds the messages that a count, metric, listing or read must leave out, though they are still in flight
  * in their view. The target of a move has the message before its source hears of that. It may have
  * deleted it by then, or have passed it round a cycle. Only the target can tell.
  */
@@ -42,7 +43,17 @@ public final class Departed {
    */
   public void find(
       ShardExchange exchange, QueueView view, LongPredicate isShown, Consumer<Set<Long>> next) {
-    var batches =
+ask(view, isShown, arrived -> {
+if (!exchange.isOpen()) return;
+if (arrived != null) next.accept(arrived);
+else if (!stores.isLeader() || view.isDiscarded() || inDoubt(view, isShown).isEmpty()) exchange.retry();
+else exchange.refuse(Refusal.UNAVAILABLE);
+});
+}
+
+/** The same for a call that can do without this queue. It gives null if a target is silent. */
+public void ask(QueueView view, LongPredicate isShown, Consumer<@Nullable Set<Long>> next) {
+var batches =
         inDoubt(view, isShown).stream()
             .map(each ->
                 Invariant.present(Move.read(stores, view.subject(), each), "a live message"))
@@ -66,13 +77,7 @@ public final class Departed {
                   }
                   answered.accept(reply instanceof Reply.Moves);
                 }),
-        answers -> {
-          if (!exchange.isOpen()) return;
-          if (!answers.contains(false)) next.accept(arrived);
-          else if (!stores.isLeader() || view.isDiscarded() || inDoubt(view, isShown).isEmpty())
-            exchange.retry();
-          else exchange.refuse(Refusal.UNAVAILABLE);
-        });
+        answers -> next.accept(answers.contains(false) ? null : arrived));
   }
 
   private List<Long> inDoubt(QueueView view, LongPredicate isShown) {

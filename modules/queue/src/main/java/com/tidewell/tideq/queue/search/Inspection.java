@@ -61,7 +61,7 @@ public final class Inspection {
               arrived ->
                   exchange.answer(
                       new Reply.Counts(
-                          visible, inFlight - arrived.size(), delayed, ageMillis, chargedBytes)));
+                          visible, inFlight - arrived.size(), delayed, arrived.isEmpty() || view.isDiscarded() ? ageMillis : view.oldestAgeMillis(arrived), chargedBytes)));
         });
   }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.view;
 
+import java.util.Set;
 import com.tidewell.tideq.api.Hidden;
 import static com.tidewell.tideq.queue.support.SequenceSet.NONE;
 
@@ -238,7 +239,12 @@ public Rules rules() {
   }
 
   public long oldestAgeMillis() {
-    return Math.max(0, context.stores.streamMillis() - OldestStart.amongLive(this));
+return oldestAgeMillis(Set.of());
+}
+
+/** Without those, which are on the move here and have arrived in their targets. */
+public long oldestAgeMillis(Set<Long> left) {
+    return Math.max(0, context.stores.streamMillis() - OldestStart.amongLive(this, left));
   }
 
   /** Null if the message is gone. */

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.view;
 
+import java.util.Set;
 import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.stream.Sleep;
 
@@ -13,19 +14,21 @@ final class OldestStart {
 
   private OldestStart() {}
 
-  /** In the stream's time, or {@link Sleep#NEVER}. */
-  static long amongLive(CommittedView view) {
+  /** In the stream's time, or {@link Sleep#NEVER}. It leaves out those that have left. */
+static long amongLive(CommittedView view, Set<Long> left) {
     var stores = view.context.stores;
     var sleep = stores.stream().sleep();
-    long leastMillis = view.oldestStartMillis();
+    long next = nextLive(view, left, 1);
+if (next > view.lastSequence()) return Sleep.NEVER;
+long leastMillis = sleep.firstStartMillis(view.subject, next - 1);
     if (leastMillis == Sleep.NEVER || !sleep.isUsedBy(view.subject)) return leastMillis;
-    long next = view.nextAwake(1);
+    
     long least = sleep.nextStartedBefore(view.subject, next - 1, leastMillis + 1);
-    if (view.nextAwake(least) == least) return leastMillis;
+    if (nextLive(view, left, least) == least) return leastMillis;
 
     long bestMillis = Sleep.NEVER;
     for (int step = 0; step < STEPS && next != Sleep.NEVER; step++) {
-      long live = view.nextAwake(next);
+      long live = nextLive(view, left, next);
       var entry = live == next ? stores.entry(view.subject, live) : null;
       if (entry != null) {
         long startMillis = entry.timeMillis() + SleepTag.seconds(entry.tag()) * 1000L;
@@ -34,5 +37,11 @@ final class OldestStart {
       next = sleep.nextStartedBefore(view.subject, Math.max(next, live - 1), bestMillis);
     }
     return bestMillis;
-  }
+}
+
+private static long nextLive(CommittedView view, Set<Long> left, long from) {
+long next = view.nextAwake(from);
+while (left.contains(next)) next = view.nextAwake(next + 1);
+return next;
+}
 }

@@ -1,5 +1,8 @@
 package com.tidewell.tideq.queue.move;
 
+import java.util.stream.Stream;
+import com.tidewell.tideq.api.metrics.Figures;
+import com.tidewell.tideq.api.Rules;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,14 +66,31 @@ class LeavingMessagesTest {
   }
 
   @Test
-  @KnownBug("Metrics can count a moving message in its source after its target has deleted it")
   void letterThatItsTargetHasDeletedIsInNoMetric() {
-    beginAMoveWhoseReplyIsLost();
-    assertThat(second.drain()).containsExactly("round");
+first.configure(new Rules(false, 100, 1_000, null));
+beginAMoveWhoseReplyIsLost();
+assertThat(second.drain()).containsExactly("round");
+shards.simulation.runFor(85_000);
 
-    var parts = List.of(new Call.Identified(first.part.subject(), Queue.NO_ID));
-    assertThat(first.call(new Call.ReadFigures(parts)).parts().getFirst().inFlight()).isZero();
-  }
+assertThat(figuresOf(first)).singleElement().returns(0L, Figures::inFlight).returns(0L, Figures::oldestAgeMillis).returns(0L, Figures::nearingRetention);
+assertThat(first.call(new Call.Count()).oldestAgeMillis()).isZero();
+}
+
+@Test
+void silentTargetCostsOnlyItsSourceItsMetrics() {
+var neighbour = shards.queueOn(0, STANDARD);
+beginAMoveWhoseReplyIsLost();
+shards.silentShards.add(1);
+long beganMillis = shards.simulation.nowMillis();
+
+assertThat(figuresOf(first, neighbour)).extracting(Figures::subject).containsExactly(neighbour.part.subject());
+assertThat(shards.simulation.nowMillis() - beganMillis).isLessThan(1_500);
+}
+
+private List<Figures> figuresOf(TestQueue... queues) {
+var parts = Stream.of(queues).map(each -> new Call.Identified(each.part.subject(), Queue.NO_ID));
+return first.call(new Call.ReadFigures(parts.toList())).parts();
+}
 
   @Test
   @KnownBug(
