@@ -3,7 +3,6 @@ package com.tidewell.tideq.api;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateMillis that moment in the time of that store
  * @param streamMillis and in that of its stream
  */
-public record Hidden(long revision, long stateMillis, long streamMillis)
-    implements Encodable {
+public record Hidden(long revision, long stateMillis, long streamMillis) implements Encodable {
   /** Added to a byte that it follows. */
   public static final int FLAG = 64;
 
@@ -32,7 +30,7 @@ public record Hidden(long revision, long stateMillis, long streamMillis)
 
   public static @Nullable Hidden decodeAfter(Decoder in, int first) {
     if ((first & FLAG) == 0) return null;
-    
+
     return new Hidden(in.number(), in.number(), in.number());
   }
 }

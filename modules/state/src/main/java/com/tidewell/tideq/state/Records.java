@@ -104,10 +104,10 @@ final class Records {
   }
 
   long lastRevision() {
-return revision;
-}
+    return revision;
+  }
 
-long losses() {
+  long losses() {
     return losses;
   }
 

@@ -133,12 +133,12 @@ public final class ReplicatedStateStore implements StateStore {
   @Override
   public long losses() {
     return records().losses();
-}
+  }
 
-@Override
-public long lastRevision() {
-return records().lastRevision();
-}
+  @Override
+  public long lastRevision() {
+    return records().lastRevision();
+  }
 
   @Override
   public long read(long space, long key, Decoder value) {

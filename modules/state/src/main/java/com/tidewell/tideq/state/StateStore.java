@@ -108,8 +108,8 @@ public interface StateStore {
   /** The count of accepted losses that has been applied here. Revisions leap with each. */
   long losses();
 
-/** The last that has been applied here. Every later write gets a higher one. */
-long lastRevision();
+  /** The last that has been applied here. Every later write gets a higher one. */
+  long lastRevision();
 
   /**
    * Points the decoder at a record's value, which is valid until the next call to this store. A

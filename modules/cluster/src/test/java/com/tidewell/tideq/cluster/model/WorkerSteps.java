@@ -76,8 +76,8 @@ record WorkerSteps(Trial trial) {
       if (messages.isEmpty()) {
         foundEmpty(queue, part);
         parts.remove(part);
-// A dead letter that is slow to move holds up its group until it has arrived.
-if (queue.deadLetters != null) new MoveTracker(trial).follow(queue);
+        // A dead letter that is slow to move holds up its group until it has arrived.
+        if (queue.deadLetters != null) new MoveTracker(trial).follow(queue);
       }
     }
   }

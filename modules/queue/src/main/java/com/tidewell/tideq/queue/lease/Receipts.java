@@ -145,7 +145,7 @@ public final class Receipts extends Operation implements Encodable {
       if (ReceiptUse.swaps(verdict) && record.isLeased()) {
         use.verdict = verdict;
         record.noteStandingAt(view.taskStart());
-use.applyTo(record, nowMillis);
+        use.applyTo(record, nowMillis);
         swap(view, use, record);
       } else if (confirmed) {
         use.verdict = verdict;

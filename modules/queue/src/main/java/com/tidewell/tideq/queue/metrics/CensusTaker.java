@@ -1,9 +1,7 @@
 package com.tidewell.tideq.queue.metrics;
 
 import com.google.common.collect.Sets;
-import java.util.Set;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.queue.Engine;
@@ -15,8 +13,8 @@ import com.tidewell.tideq.queue.support.Tour;
 import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.raft.StateMachine;
 import java.util.ArrayList;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Works out queues' {@link Figures}: all for a {@link Census}, or those that a call names. */
 public final class CensusTaker {
@@ -38,7 +36,8 @@ public final class CensusTaker {
         subjects.length,
         i -> {
           var view = shard.views().ifLoaded(subjects[i]);
-          if (view != null && !view.isDropped() && isOfInterest(view)) found.add(figures(view, Set.of()));
+          if (view != null && !view.isDropped() && isOfInterest(view))
+            found.add(figures(view, Set.of()));
         },
         () ->
             done.accept(
@@ -52,13 +51,18 @@ public final class CensusTaker {
 
   /** One barrier serves all the parts, so each shows what was acknowledged before the call. */
   public void read(ShardExchange exchange, Call.ReadFigures call) {
-    stores.barriers(exchange.ifSure(() -> {
-var page = new FiguresPage(exchange);
-Tour.of(stores.loop(), call.parts().size(), i -> {
-if (exchange.isOpen() && shard.leads()) read(call.parts().get(i), page);
-}, page::answerSoon);
-}));
-}
+    stores.barriers(
+        exchange.ifSure(() -> {
+          var page = new FiguresPage(exchange);
+          Tour.of(
+              stores.loop(),
+              call.parts().size(),
+              i -> {
+                if (exchange.isOpen() && shard.leads()) read(call.parts().get(i), page);
+              },
+              page::answerSoon);
+        }));
+  }
 
   private boolean isOfInterest(QueueView view) {
     return view.oldest() <= view.lastSequence() || mishaps.hasAny(view.subject());
@@ -71,19 +75,29 @@ if (exchange.isOpen() && shard.leads()) read(call.parts().get(i), page);
     // A queue that has been empty since the start has no view, and must not get one for this.
     var view = views.areAllLoaded() ? views.ifLoaded(subject) : views.get(subject);
     if (view == null) {
-if (!views.isLoading(subject) && !shard.awaitsCopy(subject)) page.add(Figures.idle(subject, sent(subject)));
-} else if (view.serves(part.queueId(), Engine.ANY_VERSION)) {
-var slot = page.await();
-shard.departed().ask(view, _ -> true, arrived -> slot.accept(arrived == null || view.isDiscarded() || !shard.leads() ? null : figures(view, arrived)));
-}
-}
+      if (!views.isLoading(subject) && !shard.awaitsCopy(subject))
+        page.add(Figures.idle(subject, sent(subject)));
+    } else if (view.serves(part.queueId(), Engine.ANY_VERSION)) {
+      var slot = page.await();
+      shard
+          .departed()
+          .ask(
+              view,
+              _ -> true,
+              arrived ->
+                  slot.accept(
+                      arrived == null || view.isDiscarded() || !shard.leads()
+                          ? null
+                          : figures(view, arrived)));
+    }
+  }
 
-/** Leaves out the moving messages that have arrived in their targets. */
-private Figures figures(QueueView view, Set<Long> arrived) {
+  /** Leaves out the moving messages that have arrived in their targets. */
+  private Figures figures(QueueView view, Set<Long> arrived) {
     view.catchUpWithTime();
     long subject = view.subject();
     var left = Sets.filter(arrived, view::isInFlight);
-long ageMillis = view.oldestAgeMillis(left);
+    long ageMillis = view.oldestAgeMillis(left);
     long visible = view.visibleCount();
     if (view.isTopic()) {
       var backlogs = shard.fanouts().backlogs(subject);
@@ -115,6 +129,8 @@ long ageMillis = view.oldestAgeMillis(left);
     long nearMillis = view.rules().retentionSeconds() * 1000L * 4 / 5;
     if (oldestAgeMillis <= nearMillis) return 0;
     long last = stores.stream().lastBefore(view.subject(), stores.streamMillis() - nearMillis);
-    return view.undelayedThrough(last) + view.delayedThrough(last) - left.stream().filter(each -> each <= last).count();
+    return view.undelayedThrough(last)
+        + view.delayedThrough(last)
+        - left.stream().filter(each -> each <= last).count();
   }
 }

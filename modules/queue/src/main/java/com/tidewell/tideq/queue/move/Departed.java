@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.move;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -18,11 +17,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the messages that a count, metric, listing or read must leave out, though they are still in flight
- * in their view. The target of a move has the message before its source hears of that. It may have
- * deleted it by then, or have passed it round a cycle. Only the target can tell.
+ * Finds the messages that a count, metric, listing or read must leave out, though they are still in
+ * flight in their view. The target of a move has the message before its source hears of that. It
+ * may have deleted it by then, or have passed it round a cycle. Only the target can tell.
  */
 public final class Departed {
   private record Batch(Part target, boolean isFormer) {}
@@ -43,17 +43,21 @@ public final class Departed {
    */
   public void find(
       ShardExchange exchange, QueueView view, LongPredicate isShown, Consumer<Set<Long>> next) {
-ask(view, isShown, arrived -> {
-if (!exchange.isOpen()) return;
-if (arrived != null) next.accept(arrived);
-else if (!stores.isLeader() || view.isDiscarded() || inDoubt(view, isShown).isEmpty()) exchange.retry();
-else exchange.refuse(Refusal.UNAVAILABLE);
-});
-}
+    ask(
+        view,
+        isShown,
+        arrived -> {
+          if (!exchange.isOpen()) return;
+          if (arrived != null) next.accept(arrived);
+          else if (!stores.isLeader() || view.isDiscarded() || inDoubt(view, isShown).isEmpty())
+            exchange.retry();
+          else exchange.refuse(Refusal.UNAVAILABLE);
+        });
+  }
 
-/** The same for a call that can do without this queue. It gives null if a target is silent. */
-public void ask(QueueView view, LongPredicate isShown, Consumer<@Nullable Set<Long>> next) {
-var batches =
+  /** The same for a call that can do without this queue. It gives null if a target is silent. */
+  public void ask(QueueView view, LongPredicate isShown, Consumer<@Nullable Set<Long>> next) {
+    var batches =
         inDoubt(view, isShown).stream()
             .map(each ->
                 Invariant.present(Move.read(stores, view.subject(), each), "a live message"))

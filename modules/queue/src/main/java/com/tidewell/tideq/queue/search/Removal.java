@@ -93,7 +93,7 @@ public final class Removal {
         return;
       }
       record.noteStandingAt(view.taskStart());
-record.redriveById(target);
+      record.redriveById(target);
     } else {
       record.expire(nowMillis);
     }

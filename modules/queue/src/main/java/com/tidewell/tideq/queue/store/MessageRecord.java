@@ -1,7 +1,7 @@
 package com.tidewell.tideq.queue.store;
 
-import com.tidewell.tideq.api.Hidden;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply.Arrival;
 import com.tidewell.tideq.base.Decoder;
@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the first byte has gained 64, the {@link MoveId} that brought the message follows it. If it
  * has gained 32, {@link #skipped} is next. From version 8, a moving one that has gained 128 goes on
- * with the claim that it interrupts, and that claim's time. A live one that has gained 16 then has what {@link #noteStandingAt} keeps. Each ends with the message's {@link
- * LeaseChanges}, if it has any.
+ * with the claim that it interrupts, and that claim's time. A live one that has gained 16 then has
+ * what {@link #noteStandingAt} keeps. Each ends with the message's {@link LeaseChanges}, if it has
+ * any.
  */
 public final class MessageRecord implements Encodable {
   private static final int LEASED = 0;
@@ -41,7 +42,7 @@ public final class MessageRecord implements Encodable {
   private static final int FORWARDED = 5;
   private static final int ABSENT = -1;
   private static final int NOTES_A_TASK = 16;
-private static final int SKIPS = 32;
+  private static final int SKIPS = 32;
   private static final int NAMES_A_MOVE = 64;
   private static final int KEEPS_A_CLAIM = 128;
   private static final long MAX_HIDDEN_MILLIS = 43_200_000;
@@ -82,10 +83,10 @@ private static final int SKIPS = 32;
   private long targetSequence;
   private long targetLosses;
 
-/** 0, or the revision at which a move task began, and whether this was in flight then. */
-private long taskRevision;
+  /** 0, or the revision at which a move task began, and whether this was in flight then. */
+  private long taskRevision;
 
-private boolean wasInFlight;
+  private boolean wasInFlight;
 
   /** Returns whether there is a record. If not, this is as after {@code clear(0)}. */
   @CanIgnoreReturnValue
@@ -105,8 +106,8 @@ private boolean wasInFlight;
     skipped = (first & SKIPS) == 0 ? 0 : in.smallNumber();
     keptClaim = (first & KEEPS_A_CLAIM) == 0 ? 0 : in.number();
     if (keptClaim != 0) sinceMillis = in.number();
-taskRevision = (first & NOTES_A_TASK) == 0 ? 0 : in.number();
-wasInFlight = taskRevision != 0 && in.bool();
+    taskRevision = (first & NOTES_A_TASK) == 0 ? 0 : in.number();
+    wasInFlight = taskRevision != 0 && in.bool();
     if (isFinished()) {
       claim = in.number();
       sinceMillis = in.number();
@@ -151,14 +152,16 @@ wasInFlight = taskRevision != 0 && in.bool();
     Invariant.check(kind != ABSENT, "an absent record cannot be written");
     boolean skips = skipped != 0 && (kind == MOVING || kind == MOVED);
     boolean notesATask = taskRevision != 0 && (kind == LEASED || kind == MOVING);
-out.u8(kind | (notesATask ? NOTES_A_TASK : 0)
+    out.u8(
+        kind
+            | (notesATask ? NOTES_A_TASK : 0)
             | (broughtBy == null ? 0 : NAMES_A_MOVE)
             | (skips ? SKIPS : 0)
             | (keepsAClaim() ? KEEPS_A_CLAIM : 0));
     if (broughtBy != null) out.value(broughtBy);
     if (skips) out.number(skipped);
     if (keepsAClaim()) out.number(keptClaim).number(sinceMillis);
-if (notesATask) out.number(taskRevision).bool(wasInFlight);
+    if (notesATask) out.number(taskRevision).bool(wasInFlight);
     if (isFinished()) out.number(claim).number(sinceMillis);
     else encodeLive(out);
     if (kind == FORWARDED) out.value(target()).number(number).number(targetSequence);
@@ -183,8 +186,8 @@ if (notesATask) out.number(taskRevision).bool(wasInFlight);
     receives = 0;
     firstReceiveWallMillis = 0;
     refusedBy = 0;
-taskRevision = 0;
-broughtBy = null;
+    taskRevision = 0;
+    broughtBy = null;
     return this;
   }
 
@@ -193,26 +196,26 @@ broughtBy = null;
   }
 
   /**
- * For before a change, which may erase whether the message was in flight as its part's last move
- * task began.
- */
-public void noteStandingAt(@Nullable Hidden start) {
-if (start == null || taskRevision >= start.revision() || !predates(start)) return;
-wasInFlight = wasInFlightAt(start);
-taskRevision = start.revision();
-}
+   * For before a change, which may erase whether the message was in flight as its part's last move
+   * task began.
+   */
+  public void noteStandingAt(@Nullable Hidden start) {
+    if (start == null || taskRevision >= start.revision() || !predates(start)) return;
+    wasInFlight = wasInFlightAt(start);
+    taskRevision = start.revision();
+  }
 
-public boolean wasInFlightAt(Hidden start) {
-if (taskRevision >= start.revision()) return wasInFlight;
-return predates(start) && (isMoving() || untilMillis > start.stateMillis());
-}
+  public boolean wasInFlightAt(Hidden start) {
+    if (taskRevision >= start.revision()) return wasInFlight;
+    return predates(start) && (isMoving() || untilMillis > start.stateMillis());
+  }
 
-/** Whether its lease or move had begun by then. */
-private boolean predates(Hidden start) {
-return isLeased() ? claim <= start.revision() : isMoving() && revision <= start.revision();
-}
+  /** Whether its lease or move had begun by then. */
+  private boolean predates(Hidden start) {
+    return isLeased() ? claim <= start.revision() : isMoving() && revision <= start.revision();
+  }
 
-/** One more receive, under a new claim. */
+  /** One more receive, under a new claim. */
   @CanIgnoreReturnValue
   public MessageRecord lease(
       long nowMillis, long newUntilMillis, long newAttempt, long wallMillis) {

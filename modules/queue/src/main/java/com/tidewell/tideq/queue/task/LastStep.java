@@ -1,12 +1,12 @@
 package com.tidewell.tideq.queue.task;
 
-import org.jspecify.annotations.Nullable;
-import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a part keeps of the steps that it has taken for move tasks.
@@ -17,7 +17,8 @@ import com.tidewell.tideq.base.Invariant;
  * @param isRefused whether a target has sent one of them back
  * @param start the latest at which some messages were hidden, which records keep their standing at
  */
-record LastStep(long number, long task, long begun, boolean isRefused, @Nullable Hidden start) implements Encodable {
+record LastStep(long number, long task, long begun, boolean isRefused, @Nullable Hidden start)
+    implements Encodable {
   static final LastStep NONE = new LastStep(0, 0, 0, false, null);
 
   boolean hasSpent(Call.MoveStep step) {
@@ -29,14 +30,17 @@ record LastStep(long number, long task, long begun, boolean isRefused, @Nullable
   }
 
   LastStep knowing(@Nullable Hidden other) {
-if (other == null || (start != null && start.revision() >= other.revision())) return this;
-return new LastStep(number, task, begun, isRefused, other);
-}
+    if (other == null || (start != null && start.revision() >= other.revision())) return this;
+    return new LastStep(number, task, begun, isRefused, other);
+  }
 
-LastStep spending(Call.MoveStep step, int moves) {
-    if (moves == 0) return new LastStep(Math.max(number, step.number()), task, begun, isRefused, start).knowing(step.hidden());
+  LastStep spending(Call.MoveStep step, int moves) {
+    if (moves == 0)
+      return new LastStep(Math.max(number, step.number()), task, begun, isRefused, start)
+          .knowing(step.hidden());
     Invariant.check(!hasSpent(step), "step %d began moves after step %d", step.number(), number);
-    return new LastStep(step.number(), step.task(), begunBy(step.task()) + moves, false, start).knowing(step.hidden());
+    return new LastStep(step.number(), step.task(), begunBy(step.task()) + moves, false, start)
+        .knowing(step.hidden());
   }
 
   LastStep withUnmade(long moves, boolean wereRefused) {
@@ -50,9 +54,9 @@ LastStep spending(Call.MoveStep step, int moves) {
 
   static LastStep decode(Decoder in) {
     long number = in.number();
-long task = in.fixed64();
-long begun = in.number();
-int last = in.u8();
-return new LastStep(number, task, begun, (last & 1) != 0, Hidden.decodeAfter(in, last));
+    long task = in.fixed64();
+    long begun = in.number();
+    int last = in.u8();
+    return new LastStep(number, task, begun, (last & 1) != 0, Hidden.decodeAfter(in, last));
   }
 }

@@ -1,11 +1,11 @@
 package com.tidewell.tideq.queue.task;
 
-import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.base.Gather;
 import com.google.common.collect.Lists;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Started.Decision;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.call.ShardExchange;
 import com.tidewell.tideq.queue.store.Stores;
@@ -57,8 +57,8 @@ public final class TaskCalls {
       extents.addAll(call.otherParts());
       var settled = judge(view.profile().tasks(), call, extents);
       if (settled == null) begin(exchange, call, extents);
-else if (settled.decision() == Decision.STARTED) announce(exchange, settled.task());
-else exchange.answer(settled);
+      else if (settled.decision() == Decision.STARTED) announce(exchange, settled.task());
+      else exchange.answer(settled);
     });
   }
 
@@ -119,35 +119,46 @@ else exchange.answer(settled);
     stores.putProfile(
         exchange.subject(),
         profile ->
-            profile.withTasks(
-                tasks -> tasks.started(task, call.request(), stores.stateMillis(), losses).withLastStep(tasks.lastStep().knowing(extents.getFirst().hidden()))),
+            profile.withTasks(tasks ->
+                tasks
+                    .started(task, call.request(), stores.stateMillis(), losses)
+                    .withLastStep(tasks.lastStep().knowing(extents.getFirst().hidden()))),
         WriteListener.of(outcome -> {
-          if (outcome instanceof WriteOutcome.Written)
-            announce(exchange, task.id());
+          if (outcome instanceof WriteOutcome.Written) announce(exchange, task.id());
           else if (outcome == WriteOutcome.Refused.CHANGED && shard.leads()) start(exchange, call);
           else exchange.retry();
         }));
   }
 
   /** Answers a start once every part with hidden messages knows of it, by a step of no number. */
-private void announce(ShardExchange exchange, long id) {
-var task = stores.profile(exchange.subject()).tasks().active();
-var shares = task == null || task.id() != id ? List.<MoveTask.Share>of() : task.shares();
-exchange.markWritten();
-Gather.<MoveTask.Share, Reply>all(
-shares.stream().filter(share -> share.hidden() != null && share.part().subject() != exchange.subject()).toList(),
-(share, told) -> shard.courier().call(share.part(), new Call.MoveStep(id, 0, null, share.through(), share.toMove(), 0, share.hidden()), told),
-replies -> {
-if (replies.stream().allMatch(TaskCalls::hasHeardOrIsGone)) exchange.answer(new Reply.Started(Decision.STARTED, id));
-else exchange.retry();
-});
-}
+  private void announce(ShardExchange exchange, long id) {
+    var task = stores.profile(exchange.subject()).tasks().active();
+    var shares = task == null || task.id() != id ? List.<MoveTask.Share>of() : task.shares();
+    exchange.markWritten();
+    Gather.<MoveTask.Share, Reply>all(
+        shares.stream()
+            .filter(share -> share.hidden() != null && share.part().subject() != exchange.subject())
+            .toList(),
+        (share, told) ->
+            shard
+                .courier()
+                .call(
+                    share.part(),
+                    new Call.MoveStep(
+                        id, 0, null, share.through(), share.toMove(), 0, share.hidden()),
+                    told),
+        replies -> {
+          if (replies.stream().allMatch(TaskCalls::hasHeardOrIsGone))
+            exchange.answer(new Reply.Started(Decision.STARTED, id));
+          else exchange.retry();
+        });
+  }
 
-private static boolean hasHeardOrIsGone(Reply reply) {
-return reply instanceof Reply.Stepped || reply.equals(new Reply.Refused(Refusal.STALE_ROUTE));
-}
+  private static boolean hasHeardOrIsGone(Reply reply) {
+    return reply instanceof Reply.Stepped || reply.equals(new Reply.Refused(Refusal.STALE_ROUTE));
+  }
 
-/** No move begins once a cancellation has been answered. Its count is final unless one lags. */
+  /** No move begins once a cancellation has been answered. Its count is final unless one lags. */
   private void awaitStop(ShardExchange exchange, long id, int pollsLeft) {
     var view = shard.leads() ? shard.views().get(exchange.subject()) : null;
     var task = view == null ? null : view.profile().tasks().active();

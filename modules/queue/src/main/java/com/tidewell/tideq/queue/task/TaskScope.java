@@ -7,11 +7,8 @@ import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.store.Tag;
-import com.tidewell.tideq.queue.support.SequenceSet;
 import com.tidewell.tideq.queue.view.QueueView;
-import java.util.Collections;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +44,11 @@ final class TaskScope implements LongPredicate {
   /** Whether one of the task's messages up to that one is on the move, and so may come back. */
   boolean isAnyMoving(QueueView view, long through) {
     if (view.nextDeparture(view.floor() + 1) > Math.min(through, view.lastSequence())) return false;
-var departures = view.departures();
-return departures != null && departures.anyBegunAfter(hidden == null ? 0 : hidden.revision(), each -> each > view.floor() && each <= through && test(each));
+    var departures = view.departures();
+    return departures != null
+        && departures.anyBegunAfter(
+            hidden == null ? 0 : hidden.revision(),
+            each -> each > view.floor() && each <= through && test(each));
   }
 
   @Override

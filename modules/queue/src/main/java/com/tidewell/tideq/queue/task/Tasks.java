@@ -43,10 +43,10 @@ public record Tasks(
   }
 
   public @Nullable Hidden lastStart() {
-return lastStep.start();
-}
+    return lastStep.start();
+  }
 
-/** The newest first. */
+  /** The newest first. */
   List<Redrive> listed() {
     return Stream.concat(recent.stream().map(MoveTask::asListed), legacy.all().stream()).toList();
   }

@@ -24,9 +24,9 @@ public class Candidate {
     sequence = chosen;
     if (!stores.stream().find(view.subject(), sequence, meta)) return false;
     if (!view.isUntouched(sequence) && stores.read(view.subject(), sequence, record)) {
-record.noteStandingAt(view.taskStart());
-return record.isLeased();
-}
+      record.noteStandingAt(view.taskStart());
+      return record.isLeased();
+    }
     record.clear(meta.tag());
     return true;
   }

@@ -1,10 +1,9 @@
 package com.tidewell.tideq.queue.view;
 
-import java.util.Set;
-import com.tidewell.tideq.api.Hidden;
 import static com.tidewell.tideq.queue.support.SequenceSet.NONE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Hidden;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Rules;
@@ -17,6 +16,7 @@ import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.queue.support.TimedSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,7 @@ abstract class CommittedView extends MessageWindow {
   private int maxInFlight;
   private Rules.@Nullable DeadLetter deadLetter;
   private @Nullable Hidden taskStart;
-private boolean dropped;
+  private boolean dropped;
   private boolean redriving;
   private boolean takesMoves;
   private boolean isTopic;
@@ -79,11 +79,11 @@ private boolean dropped;
   }
 
   /** That of the last move task which had to leave some of this part's messages. */
-public @Nullable Hidden taskStart() {
-return taskStart;
-}
+  public @Nullable Hidden taskStart() {
+    return taskStart;
+  }
 
-public Rules rules() {
+  public Rules rules() {
     return profile.rules();
   }
 
@@ -239,11 +239,11 @@ public Rules rules() {
   }
 
   public long oldestAgeMillis() {
-return oldestAgeMillis(Set.of());
-}
+    return oldestAgeMillis(Set.of());
+  }
 
-/** Without those, which are on the move here and have arrived in their targets. */
-public long oldestAgeMillis(Set<Long> left) {
+  /** Without those, which are on the move here and have arrived in their targets. */
+  public long oldestAgeMillis(Set<Long> left) {
     return Math.max(0, context.stores.streamMillis() - OldestStart.amongLive(this, left));
   }
 
@@ -327,7 +327,7 @@ public long oldestAgeMillis(Set<Long> left) {
     isTopic = next.isTopic();
     takesMoves = next.arrivalsFrom() != 0;
     redriving = next.tasks().hasActive();
-taskStart = next.tasks().lastStart();
+    taskStart = next.tasks().lastStart();
   }
 
   void onAppended(long sequence, long timeMillis, long tag) {

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.view;
 
-import java.util.function.LongPredicate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /** A queue's moves that have begun and not ended, in their order for each target. */
 public final class Departures {
@@ -78,11 +78,12 @@ public final class Departures {
   }
 
   /** Whether the test holds for a message whose move began after that revision. */
-public boolean anyBegunAfter(long revision, LongPredicate test) {
-return lanes.values().stream().anyMatch(lane -> Iterables.any(lane.tailMap(revision + 1).values(), test::test));
-}
+  public boolean anyBegunAfter(long revision, LongPredicate test) {
+    return lanes.values().stream()
+        .anyMatch(lane -> Iterables.any(lane.tailMap(revision + 1).values(), test::test));
+  }
 
-/** That of the last of the first so many moves to one of the {@link #targets}. */
+  /** That of the last of the first so many moves to one of the {@link #targets}. */
   public long revisionAt(Part target, int count) {
     var lane = Invariant.present(lanes.get(target), "a target's moves");
     return Iterables.getLast(Iterables.limit(lane.keySet(), count));

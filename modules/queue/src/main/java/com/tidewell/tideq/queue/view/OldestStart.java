@@ -1,8 +1,8 @@
 package com.tidewell.tideq.queue.view;
 
-import java.util.Set;
 import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.stream.Sleep;
+import java.util.Set;
 
 /**
  * Finds when a queue's oldest message began to age. After a long delay that need not be its first,
@@ -15,14 +15,14 @@ final class OldestStart {
   private OldestStart() {}
 
   /** In the stream's time, or {@link Sleep#NEVER}. It leaves out those that have left. */
-static long amongLive(CommittedView view, Set<Long> left) {
+  static long amongLive(CommittedView view, Set<Long> left) {
     var stores = view.context.stores;
     var sleep = stores.stream().sleep();
     long next = nextLive(view, left, 1);
-if (next > view.lastSequence()) return Sleep.NEVER;
-long leastMillis = sleep.firstStartMillis(view.subject, next - 1);
+    if (next > view.lastSequence()) return Sleep.NEVER;
+    long leastMillis = sleep.firstStartMillis(view.subject, next - 1);
     if (leastMillis == Sleep.NEVER || !sleep.isUsedBy(view.subject)) return leastMillis;
-    
+
     long least = sleep.nextStartedBefore(view.subject, next - 1, leastMillis + 1);
     if (nextLive(view, left, least) == least) return leastMillis;
 
@@ -37,11 +37,11 @@ long leastMillis = sleep.firstStartMillis(view.subject, next - 1);
       next = sleep.nextStartedBefore(view.subject, Math.max(next, live - 1), bestMillis);
     }
     return bestMillis;
-}
+  }
 
-private static long nextLive(CommittedView view, Set<Long> left, long from) {
-long next = view.nextAwake(from);
-while (left.contains(next)) next = view.nextAwake(next + 1);
-return next;
-}
+  private static long nextLive(CommittedView view, Set<Long> left, long from) {
+    long next = view.nextAwake(from);
+    while (left.contains(next)) next = view.nextAwake(next + 1);
+    return next;
+  }
 }

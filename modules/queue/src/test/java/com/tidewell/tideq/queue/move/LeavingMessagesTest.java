@@ -1,8 +1,5 @@
 package com.tidewell.tideq.queue.move;
 
-import java.util.stream.Stream;
-import com.tidewell.tideq.api.metrics.Figures;
-import com.tidewell.tideq.api.Rules;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,11 +8,14 @@ import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,30 +67,37 @@ class LeavingMessagesTest {
 
   @Test
   void letterThatItsTargetHasDeletedIsInNoMetric() {
-first.configure(new Rules(false, 100, 1_000, null));
-beginAMoveWhoseReplyIsLost();
-assertThat(second.drain()).containsExactly("round");
-shards.simulation.runFor(85_000);
+    first.configure(new Rules(false, 100, 1_000, null));
+    beginAMoveWhoseReplyIsLost();
+    assertThat(second.drain()).containsExactly("round");
+    shards.simulation.runFor(85_000);
 
-assertThat(figuresOf(first)).singleElement().returns(0L, Figures::inFlight).returns(0L, Figures::oldestAgeMillis).returns(0L, Figures::nearingRetention);
-assertThat(first.call(new Call.Count()).oldestAgeMillis()).isZero();
-}
+    assertThat(figuresOf(first))
+        .singleElement()
+        .returns(0L, Figures::inFlight)
+        .returns(0L, Figures::oldestAgeMillis)
+        .returns(0L, Figures::nearingRetention);
+    assertThat(first.call(new Call.Count()).oldestAgeMillis()).isZero();
+  }
 
-@Test
-void silentTargetCostsOnlyItsSourceItsMetrics() {
-var neighbour = shards.queueOn(0, STANDARD);
-beginAMoveWhoseReplyIsLost();
-shards.silentShards.add(1);
-long beganMillis = shards.simulation.nowMillis();
+  @Test
+  void silentTargetCostsOnlyItsSourceItsMetrics() {
+    var neighbour = shards.queueOn(0, STANDARD);
+    beginAMoveWhoseReplyIsLost();
+    shards.silentShards.add(1);
+    long beganMillis = shards.simulation.nowMillis();
 
-assertThat(figuresOf(first, neighbour)).extracting(Figures::subject).containsExactly(neighbour.part.subject());
-assertThat(shards.simulation.nowMillis() - beganMillis).isLessThan(1_500);
-}
+    assertThat(figuresOf(first, neighbour))
+        .extracting(Figures::subject)
+        .containsExactly(neighbour.part.subject());
+    assertThat(shards.simulation.nowMillis() - beganMillis).isLessThan(1_500);
+  }
 
-private List<Figures> figuresOf(TestQueue... queues) {
-var parts = Stream.of(queues).map(each -> new Call.Identified(each.part.subject(), Queue.NO_ID));
-return first.call(new Call.ReadFigures(parts.toList())).parts();
-}
+  private List<Figures> figuresOf(TestQueue... queues) {
+    var parts =
+        Stream.of(queues).map(each -> new Call.Identified(each.part.subject(), Queue.NO_ID));
+    return first.call(new Call.ReadFigures(parts.toList())).parts();
+  }
 
   @Test
   @KnownBug(

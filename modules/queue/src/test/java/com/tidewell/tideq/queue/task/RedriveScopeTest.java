@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.task;
 
-import com.tidewell.tideq.api.Reply;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Redrive.Start;
 import com.tidewell.tideq.api.Redrive.Status;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Started;
 import com.tidewell.tideq.api.Reply.Started.Decision;
 import com.tidewell.tideq.api.Rules;
@@ -65,66 +65,48 @@ class RedriveScopeTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void allThatWasInFlightStaysThoughItIsReceivedAgain(boolean inALaterPart) {
-var dead = shards.queueOn(0, STANDARD);
-var first = inALaterPart ? shards.queueOn(1, STANDARD) : dead;
-var jobs = shards.queueOn(1, STANDARD);
-dead.send(numbered("held", 300));
-var held = dead.receiveAll(600);
-dead.send(numbered("free", 20));
-first.send(numbered("free", 20));
-var others = inALaterPart ? List.of(dead.call(new Call.Measure())) : List.<Reply.Extent>of();
-first.call(new Call.StartTask(new TaskRequest(7), jobs.part, "", 1, others, true));
+  @ValueSource(booleans = {false, true})
+  void allThatWasInFlightStaysThoughItIsReceivedAgain(boolean inALaterPart) {
+    var dead = shards.queueOn(0, STANDARD);
+    var first = inALaterPart ? shards.queueOn(1, STANDARD) : dead;
+    var jobs = shards.queueOn(1, STANDARD);
+    dead.send(numbered("held", 300));
+    var held = dead.receiveAll(600);
+    dead.send(numbered("free", 20));
+    first.send(numbered("free", 20));
+    var others = inALaterPart ? List.of(dead.call(new Call.Measure())) : List.<Reply.Extent>of();
+    first.call(new Call.StartTask(new TaskRequest(7), jobs.part, "", 1, others, true));
 
-dead.call(new Call.ChangeVisibility(held.stream().map(each -> new Call.Change(TestQueue.receipt(each), 0)).toList()));
-for (int round = 0; round < 2; round++) {
-dead.receiveAll(600).forEach(message -> dead.changeVisibility(message, 0));
-shards.restartAll();
-}
-shards.simulation.runFor(400_000);
+    dead.call(
+        new Call.ChangeVisibility(
+            held.stream().map(each -> new Call.Change(TestQueue.receipt(each), 0)).toList()));
+    for (int round = 0; round < 2; round++) {
+      dead.receiveAll(600).forEach(message -> dead.changeVisibility(message, 0));
+      shards.restartAll();
+    }
+    shards.simulation.runFor(400_000);
 
-assertThat(first.newestRedrive().status()).isEqualTo(Status.COMPLETED);
-assertThat(dead.drain()).isEqualTo(numbered("held", 300));
-}
+    assertThat(first.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+    assertThat(dead.drain()).isEqualTo(numbered("held", 300));
+  }
 
-@Test
-void whatWasVisibleMovesThoughItsLapsedLeaseIsRenewedForAWhile() {
-var dead = shards.queueOn(0, STANDARD);
-var jobs = shards.queueOn(1, STANDARD);
-dead.send(numbered("m", 10));
-var last = dead.receiveAll(1).getLast();
-shards.simulation.runFor(2_000);
-dead.call(new Call.StartTask(7, jobs.part, 1));
+  @Test
+  void whatWasVisibleMovesThoughItsLapsedLeaseIsRenewedForAWhile() {
+    var dead = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(1, STANDARD);
+    dead.send(numbered("m", 10));
+    var last = dead.receiveAll(1).getLast();
+    shards.simulation.runFor(2_000);
+    dead.call(new Call.StartTask(7, jobs.part, 1));
 
-dead.changeVisibility(last, 1);
-shards.simulation.runFor(20_000);
+    dead.changeVisibility(last, 1);
+    shards.simulation.runFor(20_000);
 
-assertThat(jobs.drain()).isEqualTo(numbered("m", 10));
-}
+    assertThat(jobs.drain()).isEqualTo(numbered("m", 10));
+  }
 
-@Test
-void deadLettersThatWereOnTheirWayStayWhenTheyComeBack() {
-var dead = shards.queueOn(0, STANDARD);
-var jobs = shards.queueOn(0, STANDARD);
-var last = shards.queueOn(1, STANDARD);
-dead.deadLetterTo(last.part, 1);
-dead.send(numbered("letter", 200));
-dead.receiveAll(600).forEach(message -> dead.changeVisibility(message, 0));
-shards.silentShards.add(1);
-dead.receiveAll(600);
-dead.send(numbered("free", 30));
-dead.call(new Call.StartTask(7, jobs.part, 1));
-
-last.call(new Call.Drop());
-shards.silentShards.clear();
-shards.simulation.runFor(300_000);
-
-assertThat(jobs.drain()).isEqualTo(numbered("free", 30));
-}
-
-@Test
-void whatIsLookedAtBetweenTwoInFlightMovesAllTheSame() {
+  @Test
+  void whatIsLookedAtBetweenTwoInFlightMovesAllTheSame() {
     var dead = shards.queueOn(0, STANDARD);
     var jobs = shards.queueOn(1, STANDARD);
     dead.send(numbered("m", 12));
