@@ -13,9 +13,9 @@
 | The set of hidden messages | It can hold millions, and the task's record is written at every step. |
 | Only its start time, and leaves what was leased after that | A new lease erases the last. So a look at the queue with a timeout of 0 would leave ten messages behind. |
 | That time, and the range of those in flight | Built first. An independent test of the fix held the first and last of 50, and looked at 40 others. The task left those, and so did worse than 0.3.0. |
-| That time, and the first 128 in flight | Taken. |
+| That time, and the first 128 in flight | Taken, and [since replaced](task-took-what-was-in-flight.md). |
 
-A later one that was in flight, and is received again while the task runs, cannot be told from one that was visible. It moves.
+A later one that was in flight, and is received again while the task runs, could not be told from one that was visible, and moved.
 
 **FIFO.** A group's head can be in flight while the rest is visible. If it comes back, the task can leave the group, break its order, or take the head too. It takes the head, and the manual says so. A group with nothing of the task's stays.
 

@@ -78,6 +78,8 @@ public final class CensusTaker {
       if (!views.isLoading(subject) && !shard.awaitsCopy(subject))
         page.add(Figures.idle(subject, sent(subject)));
     } else if (view.serves(part.queueId(), Engine.ANY_VERSION)) {
+      // A leader that has been deposed may lack what its successor has released.
+      if (view.departures() != null && !stores.areConsistent()) return;
       var slot = page.await();
       shard
           .departed()

@@ -367,8 +367,15 @@ public final class Mover {
             .filter(i -> bodies.get(i) == null)
             .mapToObj(moves::get)
             .toList();
-    unreadable.forEach(move -> move.record().undoMove(stores.stateMillis()));
+    unreadable.forEach(move -> returning(lane, move).undoMove(stores.stateMillis()));
     write(lane, unreadable, List.of(), unreadable, null);
+  }
+
+  /** A move task may have begun since the record was read. */
+  private MessageRecord returning(Lane lane, Move move) {
+    var view = view(lane);
+    if (view != null) move.record().noteStandingAt(view.taskStart());
+    return move.record();
   }
 
   private long term() {
@@ -416,7 +423,7 @@ public final class Mover {
       var move = moves.get(i);
       var arrival = answer.arrivals().get(i);
       if (arrival.isAbsent()) {
-        move.record().sendBack(stores.stateMillis());
+        returning(lane, move).sendBack(stores.stateMillis());
         returned.add(move);
       } else {
         if (move.record().isFormerMove()) handedOver.add(move);

@@ -61,7 +61,13 @@ public final class Inspection {
               arrived ->
                   exchange.answer(
                       new Reply.Counts(
-                          visible, inFlight - arrived.size(), delayed, arrived.isEmpty() || view.isDiscarded() ? ageMillis : view.oldestAgeMillis(arrived), chargedBytes)));
+                          visible,
+                          inFlight - arrived.size(),
+                          delayed,
+                          arrived.isEmpty() || view.isDiscarded()
+                              ? ageMillis
+                              : view.oldestAgeMillis(arrived),
+                          chargedBytes)));
         });
   }
 

@@ -106,6 +106,26 @@ class RedriveScopeTest {
   }
 
   @Test
+  void deadLettersThatWereOnTheirWayStayWhenTheyComeBack() {
+    var dead = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(0, STANDARD);
+    var last = shards.queueOn(1, STANDARD);
+    dead.deadLetterTo(last.part, 1);
+    dead.send(numbered("letter", 200));
+    dead.receiveAll(600).forEach(message -> dead.changeVisibility(message, 0));
+    shards.silentShards.add(1);
+    dead.receiveAll(600);
+    dead.send(numbered("free", 30));
+    dead.call(new Call.StartTask(7, jobs.part, 1));
+
+    last.call(new Call.Drop());
+    shards.silentShards.clear();
+    shards.simulation.runFor(300_000);
+
+    assertThat(jobs.drain()).isEqualTo(numbered("free", 30));
+  }
+
+  @Test
   void whatIsLookedAtBetweenTwoInFlightMovesAllTheSame() {
     var dead = shards.queueOn(0, STANDARD);
     var jobs = shards.queueOn(1, STANDARD);
