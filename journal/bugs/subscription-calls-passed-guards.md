@@ -12,4 +12,4 @@
 
 **Test.** `SharedTopicsTest.suspensionAndDenialBindTheCallsOnASubscription`.
 
-**Cost.** A partner that is denied cannot unsubscribe. It can still refuse the topic in its queue's policy.
+**Cost.** At first a partner that was denied [could not leave](subscriber-could-not-leave.md).

@@ -1,5 +1,8 @@
 package com.tidewell.tideq.acceptance;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.tidewell.tideq.acceptance.Wire.Protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.client.BlockingClient;
@@ -28,14 +31,12 @@ import tools.jackson.databind.node.StringNode;
 @Timeout(600)
 class OversizedRequestsTest {
   private static final int REQUEST_BYTES = 7_200_000;
+  private static final int MOST_ERROR_CHARACTERS = 16_384;
   private static final List<Integer> LIMITS_ON_TEXTS =
       List.of(80, 128, 256, 8_192, 32_768, 1 << 20);
   private static final List<Integer> LIMITS_ON_ITEMS = List.of(10, 50, 100, 600, 1_990);
 
-  /**
-   * A request for each action of a tenant. Q, T and S stand for a queue, a topic and a
-   * subscription.
-   */
+  /** A request for each action. Q, T, S, K and P stand for a queue, a topic, a subscription, a key and a free local port. */
   private static final String REQUESTS =
       """
       SQS.CreateQueue {'QueueName':'new','Attributes':{'Policy':''},'tags':{'k':'v'}}
@@ -87,10 +88,48 @@ class OversizedRequestsTest {
       SNS.ListSubscriptionsByTopic {'TopicArn':'T','NextToken':''}
       SNS.Unsubscribe {'SubscriptionArn':'none'}
       SNS.DeleteTopic {'TopicArn':'none'}
+      STS.GetCallerIdentity {'Version':'2011-06-15'}
+      Admin.CreateTenant {'name':'new','accountId':'999999999999','prefix':'p','rights':['send']}
+      Admin.ListTenants {'after':'a','max':5}
+      Admin.DescribeTenant {'name':'spare'}
+      Admin.SetQuotas {'name':'spare','requestsPerSecond':9,'connections':9,'queues':9,'storedMb':9}
+      Admin.CreateKey {'tenant':'spare','prefix':'p','rights':['send']}
+      Admin.RotateKey {'accessKey':'K','graceSeconds':900,'goneNodes':[9]}
+      Admin.RevokeKey {'accessKey':'K','goneNodes':[9]}
+      Admin.SuspendTenant {'name':'spare','goneNodes':[9]}
+      Admin.ResumeTenant {'name':'spare'}
+      Admin.RemoveTenant {'name':'none','goneNodes':[9]}
+      Admin.CreateAdminKey {'unknown':''}
+      Admin.ExpireOtherAdminKeys {'graceSeconds':0,'goneNodes':[9]}
+      Admin.ListAdminKeys {'unknown':''}
+      Admin.ListMasterKeys {'unknown':''}
+      Admin.UseMasterKey {'keyId':'k','goneNodes':[9]}
+      Admin.Status {'unknown':''}
+      Admin.QueueInfo {'tenant':'spare','name':'jobs'}
+      Admin.NodeInfo {'unknown':''}
+      Admin.AddNode {'peer':'P','endpoint':'P','zone':'z','machine':'m'}
+      Admin.AddNode {'peer':'P','endpoint':'P','id':1}
+      Admin.ListNodes {'unknown':''}
+      Admin.DrainNode {'id':999}
+      Admin.UndrainNode {'id':999}
+      Admin.RemoveNode {'id':999}
+      Admin.CanStopNode {'id':1}
+      Admin.FinalizeUpgrade {'goneNodes':[9]}
+      Admin.VerifyShard {'shard':'0'}
+      Admin.BackUpCatalog {'after':'0/0'}
+      Admin.RestoreCatalog {'pageToScreen':'AAAA','tenant':'spare','vaultKey':'AAAA','keepGrantsOf':''}
+      Admin.RestoreCatalog {'upload':'u','pageBytes':3,'offset':0,'piece':'AAAA'}
+      Admin.ListOrphans {'unknown':''}
+      Admin.RestoreOrphan {'id':'o','tenant':'spare','name':'n'}
+      Admin.DeleteOrphan {'id':'o'}
+      Admin.DeleteLostMessages {'shard':'0'}
+      Admin.PreviewLoss {'shard':'0','goneNodes':[9]}
+      Admin.AcceptLoss {'shard':'0','goneNodes':[9],'keep':['k']}
       """;
 
   private DevCluster cluster;
   private BlockingClient client;
+  private Wire wire;
   private Tenant tenant;
   private Tenant neighbour;
   private Publisher app;
@@ -101,6 +140,7 @@ class OversizedRequestsTest {
     cluster = DevCluster.start(1, "--shards", "1");
     SmallNodeTest.shrink(cluster);
     client = new BlockingClient(cluster.file());
+    wire = new Wire(cluster.endpoint(1));
     tenant = new Tenant(cluster);
     neighbour = new Tenant(cluster);
     app = new Publisher(tenant);
@@ -111,37 +151,47 @@ class OversizedRequestsTest {
 
   @AfterEach
   void stop() throws Exception {
-    for (var each : List.of(cluster, app, tenant, neighbour, client)) each.close();
+    for (var each : List.of(cluster, app, tenant, neighbour, client, wire)) each.close();
   }
 
   @Test
-  void everyTextAndCollectionAtItsLimitJustPastItAndFarPastIt(@TempDir Path dir) throws Exception {
+  void everyActionThatANodeServesHasARequest() {
+    assertThat(REQUESTS.lines().map(line -> line.substring(0, line.indexOf(' '))))
+        .hasSameElementsAs(Wire.servedActions());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SQS|SNS|STS,JSON", "SQS|SNS|STS,QUERY", "Admin,JSON"})
+  void everyTextAndCollectionAtItsLimitJustPastItAndFarPastIt(String services, Protocol protocol, @TempDir Path dir) throws Exception {
     String subscription = app.subscribe(topic, "jobs", "FilterPolicy", "{\"a\": [1]}");
-    for (String line : REQUESTS.lines().toList()) {
+    String key = cluster.admin("CreateTenant", Map.of("name", "spare")).path("accessKey").asString();
+    int port = FreePorts.take(1);
+    var lines = REQUESTS.lines().filter(line -> line.matches("(" + services + ").*")).toList();
+    for (String line : lines) {
       String action = line.substring(0, line.indexOf(' '));
       String request =
           line.substring(action.length())
               .replace("'Q'", "'" + tenant.arn("jobs") + "'")
               .replace("'T'", "'" + topic + "'")
               .replace("'S'", "'" + subscription + "'")
-              .replace('\'', '"');
-      enlargeEachPart(JsonMapper.shared().readTree(request), large -> assertNoFault(action, large));
+              .replace("'K'", "'" + key + "'")
+              .replace("'P'", "'127.0.0.1:" + port + "'");
+      enlargeEachPart(Wire.json(request), large -> assertNoFault(protocol, action, large));
       neighbour.send("orders", action);
     }
 
     cluster.kill(1);
     cluster.restart(1);
     cluster.awaitReady(1);
-    assertThat(neighbour.counts("orders").getFirst()).isEqualTo(REQUESTS.lines().count());
-    cluster.run("catalog", "backup", dir.resolve("backup")).succeeds();
-    cluster.run("catalog", "restore", dir.resolve("backup"), "--yes").succeeds();
+    assertThat(neighbour.counts("orders").getFirst()).isEqualTo(lines.size());
+    assertABackupRestoresOnAnotherSmallNode(dir.resolve("backup"));
   }
 
   @Test
   void aMessageThatNoQueueTakesIsRefusedThoughItsDedupIdIsKnown() {
     for (String body : List.of("x", "x".repeat((1 << 20) + 1))) {
       var request = Map.of("QueueUrl", "jobs", "MessageBody", body, "MessageDeduplicationId", "d");
-      assertNoFault("SQS.SendMessage", JsonMapper.shared().valueToTree(request));
+      assertNoFault(Protocol.JSON, "SQS.SendMessage", JsonMapper.shared().valueToTree(request));
     }
 
     assertThat(tenant.counts("jobs")).containsExactly(1, 0, 0);
@@ -182,13 +232,24 @@ class OversizedRequestsTest {
     var _ = client.call(tenant.credentials(), "AmazonSNS.Publish", request);
   }
 
-  private void assertNoFault(String action, JsonNode request) {
-    try {
-      var _ = client.call(tenant.credentials(), "Amazon" + action, request);
-    } catch (CallFailedException e) {
-      if (!(e.outcome() instanceof Outcome.Answered answer) || answer.status() >= 500)
-        throw new AssertionError("%s %.300s".formatted(action, request), e);
+  private void assertABackupRestoresOnAnotherSmallNode(Path backup) throws Exception {
+    var saved = cluster.tideq("catalog", "backup", backup.toString());
+    cluster.run("catalog", "restore", backup, "--yes").succeeds();
+    try (var fresh = DevCluster.start(1, "--shards", "1")) {
+      SmallNodeTest.shrink(fresh);
+      fresh.admin("RemoveTenant", Map.of("name", "t1"));
+      var founding = cluster.clusterFile().resolveSibling("founding.yaml");
+      fresh.run("catalog", "restore", backup, "--yes", "--founding", founding).succeeds();
+      assertThat(fresh.tideq("catalog", "backup", backup + ".again")).isEqualTo(saved);
     }
+  }
+
+  private void assertNoFault(Protocol protocol, String action, JsonNode request) {
+    var key = action.startsWith("Admin") ? cluster.file().admin() : tenant.credentials();
+    var answer = wire.call(protocol, key, action, request);
+    boolean echoesIt = answer.status() != 200 && answer.body().length() > MOST_ERROR_CHARACTERS;
+    if (answer.status() >= 500 || echoesIt || answer.code().matches("InvalidAction|.*Signature.*"))
+      throw new AssertionError("%s %.300s got %.300s".formatted(action, request, answer));
   }
 
   /** Gives copies of the value, each with one part enlarged. */

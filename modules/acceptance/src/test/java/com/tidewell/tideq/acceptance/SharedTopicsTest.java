@@ -175,8 +175,8 @@ class SharedTopicsTest {
                         .attributeName("RawMessageDelivery")
                         .attributeValue("false")))
         .hasMessageContaining(refusal);
-    assertThatThrownBy(() -> partnersApp.sns().unsubscribe(r -> r.subscriptionArn(arn)))
-        .hasMessageContaining(refusal);
+    partnersApp.sns().unsubscribe(r -> r.subscriptionArn(arn));
+assertThat(partnersApp.sns().listSubscriptions().subscriptions()).isEmpty();
   }
 
   @Test

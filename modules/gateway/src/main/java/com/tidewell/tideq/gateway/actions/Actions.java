@@ -1,5 +1,8 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.topic.SnsErrors;
+import java.util.ArrayList;
+import java.util.List;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.wire.Result;
@@ -9,7 +12,7 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** The operations that run on futures, by name: all but those of {@link MessageActionType}. */
-final class Actions {
+public final class Actions {
   static final String SQS_SERVICE = "AmazonSQS";
   private static final String ADMIN_SERVICE = "TideqAdmin";
 
@@ -87,20 +90,26 @@ final class Actions {
               named("PreviewLoss", NodeActions::previewLoss),
               named("AcceptLoss", NodeActions::acceptLoss)));
 
+  private static final Map<String, Map<String, Action>> BY_SERVICE =
+      Map.of(SQS_SERVICE, SQS, Identity.SERVICE, STS, SnsActions.SERVICE, SnsActions.ALL, ADMIN_SERVICE, ADMIN);
+
   private Actions() {}
 
+  /** All that a node serves, those of the data path too, such as {@code AmazonSQS.SendMessage}. */
+  public static List<String> targets() {
+    var targets = new ArrayList<String>();
+    for (var type : MessageActionType.values()) targets.add(type.target.toString());
+    BY_SERVICE.forEach((service, all) -> all.keySet().forEach(name -> targets.add(service + "." + name)));
+    return targets;
+  }
+
   static Action find(String service, String name, boolean signedByAdmin) {
-    var action =
-        switch (service) {
-          case SQS_SERVICE -> SQS.get(name);
-          case Identity.SERVICE -> STS.get(name);
-          case SnsActions.SERVICE -> SnsActions.find(name);
-          case ADMIN_SERVICE -> ADMIN.get(name);
-          default -> null;
-        };
+    var action = BY_SERVICE.getOrDefault(service, Map.of()).get(name);
     if (action == null)
       throw SqsError.INVALID_ACTION.because(
-          "The action " + name + " is not valid for this endpoint.");
+          service.equals(SnsActions.SERVICE)
+              ? "There is no action " + name + ". " + SnsErrors.QUEUES_ONLY
+              : "The action " + name + " is not valid for this endpoint.");
     if (service.equals(ADMIN_SERVICE) != signedByAdmin) throw wrongKindOfKey();
     return action;
   }

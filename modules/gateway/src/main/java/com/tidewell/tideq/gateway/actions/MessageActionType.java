@@ -38,7 +38,7 @@ enum MessageActionType {
   private final Service service;
 
   private final Slice queryName;
-  private final Slice target;
+  final Slice target;
 
   MessageActionType(Kind kind, Permission permission, boolean isBatch) {
     this.kind = kind;

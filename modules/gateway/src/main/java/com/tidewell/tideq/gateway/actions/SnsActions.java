@@ -10,7 +10,7 @@ import java.util.Map;
 final class SnsActions {
   static final String SERVICE = "AmazonSNS";
 
-  private static final Map<String, Action> ALL =
+  static final Map<String, Action> ALL =
       Map.ofEntries(
           Map.entry(
               "CreateTopic", Audit.ifItSets(List.of(Audit.POLICY), changing(TopicActions::create))),
@@ -34,14 +34,6 @@ final class SnsActions {
               Map.entry("ListSubscriptionsByTopic", TopicListings::subscriptionsOfTopic)));
 
   private SnsActions() {}
-
-  static Action find(String name) {
-    var action = ALL.get(name);
-    if (action == null)
-      throw SqsError.INVALID_ACTION.because(
-          "There is no action " + name + ". " + SnsErrors.QUEUES_ONLY);
-    return action;
-  }
 
   private static Action changing(Action action) {
     return Guards.needing(Scope.Right.MANAGE, Guards.withCurrentKey(action));

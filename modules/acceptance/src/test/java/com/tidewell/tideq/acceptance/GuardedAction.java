@@ -1,0 +1,45 @@
+package com.tidewell.tideq.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** A row of {@code guards.txt}, which explains the columns. */
+record GuardedAction(String name, String right, String reach, String permission, String quota, int since, String request) {
+  static List<GuardedAction> all() {
+    try {
+      return Resources.readLines(Resources.getResource("guards.txt"), UTF_8).stream()
+          .filter(line -> !line.startsWith("#"))
+          .map(Splitter.on(' ').omitEmptyStrings()::splitToList)
+          .map(row -> new GuardedAction(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4), Integer.parseInt(row.get(5)), row.get(6)))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static List<GuardedAction> ofTenants() {
+    return all().stream().filter(action -> !action.right.equals("admin")).toList();
+  }
+
+  static List<GuardedAction> ofAdmins() {
+    return all().stream().filter(action -> action.right.equals("admin")).toList();
+  }
+
+  boolean reaches(String... callers) {
+    return List.of(callers).contains(reach);
+  }
+
+  boolean namesAQueueOrTopic() {
+    return !request.equals("{}");
+  }
+
+  /** As a policy writes it, such as {@code SQS:SendMessage}. */
+  String policyAction() {
+    return name.substring(0, name.indexOf('.')) + ":" + permission;
+  }
+}

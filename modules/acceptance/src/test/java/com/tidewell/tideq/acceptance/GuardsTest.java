@@ -1,0 +1,353 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import com.tidewell.tideq.acceptance.Wire.Protocol;
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.client.Credentials;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Every action against every guard. Each test raises one guard, and says which rows of {@code
+ * guards.txt} pass it. Those must succeed, and all others must be refused and change nothing.
+ */
+@Timeout(240)
+class GuardsTest {
+  private static final String DENIED = "AccessDenied|AuthorizationError";
+  private static final String DENIED_OR_HIDDEN = DENIED + "|NotFound|QueueDoesNotExist|NonExistentQueue";
+  private static final String UNKNOWN_KEY = "InvalidClientTokenId";
+
+  private static DevCluster cluster;
+  private static Wire wire;
+  private GuardedApp app;
+
+  /** Unless a test chooses, each service is called as its SDKs call it. */
+  private Function<GuardedAction, Protocol> protocols =
+      action -> action.name().matches("S[NT]S.*") ? Protocol.QUERY : Protocol.JSON;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = DevCluster.start(1, "--shards", "2");
+    wire = new Wire(cluster.endpoint(1));
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    wire.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void makeAnApp() {
+    app = new GuardedApp(cluster, wire, ClusterVersion.CURRENT);
+  }
+
+  @AfterEach
+  void closeIt() {
+    app.close();
+  }
+
+  @Test
+  void everyActionThatANodeServesHasARow() {
+    assertThat(GuardedAction.all()).map(GuardedAction::name).containsExactlyInAnyOrderElementsOf(Wire.servedActions());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"send,JSON", "receive,JSON", "manage,JSON", "send,QUERY", "receive,QUERY", "manage,QUERY"})
+  void aKeyHasOnlyItsRight(String right, Protocol protocol) {
+    protocols = _ -> protocol;
+
+    check(app.owner, ownersKey("rights", List.of(right)), DENIED, action -> List.of("any", right).contains(action.right()));
+  }
+
+  @Test
+  void aKeyDoesEverythingWithinItsPrefix() {
+    check(app.owner, ownersKey("prefix", "app-"), DENIED, _ -> true);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aKeyUsesAndSeesNothingBeyondItsPrefix(Protocol protocol) {
+    protocols = _ -> protocol;
+    var key = ownersKey("prefix", "other-");
+
+    check(app.owner, key, DENIED, action -> !action.namesAQueueOrTopic());
+    assertThat(GuardedAction.ofTenants())
+        .filteredOn(action -> !action.namesAQueueOrTopic())
+        .allSatisfy(action -> assertThat(call(app.owner, key, action).body()).doesNotContain("app-"));
+  }
+
+  @Test
+  void aRevokedKeyDoesNothing() {
+    var key = ownersKey("prefix", "");
+    cluster.admin("RevokeKey", Map.of("accessKey", key.accessKey()));
+
+    check(app.owner, key, UNKNOWN_KEY, _ -> false);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aStrangerReachesNothing(Protocol protocol) {
+    protocols = _ -> protocol;
+
+    check(app.partner, DENIED_OR_HIDDEN, action -> action.reaches("self"));
+  }
+
+  @Test
+  void aGrantOfEverythingGivesOnlyWhatCanBeShared() {
+    app.setPolicies("Allow", "$partner");
+
+    check(app.partner, DENIED_OR_HIDDEN, action -> action.reaches("self", "grant"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"send", "receive", "manage"})
+  void aGrantAddsNoRightToAKey(String right) {
+    app.setPolicies("Allow", "$partner");
+
+    check(app.partner, key(app.partner, "rights", List.of(right)), DENIED_OR_HIDDEN,
+        action -> action.reaches("self", "grant") && List.of("any", right).contains(action.right()));
+  }
+
+  @Test
+  void aGrantTakesNoKeyBeyondItsPrefix() {
+    app.setPolicies("Allow", "$partner");
+
+    check(app.partner, key(app.partner, "prefix", "other-"), DENIED_OR_HIDDEN, action -> !action.namesAQueueOrTopic());
+  }
+
+  static Stream<String> grants() {
+    return permissions(action -> action.reaches("grant"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("grants")
+  void aGrantGivesOnlyItsActions(String permission) {
+    app.setPolicy("Allow", "$partner", permission);
+
+    check(app.partner, DENIED_OR_HIDDEN, action -> action.reaches("self") || action.policyAction().equals(permission));
+  }
+
+  static Stream<String> denials() {
+    return permissions(action -> !action.permission().equals("-"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("denials")
+  void aDenialTakesOnlyItsActions(String permission) {
+    app.setPolicy("Deny", "*", permission);
+
+    check(app.owner, DENIED, action -> !action.policyAction().equals(permission) || showsTheOwnerItsPolicy(action));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDenialOfEverythingBindsTheOwner(Protocol protocol) {
+    protocols = _ -> protocol;
+    app.setPolicies("Deny", "*");
+
+    check(app.owner, DENIED, action -> action.reaches("self") || showsTheOwnerItsPolicy(action));
+  }
+
+  @Test
+  void aSubscriberNeedsNoGrantForItsSubscription() {
+    app.letThePartnerSubscribe();
+
+    check(app.partner, DENIED_OR_HIDDEN, action -> action.reaches("self", "party"));
+  }
+
+  @Test
+  void aSubscriberThatIsDeniedEverythingCanOnlyLeave() {
+    app.letThePartnerSubscribe();
+    app.setPolicies("Deny", "*");
+
+    checkThatThePartnerCanOnlyLeave();
+  }
+
+  @Test
+  void aSuspendedTenantsPartnerCanOnlyLeave() {
+    app.letThePartnerSubscribe();
+    app.setPolicies("Allow", "$partner");
+    cluster.admin("SuspendTenant", Map.of("name", app.owner.name()));
+
+    checkThatThePartnerCanOnlyLeave();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSuspendedTenantDoesNothing(Protocol protocol) {
+    protocols = _ -> protocol;
+    var before = app.state();
+    cluster.admin("SuspendTenant", Map.of("name", app.owner.name()));
+
+    check(app.owner, DENIED, _ -> false);
+    cluster.admin("ResumeTenant", Map.of("name", app.owner.name()));
+    assertThat(app.state()).isEqualTo(before);
+  }
+
+  @Test
+  void aSuspendedTenantUsesNoGrant() {
+    app.letThePartnerSubscribe();
+    app.setPolicies("Allow", "$partner");
+    cluster.admin("SuspendTenant", Map.of("name", app.partner.name()));
+
+    check(app.partner, DENIED, _ -> false);
+  }
+
+  @Test
+  void theQuotaOfQueuesStopsOnlyCreations() {
+    cluster.admin("SetQuotas", Map.of("name", app.owner.name(), "queues", 1));
+
+    check(app.owner, "OverLimit|TopicLimitExceeded", action -> !action.quota().equals("queues"));
+  }
+
+  @Test
+  void theQuotaOfBytesStopsOnlySends() throws Exception {
+    fill(app.owner);
+
+    check(app.owner, "quota of stored bytes", action -> !action.quota().equals("bytes"));
+  }
+
+  @Test
+  void theOwnersQuotaOfBytesStopsItsPartnersSendsToo() throws Exception {
+    app.setPolicies("Allow", "$partner");
+    fill(app.owner);
+
+    check(app.partner, "quota of stored bytes|" + DENIED_OR_HIDDEN, action -> action.reaches("self", "grant") && !action.quota().equals("bytes"));
+  }
+
+  @Test
+  void everyActionCountsInTheQuotaOfRequests() throws Exception {
+    cluster.admin("SetQuotas", Map.of("name", app.owner.name(), "requestsPerSecond", 1));
+    Function<GuardedAction, Callable<Void>> flood =
+        action -> () -> {
+          DevCluster.await(action.name() + " is throttled", () -> call(app.owner, app.owner.credentials(), action).body().contains("quota of requests"));
+          return null;
+        };
+
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (var each : threads.invokeAll(GuardedAction.ofTenants().stream().map(flood).toList())) each.get();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theAdminKeyUsesNoQueueOrTopic(Protocol protocol) {
+    protocols = _ -> protocol;
+
+    check(app.owner, cluster.file().admin(), DENIED, _ -> false);
+  }
+
+  @Test
+  void onlyACurrentAdminKeyAdministers() {
+    var expired = credentials(cluster.admin("CreateAdminKey", Map.of()));
+    cluster.admin("ExpireOtherAdminKeys", Map.of("graceSeconds", 0));
+
+    assertThat(GuardedAction.ofAdmins())
+        .allSatisfy(action -> {
+          assertThat(call(app.owner, app.owner.credentials(), action).code()).containsPattern(DENIED);
+          assertThat(call(app.owner, expired, action).code()).isEqualTo(UNKNOWN_KEY);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.V6, ClusterVersion.V7})
+  void anUnfinishedUpgradeHoldsBackOnlyLaterActions(int version) throws Exception {
+    var archive = DevCluster.ROOT.resolve("modules/acceptance/src/test/formats/version-%d.tar.gz".formatted(version));
+    try (var old = ClusterArchive.startUnfinalized(archive);
+        var toOld = new Wire(old.endpoint(1))) {
+      assertThat(old.admin("NodeInfo", Map.of()).path("version").asInt()).isEqualTo(version);
+app.close(); app = new GuardedApp(old, toOld, version);
+
+      check(app.owner, "upgrade finalize", action -> action.since() <= version);
+      assertThat(GuardedAction.ofAdmins())
+          .allSatisfy(action -> {
+            var answer = call(app.owner, old.file().admin(), action);
+            assertThat(answer.status()).as(answer.body()).isIn(200, 400, 404);
+            assertThat(answer.status() != 200 && answer.body().contains("upgrade finalize")).as(answer.body()).isEqualTo(action.since() > version);
+          });
+    }
+  }
+
+  private void checkThatThePartnerCanOnlyLeave() {
+    check(app.partner, DENIED_OR_HIDDEN, action -> action.reaches("self") || action.name().equals("SNS.Unsubscribe"));
+    try (var partnersApp = new Publisher(app.partner)) {
+      assertThat(partnersApp.sns().listSubscriptions().subscriptions()).isEmpty();
+    }
+  }
+
+  private void check(Tenant caller, String refusal, Predicate<GuardedAction> passes) {
+    check(caller, caller.credentials(), refusal, passes);
+  }
+
+  private void check(Tenant caller, Credentials key, String refusal, Predicate<GuardedAction> passes) {
+    var actions = GuardedAction.ofTenants();
+    var before = app.state();
+    assertSoftly(softly -> {
+      for (var action : actions.stream().filter(passes.negate()).toList()) {
+        var answer = call(caller, key, action);
+        softly.assertThat(answer.status()).as("%s: %s", action.name(), answer).isBetween(400, 499);
+        softly.assertThat(answer.body()).as(action.name()).containsPattern(refusal);
+      }
+      softly.assertThat(app.state()).as("after the refusals").isEqualTo(before);
+      for (var action : actions.stream().filter(passes).toList()) {
+        var answer = call(caller, key, action);
+        softly.assertThat(answer.code()).as("%s: %s", action.name(), answer).isEmpty();
+      }
+    });
+  }
+
+  private Wire.Answer call(Tenant caller, Credentials key, GuardedAction action) {
+    return app.wire.call(protocols.apply(action), key, action.name(), app.request(caller, action.request()));
+  }
+
+  /** No policy may lock its owner out for good. */
+  private static boolean showsTheOwnerItsPolicy(GuardedAction action) {
+    return action.name().equals("SNS.GetTopicAttributes");
+  }
+
+  private static Stream<String> permissions(Predicate<GuardedAction> wanted) {
+    return GuardedAction.ofTenants().stream().filter(wanted).map(GuardedAction::policyAction).distinct();
+  }
+
+  private static void fill(Tenant tenant) throws InterruptedException {
+    byte[] noise = new byte[700_000];
+    new Random(1).nextBytes(noise);
+    for (int i = 0; i < 2; i++) tenant.send("app-spare", Base64.getEncoder().encodeToString(noise));
+    cluster.admin("SetQuotas", Map.of("name", tenant.name(), "storedMb", 1));
+    DevCluster.await("it is full", () -> cluster.admin("DescribeTenant", Map.of("name", tenant.name())).findPath("full").asBoolean());
+  }
+
+  private Credentials ownersKey(String limit, Object value) {
+    return key(app.owner, limit, value);
+  }
+
+  private static Credentials key(Tenant tenant, String limit, Object value) {
+    return credentials(cluster.admin("CreateKey", Map.of("tenant", tenant.name(), limit, value)));
+  }
+
+  private static Credentials credentials(JsonNode key) {
+    return new Credentials(key.path("accessKey").asString(), key.path("secretKey").asString());
+  }
+}
