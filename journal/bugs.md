@@ -42,6 +42,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A machine that is restored with its memory can lose sends](bugs/restored-with-memory.md)
 - [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bugs/named-receive-has-no-order.md)
 - [A receive was empty while a message waited](bugs/empty-while-a-message-waited.md)
+- [Nodes that are cut off accept a revoked key](bugs/cut-off-nodes-accept-a-revoked-key.md)
 - [Three retries that no node can recognise](bugs/retries-that-no-header-tells.md)
 - [A FIFO queue does not apply its dedup window to a topic's copies](bugs/copy-passes-the-queues-dedup.md)
 - [With no ID, a slow client's change gets 503 after a faster client made the same one](bugs/slow-clock-change-refused.md)

@@ -12,4 +12,4 @@
 
 **Test.** In both classes named `ShutOutTest`: `aCommandThatEndsAKeyFailsAndNamesTheNodesThatHaveNotConfirmedIt`, `nodeThatIsCutOffIsNamedUnlessItIsSaidToBeGone` and `nodeThatLagsIsWaitedForUntilItUsesTheNewMasterKey`.
 
-**Cost.** With a node down these commands take three seconds and exit with 1, unless given `--gone`. A node that is cut off still accepts the key until it is stopped. A lease on keys would bound that, but would stop sound shards on the small side of a cut, and was not built. `nodesThatAreCutOffTogetherRefuseARevokedKey` shows it, as a known bug.
+**Cost.** With a node down these commands take three seconds and exit with 1, unless given `--gone`. A node that is cut off still accepts the key until it is stopped. A lease on keys would bound that, but would stop sound shards on the small side of a cut, and [was not built](cut-off-nodes-accept-a-revoked-key.md). `nodesThatAreCutOffTogetherRefuseARevokedKey` shows it, as a known bug.

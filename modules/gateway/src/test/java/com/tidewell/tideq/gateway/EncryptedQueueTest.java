@@ -172,8 +172,8 @@ class EncryptedQueueTest {
   }
 
   @Test
-  @KnownBug("Someone who can write to data/ can move a topic's message to another tenant")
-  void norIsOneThatItsTopicNeverDeliveredHere() {
+  @KnownBug("Someone who can write to data/ can move some messages to another tenant")
+  void norIsAPublishedOneThatListsNoReaders() {
     create("jobs", "");
     node.call(
         "SendMessage",

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.topic.Readers;
 import static com.tidewell.tideq.gateway.wire.MapShape.ATTRIBUTES;
 import static com.tidewell.tideq.gateway.wire.Output.VALUE;
 
@@ -83,15 +84,8 @@ final class MessageWriter {
       stored = plain.borrow(decrypted);
     }
     payload.read(stored, expandedBody);
-    if (account != owner && !wasPublished() && !exchange.admin().mayHaveRestoredOrphans())
+    if (account != owner && !Readers.mayInclude(owner, attributes.open(payload.attributes)) && !exchange.admin().mayHaveRestoredOrphans())
       throw PayloadCipher.changed();
-  }
-
-  private boolean wasPublished() {
-    for (attributes.open(payload.attributes); attributes.next(); ) {
-      if (attributes.name().is(Notification.TOPIC)) return true;
-    }
-    return false;
   }
 
   /**

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.Call;
@@ -76,7 +77,9 @@ final class Peeking {
 
   static OnRoute<Result> search(Exchange exchange) {
     Guards.checkVersion(exchange);
-    var criteria = Criteria.of(exchange.params()).toBytes();
+    var asked = Criteria.of(exchange.params());
+    boolean checksOwner = exchange.backend().version().atLeast(ClusterVersion.V8) && !exchange.admin().mayHaveRestoredOrphans();
+    var criteria = (checksOwner ? asked.inQueueOf(exchange.queueName().account()) : asked).toBytes();
     return paged(
         exchange,
         (queue, part, after, max) ->

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.topic.Readers;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.Queue;
@@ -109,6 +110,10 @@ final class Publish extends Send {
     var payload = draft.payload;
     draft.addAttribute(Notification.TOPIC, Slice.utf8(TopicName.of(route.queue()).arn(region)));
     var addressees = address(entry, payload);
+    if (draft.masterKey != null && exchange().backend().version().atLeast(ClusterVersion.V8)) {
+      var readers = Readers.among(addressees, draft.owner);
+      if (readers != null) draft.addAttribute(Readers.ATTRIBUTE, readers);
+    }
     long group = payload.groupId.isEmpty() ? 0 : exchange().context().keys().group(payload.groupId);
     draft.tag = Publication.tagFor(addressees);
     draft.heading = out -> Publication.begin(out, group, addressees);

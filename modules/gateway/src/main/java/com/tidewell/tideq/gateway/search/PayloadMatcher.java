@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.search;
 
+import com.tidewell.tideq.gateway.topic.Readers;
+import java.util.OptionalLong;
 import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.base.Bytes;
@@ -34,13 +36,15 @@ public record PayloadMatcher(Keyring keyring) implements Matcher {
 
     private final Map<String, String> wanted;
     private final @Nullable Needle needle;
-    private final PayloadCipher cipher;
+    private final OptionalLong owner;
+ private final PayloadCipher cipher;
     private final JsonUnescaper unescaper = new JsonUnescaper();
     private Encoder decrypted = new Encoder(0);
     private Encoder expanded = new Encoder(0);
 
     Test(Criteria criteria, PayloadCipher cipher) {
       this.cipher = cipher;
+ owner = criteria.owner();
       wanted = criteria.attributes();
       needle = criteria.text().isEmpty() ? null : new Needle(criteria.text());
     }
@@ -62,12 +66,15 @@ public record PayloadMatcher(Keyring keyring) implements Matcher {
     }
 
     private Payload open(Decoder stored) {
-      if (PayloadCipher.isEncrypted(stored)) {
-        cipher.decrypt(stored, decrypted);
+      boolean isForeign = false;
+if (PayloadCipher.isEncrypted(stored)) {
+long account = cipher.decrypt(stored, decrypted);
+isForeign = account != owner.orElse(account);
         stored.borrow(decrypted);
       }
       var payload = new Payload(UNUSED);
       payload.read(stored, expanded);
+if (isForeign && !Readers.mayInclude(owner.getAsLong(), new Attributes().open(payload.attributes))) throw PayloadCipher.changed();
       return payload;
     }
 

@@ -89,7 +89,7 @@ public final class Notification {
     for (attributes.open(message.attributes); attributes.next(); ) {
       if (attributes.name().is(TOPIC)) writeSource(out, attributes.value().toString(), identity);
       else if (attributes.name().is(SUBJECT)) out.text("Subject", attributes.value());
-      else hasAttributes = true;
+      else hasAttributes |= !isReserved(attributes.name());
     }
     out.text("Message", message.body);
     out.text("Timestamp", TIME.format(Instant.ofEpochMilli(message.sentWallMillis)));
