@@ -174,6 +174,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 - [Each form names its version](a-third-version.md)
 - [What a restore shares](what-a-restore-shares.md)
+- [Testing every action against every guard](testing-every-guard.md)
 - [Hosts that differ from ours](real-hosts.md)
 - [Containers, and a node for tests](containers.md)
 - [Securing the two ports](securing-links.md)

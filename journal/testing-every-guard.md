@@ -19,14 +19,3 @@ Admin actions are shown to pass or fail their guards, but many name things that 
 ## What it found
 
 One hole: [a subscriber could not leave](bugs/subscriber-could-not-leave.md). Our first test of the version gate was wrong, since `tideq dev` finalizes old data. It now checks the version first.
-
-## A partner that is over its quota
-
-Its copies wait in the topic, and count in the quota of the topic's owner, whose own sends can thus be refused. We left that as it is, since each other choice breaks more:
-
-| Choice | Breaks |
-|---|---|
-| Drop the copies | An acknowledged publish reaches each subscriber. |
-| Deliver them, or charge the waiting ones to the partner | The quota. Nothing would stop the publisher, so two tenants could store without limit. |
-
-The owner can end it at once, by unsubscribing that queue.

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.acceptance;
 
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.tidewell.tideq.client.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,13 +56,24 @@ final class ClusterArchive {
     return new DevCluster(DevCluster.LAUNCHER, dir, nodes.size(), port);
   }
 
-  /** The same on the archive's own version. {@code tideq dev} finalizes, so the data is put back. */
+  /**
+   * The same on the archive's own version. {@code tideq dev} finalizes, so the data is put back.
+   */
   static DevCluster startUnfinalized(Path archive) throws IOException, InterruptedException {
     var cluster = start(archive);
     cluster.ids().forEach(cluster::kill);
     for (int id : cluster.ids())
-      MoreFiles.deleteRecursively(cluster.nodeDir(id).resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
-    Program.run("tar", "-xf", archive, "-C", cluster.clusterFile().getParent(), "--wildcards", "*/data/*").succeeds();
+      MoreFiles.deleteRecursively(
+          cluster.nodeDir(id).resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
+    Program.run(
+            "tar",
+            "-xf",
+            archive,
+            "-C",
+            cluster.clusterFile().getParent(),
+            "--wildcards",
+            "*/data/*")
+        .succeeds();
     for (int id : cluster.ids()) cluster.restart(id);
     for (int id : cluster.ids()) cluster.awaitReady(id);
     return cluster;

@@ -9,13 +9,28 @@ import java.io.UncheckedIOException;
 import java.util.List;
 
 /** A row of {@code guards.txt}, which explains the columns. */
-record GuardedAction(String name, String right, String reach, String permission, String quota, int since, String request) {
+record GuardedAction(
+    String name,
+    String right,
+    String reach,
+    String permission,
+    String quota,
+    int since,
+    String request) {
   static List<GuardedAction> all() {
     try {
       return Resources.readLines(Resources.getResource("guards.txt"), UTF_8).stream()
           .filter(line -> !line.startsWith("#"))
           .map(Splitter.on(' ').omitEmptyStrings()::splitToList)
-          .map(row -> new GuardedAction(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4), Integer.parseInt(row.get(5)), row.get(6)))
+          .map(row ->
+              new GuardedAction(
+                  row.get(0),
+                  row.get(1),
+                  row.get(2),
+                  row.get(3),
+                  row.get(4),
+                  Integer.parseInt(row.get(5)),
+                  row.get(6)))
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

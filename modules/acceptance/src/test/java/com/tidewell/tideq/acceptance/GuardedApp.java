@@ -40,7 +40,9 @@ final class GuardedApp implements AutoCloseable {
   /** What the cluster's version cannot make is called "none". */
   JsonNode request(Tenant caller, String template) {
     return Wire.json(
-        VARIABLE.matcher(template.replace("$caller", caller.accountId())).replaceAll(name -> values.getOrDefault(name.group(1), "none")));
+        VARIABLE
+            .matcher(template.replace("$caller", caller.accountId()))
+            .replaceAll(name -> values.getOrDefault(name.group(1), "none")));
   }
 
   /** Gives the queues or the topic, as the action's service says, a policy with that statement. */
@@ -50,10 +52,16 @@ final class GuardedApp implements AutoCloseable {
             .formatted(effect, principal, action)
             .replace("'", "\\'");
     if (action.startsWith("SNS")) {
-      must(owner, "SNS.SetTopicAttributes", "{'TopicArn':'$topic','AttributeName':'Policy','AttributeValue':'" + policy + "'}");
+      must(
+          owner,
+          "SNS.SetTopicAttributes",
+          "{'TopicArn':'$topic','AttributeName':'Policy','AttributeValue':'" + policy + "'}");
     } else {
       for (String queue : List.of("app-jobs", "app-dead"))
-        must(owner, "SQS.SetQueueAttributes", "{'QueueUrl':'%s','Attributes':{'Policy':'%s'}}".formatted(queue, policy));
+        must(
+            owner,
+            "SQS.SetQueueAttributes",
+            "{'QueueUrl':'%s','Attributes':{'Policy':'%s'}}".formatted(queue, policy));
     }
   }
 
@@ -73,7 +81,10 @@ final class GuardedApp implements AutoCloseable {
   List<String> state() {
     return Stream.of(
             call(owner, "SQS.ListQueues", "{}"),
-            call(owner, "SQS.GetQueueAttributes", "{'QueueUrl':'$url','AttributeNames':['Policy','VisibilityTimeout','ApproximateNumberOfMessages','ApproximateNumberOfMessagesNotVisible']}"),
+            call(
+                owner,
+                "SQS.GetQueueAttributes",
+                "{'QueueUrl':'$url','AttributeNames':['Policy','VisibilityTimeout','ApproximateNumberOfMessages','ApproximateNumberOfMessagesNotVisible']}"),
             call(owner, "SQS.ListQueueTags", "{'QueueUrl':'$url'}"),
             call(owner, "SQS.ListMessages", "{'QueueUrl':'app-inbox'}"),
             call(owner, "SNS.ListTopics", "{}"),
@@ -94,10 +105,20 @@ final class GuardedApp implements AutoCloseable {
   }
 
   private void makeMessages() {
-    String entries = IntStream.range(0, 10).mapToObj(i -> "{'Id':'" + i + "','MessageBody':'x'}").collect(Collectors.joining(","));
+    String entries =
+        IntStream.range(0, 10)
+            .mapToObj(i -> "{'Id':'" + i + "','MessageBody':'x'}")
+            .collect(Collectors.joining(","));
     for (int sent = 0; sent < DEAD_LETTERS; sent += 10)
-      must(owner, "SQS.SendMessageBatch", "{'QueueUrl':'app-dead','Entries':[" + entries.replace("'x'", "'" + sent + "'") + "]}");
-    var task = must(owner, "SQS.StartMessageMoveTask", "{'SourceArn':'$queues:app-dead','DestinationArn':'$queues:app-spare','MaxNumberOfMessagesPerSecond':1}");
+      must(
+          owner,
+          "SQS.SendMessageBatch",
+          "{'QueueUrl':'app-dead','Entries':[" + entries.replace("'x'", "'" + sent + "'") + "]}");
+    var task =
+        must(
+            owner,
+            "SQS.StartMessageMoveTask",
+            "{'SourceArn':'$queues:app-dead','DestinationArn':'$queues:app-spare','MaxNumberOfMessagesPerSecond':1}");
     values.put("task", task.path("TaskHandle").asString());
     for (int i = 0; i < 4; i++) {
       owner.send("app-jobs", "held");
@@ -111,7 +132,8 @@ final class GuardedApp implements AutoCloseable {
   }
 
   private void makeTopic() {
-    var topic = must(owner, "SNS.CreateTopic", "{'Name':'app-events','Tags':[{'Key':'old','Value':'v'}]}");
+    var topic =
+        must(owner, "SNS.CreateTopic", "{'Name':'app-events','Tags':[{'Key':'old','Value':'v'}]}");
     values.put("topic", topic.path("TopicArn").asString());
     setPolicy("Allow", "$owner", "SNS:Publish");
     subscribe(owner);
@@ -119,7 +141,11 @@ final class GuardedApp implements AutoCloseable {
 
   private void subscribe(Tenant tenant) {
     tenant.createQueue("app-inbox");
-    var made = must(tenant, "SNS.Subscribe", "{'TopicArn':'$topic','Protocol':'sqs','Endpoint':'" + tenant.arn("app-inbox") + "'}");
+    var made =
+        must(
+            tenant,
+            "SNS.Subscribe",
+            "{'TopicArn':'$topic','Protocol':'sqs','Endpoint':'" + tenant.arn("app-inbox") + "'}");
     values.put("subscription", made.path("SubscriptionArn").asString());
   }
 

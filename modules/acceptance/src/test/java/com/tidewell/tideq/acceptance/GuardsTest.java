@@ -35,7 +35,8 @@ import tools.jackson.databind.JsonNode;
 @Timeout(240)
 class GuardsTest {
   private static final String DENIED = "AccessDenied|AuthorizationError";
-  private static final String DENIED_OR_HIDDEN = DENIED + "|NotFound|QueueDoesNotExist|NonExistentQueue";
+  private static final String DENIED_OR_HIDDEN =
+      DENIED + "|NotFound|QueueDoesNotExist|NonExistentQueue";
   private static final String UNKNOWN_KEY = "InvalidClientTokenId";
 
   private static DevCluster cluster;
@@ -70,15 +71,28 @@ class GuardsTest {
 
   @Test
   void everyActionThatANodeServesHasARow() {
-    assertThat(GuardedAction.all()).map(GuardedAction::name).containsExactlyInAnyOrderElementsOf(Wire.servedActions());
+    assertThat(GuardedAction.all())
+        .map(GuardedAction::name)
+        .containsExactlyInAnyOrderElementsOf(Wire.servedActions());
   }
 
   @ParameterizedTest
-  @CsvSource({"send,JSON", "receive,JSON", "manage,JSON", "send,QUERY", "receive,QUERY", "manage,QUERY"})
+  @CsvSource({
+    "send,JSON",
+    "receive,JSON",
+    "manage,JSON",
+    "send,QUERY",
+    "receive,QUERY",
+    "manage,QUERY"
+  })
   void aKeyHasOnlyItsRight(String right, Protocol protocol) {
     protocols = _ -> protocol;
 
-    check(app.owner, ownersKey("rights", List.of(right)), DENIED, action -> List.of("any", right).contains(action.right()));
+    check(
+        app.owner,
+        ownersKey("rights", List.of(right)),
+        DENIED,
+        action -> List.of("any", right).contains(action.right()));
   }
 
   @Test
@@ -95,7 +109,8 @@ class GuardsTest {
     check(app.owner, key, DENIED, action -> !action.namesAQueueOrTopic());
     assertThat(GuardedAction.ofTenants())
         .filteredOn(action -> !action.namesAQueueOrTopic())
-        .allSatisfy(action -> assertThat(call(app.owner, key, action).body()).doesNotContain("app-"));
+        .allSatisfy(
+            action -> assertThat(call(app.owner, key, action).body()).doesNotContain("app-"));
   }
 
   @Test
@@ -126,15 +141,23 @@ class GuardsTest {
   void aGrantAddsNoRightToAKey(String right) {
     app.setPolicies("Allow", "$partner");
 
-    check(app.partner, key(app.partner, "rights", List.of(right)), DENIED_OR_HIDDEN,
-        action -> action.reaches("self", "grant") && List.of("any", right).contains(action.right()));
+    check(
+        app.partner,
+        key(app.partner, "rights", List.of(right)),
+        DENIED_OR_HIDDEN,
+        action ->
+            action.reaches("self", "grant") && List.of("any", right).contains(action.right()));
   }
 
   @Test
   void aGrantTakesNoKeyBeyondItsPrefix() {
     app.setPolicies("Allow", "$partner");
 
-    check(app.partner, key(app.partner, "prefix", "other-"), DENIED_OR_HIDDEN, action -> !action.namesAQueueOrTopic());
+    check(
+        app.partner,
+        key(app.partner, "prefix", "other-"),
+        DENIED_OR_HIDDEN,
+        action -> !action.namesAQueueOrTopic());
   }
 
   static Stream<String> grants() {
@@ -146,7 +169,10 @@ class GuardsTest {
   void aGrantGivesOnlyItsActions(String permission) {
     app.setPolicy("Allow", "$partner", permission);
 
-    check(app.partner, DENIED_OR_HIDDEN, action -> action.reaches("self") || action.policyAction().equals(permission));
+    check(
+        app.partner,
+        DENIED_OR_HIDDEN,
+        action -> action.reaches("self") || action.policyAction().equals(permission));
   }
 
   static Stream<String> denials() {
@@ -158,7 +184,10 @@ class GuardsTest {
   void aDenialTakesOnlyItsActions(String permission) {
     app.setPolicy("Deny", "*", permission);
 
-    check(app.owner, DENIED, action -> !action.policyAction().equals(permission) || showsTheOwnerItsPolicy(action));
+    check(
+        app.owner,
+        DENIED,
+        action -> !action.policyAction().equals(permission) || showsTheOwnerItsPolicy(action));
   }
 
   @ParameterizedTest
@@ -234,20 +263,30 @@ class GuardsTest {
     app.setPolicies("Allow", "$partner");
     fill(app.owner);
 
-    check(app.partner, "quota of stored bytes|" + DENIED_OR_HIDDEN, action -> action.reaches("self", "grant") && !action.quota().equals("bytes"));
+    check(
+        app.partner,
+        "quota of stored bytes|" + DENIED_OR_HIDDEN,
+        action -> action.reaches("self", "grant") && !action.quota().equals("bytes"));
   }
 
   @Test
   void everyActionCountsInTheQuotaOfRequests() throws Exception {
     cluster.admin("SetQuotas", Map.of("name", app.owner.name(), "requestsPerSecond", 1));
     Function<GuardedAction, Callable<Void>> flood =
-        action -> () -> {
-          DevCluster.await(action.name() + " is throttled", () -> call(app.owner, app.owner.credentials(), action).body().contains("quota of requests"));
-          return null;
-        };
+        action ->
+            () -> {
+              DevCluster.await(
+                  action.name() + " is throttled",
+                  () ->
+                      call(app.owner, app.owner.credentials(), action)
+                          .body()
+                          .contains("quota of requests"));
+              return null;
+            };
 
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (var each : threads.invokeAll(GuardedAction.ofTenants().stream().map(flood).toList())) each.get();
+      for (var each : threads.invokeAll(GuardedAction.ofTenants().stream().map(flood).toList()))
+        each.get();
     }
   }
 
@@ -266,7 +305,8 @@ class GuardsTest {
 
     assertThat(GuardedAction.ofAdmins())
         .allSatisfy(action -> {
-          assertThat(call(app.owner, app.owner.credentials(), action).code()).containsPattern(DENIED);
+          assertThat(call(app.owner, app.owner.credentials(), action).code())
+              .containsPattern(DENIED);
           assertThat(call(app.owner, expired, action).code()).isEqualTo(UNKNOWN_KEY);
         });
   }
@@ -274,24 +314,32 @@ class GuardsTest {
   @ParameterizedTest
   @ValueSource(ints = {ClusterVersion.V6, ClusterVersion.V7})
   void anUnfinishedUpgradeHoldsBackOnlyLaterActions(int version) throws Exception {
-    var archive = DevCluster.ROOT.resolve("modules/acceptance/src/test/formats/version-%d.tar.gz".formatted(version));
+    var archive =
+        DevCluster.ROOT.resolve(
+            "modules/acceptance/src/test/formats/version-%d.tar.gz".formatted(version));
     try (var old = ClusterArchive.startUnfinalized(archive);
         var toOld = new Wire(old.endpoint(1))) {
       assertThat(old.admin("NodeInfo", Map.of()).path("version").asInt()).isEqualTo(version);
-app.close(); app = new GuardedApp(old, toOld, version);
+      app.close();
+      app = new GuardedApp(old, toOld, version);
 
       check(app.owner, "upgrade finalize", action -> action.since() <= version);
       assertThat(GuardedAction.ofAdmins())
           .allSatisfy(action -> {
             var answer = call(app.owner, old.file().admin(), action);
             assertThat(answer.status()).as(answer.body()).isIn(200, 400, 404);
-            assertThat(answer.status() != 200 && answer.body().contains("upgrade finalize")).as(answer.body()).isEqualTo(action.since() > version);
+            assertThat(answer.status() != 200 && answer.body().contains("upgrade finalize"))
+                .as(answer.body())
+                .isEqualTo(action.since() > version);
           });
     }
   }
 
   private void checkThatThePartnerCanOnlyLeave() {
-    check(app.partner, DENIED_OR_HIDDEN, action -> action.reaches("self") || action.name().equals("SNS.Unsubscribe"));
+    check(
+        app.partner,
+        DENIED_OR_HIDDEN,
+        action -> action.reaches("self") || action.name().equals("SNS.Unsubscribe"));
     try (var partnersApp = new Publisher(app.partner)) {
       assertThat(partnersApp.sns().listSubscriptions().subscriptions()).isEmpty();
     }
@@ -301,7 +349,8 @@ app.close(); app = new GuardedApp(old, toOld, version);
     check(caller, caller.credentials(), refusal, passes);
   }
 
-  private void check(Tenant caller, Credentials key, String refusal, Predicate<GuardedAction> passes) {
+  private void check(
+      Tenant caller, Credentials key, String refusal, Predicate<GuardedAction> passes) {
     var actions = GuardedAction.ofTenants();
     var before = app.state();
     assertSoftly(softly -> {
@@ -319,7 +368,8 @@ app.close(); app = new GuardedApp(old, toOld, version);
   }
 
   private Wire.Answer call(Tenant caller, Credentials key, GuardedAction action) {
-    return app.wire.call(protocols.apply(action), key, action.name(), app.request(caller, action.request()));
+    return app.wire.call(
+        protocols.apply(action), key, action.name(), app.request(caller, action.request()));
   }
 
   /** No policy may lock its owner out for good. */
@@ -328,7 +378,10 @@ app.close(); app = new GuardedApp(old, toOld, version);
   }
 
   private static Stream<String> permissions(Predicate<GuardedAction> wanted) {
-    return GuardedAction.ofTenants().stream().filter(wanted).map(GuardedAction::policyAction).distinct();
+    return GuardedAction.ofTenants().stream()
+        .filter(wanted)
+        .map(GuardedAction::policyAction)
+        .distinct();
   }
 
   private static void fill(Tenant tenant) throws InterruptedException {
@@ -336,7 +389,13 @@ app.close(); app = new GuardedApp(old, toOld, version);
     new Random(1).nextBytes(noise);
     for (int i = 0; i < 2; i++) tenant.send("app-spare", Base64.getEncoder().encodeToString(noise));
     cluster.admin("SetQuotas", Map.of("name", tenant.name(), "storedMb", 1));
-    DevCluster.await("it is full", () -> cluster.admin("DescribeTenant", Map.of("name", tenant.name())).findPath("full").asBoolean());
+    DevCluster.await(
+        "it is full",
+        () ->
+            cluster
+                .admin("DescribeTenant", Map.of("name", tenant.name()))
+                .findPath("full")
+                .asBoolean());
   }
 
   private Credentials ownersKey(String limit, Object value) {

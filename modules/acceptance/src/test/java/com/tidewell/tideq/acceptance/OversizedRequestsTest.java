@@ -1,13 +1,9 @@
 package com.tidewell.tideq.acceptance;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.tidewell.tideq.acceptance.Wire.Protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.acceptance.Wire.Protocol;
 import com.tidewell.tideq.client.BlockingClient;
-import com.tidewell.tideq.client.CallFailedException;
-import com.tidewell.tideq.client.Outcome;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -36,7 +34,10 @@ class OversizedRequestsTest {
       List.of(80, 128, 256, 8_192, 32_768, 1 << 20);
   private static final List<Integer> LIMITS_ON_ITEMS = List.of(10, 50, 100, 600, 1_990);
 
-  /** A request for each action. Q, T, S, K and P stand for a queue, a topic, a subscription, a key and a free local port. */
+  /**
+   * A request for each action. Q, T, S, K and P stand for a queue, a topic, a subscription, a key
+   * and a free local port.
+   */
   private static final String REQUESTS =
       """
       SQS.CreateQueue {'QueueName':'new','Attributes':{'Policy':''},'tags':{'k':'v'}}
@@ -134,6 +135,7 @@ class OversizedRequestsTest {
   private Tenant neighbour;
   private Publisher app;
   private String topic;
+  private int creations;
 
   @BeforeEach
   void startTheSmallestNode() throws Exception {
@@ -162,9 +164,11 @@ class OversizedRequestsTest {
 
   @ParameterizedTest
   @CsvSource({"SQS|SNS|STS,JSON", "SQS|SNS|STS,QUERY", "Admin,JSON"})
-  void everyTextAndCollectionAtItsLimitJustPastItAndFarPastIt(String services, Protocol protocol, @TempDir Path dir) throws Exception {
+  void everyTextAndCollectionAtItsLimitJustPastItAndFarPastIt(
+      String services, Protocol protocol, @TempDir Path dir) throws Exception {
     String subscription = app.subscribe(topic, "jobs", "FilterPolicy", "{\"a\": [1]}");
-    String key = cluster.admin("CreateTenant", Map.of("name", "spare")).path("accessKey").asString();
+    String key =
+        cluster.admin("CreateTenant", Map.of("name", "spare")).path("accessKey").asString();
     int port = FreePorts.take(1);
     var lines = REQUESTS.lines().filter(line -> line.matches("(" + services + ").*")).toList();
     for (String line : lines) {
@@ -176,7 +180,7 @@ class OversizedRequestsTest {
               .replace("'S'", "'" + subscription + "'")
               .replace("'K'", "'" + key + "'")
               .replace("'P'", "'127.0.0.1:" + port + "'");
-      enlargeEachPart(Wire.json(request), large -> assertNoFault(protocol, action, large));
+      enlargeEachPart(Wire.json(request), large -> assertNoFault(protocol, action, renamed(large)));
       neighbour.send("orders", action);
     }
 
@@ -232,12 +236,25 @@ class OversizedRequestsTest {
     var _ = client.call(tenant.credentials(), "AmazonSNS.Publish", request);
   }
 
+  /** A name or an address that is taken would keep all but the first request from being stored. */
+  private JsonNode renamed(JsonNode request) {
+    var copy = request.asObject().deepCopy();
+    request.forEachEntry((member, value) -> {
+      String text = value.stringValueOpt().orElse("");
+      if (text.equals("new")) copy.put(member, text + creations++);
+      if (member.equals("peer") && text.startsWith("127.0.0.1:"))
+        copy.put(member, text.replace(".0.1:", ".1." + (1 + creations++ % 250) + ":"));
+    });
+    return copy;
+  }
+
   private void assertABackupRestoresOnAnotherSmallNode(Path backup) throws Exception {
     var saved = cluster.tideq("catalog", "backup", backup.toString());
     cluster.run("catalog", "restore", backup, "--yes").succeeds();
     try (var fresh = DevCluster.start(1, "--shards", "1")) {
       SmallNodeTest.shrink(fresh);
-      fresh.admin("RemoveTenant", Map.of("name", "t1"));
+      for (String first : fresh.admin("ListTenants", Map.of()).findValuesAsString("name"))
+        fresh.admin("RemoveTenant", Map.of("name", first));
       var founding = cluster.clusterFile().resolveSibling("founding.yaml");
       fresh.run("catalog", "restore", backup, "--yes", "--founding", founding).succeeds();
       assertThat(fresh.tideq("catalog", "backup", backup + ".again")).isEqualTo(saved);

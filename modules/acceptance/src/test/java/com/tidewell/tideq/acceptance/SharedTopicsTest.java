@@ -176,7 +176,7 @@ class SharedTopicsTest {
                         .attributeValue("false")))
         .hasMessageContaining(refusal);
     partnersApp.sns().unsubscribe(r -> r.subscriptionArn(arn));
-assertThat(partnersApp.sns().listSubscriptions().subscriptions()).isEmpty();
+    assertThat(partnersApp.sns().listSubscriptions().subscriptions()).isEmpty();
   }
 
   @Test

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
@@ -26,10 +25,22 @@ import tools.jackson.databind.json.JsonMapper;
 /** Makes one attempt at any action, such as {@code SNS.Publish}, in either protocol. */
 final class Wire implements AutoCloseable {
   private static final Map<String, String> TARGETS =
-      Map.of("SQS", "AmazonSQS", "SNS", "AmazonSNS", "STS", "AWSSecurityTokenService", "Admin", "TideqAdmin");
-  private static final Pattern CODE = Pattern.compile("(?:\"__type\":\"[^\"#]*#|\"Code\":\"|<Code>)([\\w.]+)");
+      Map.of(
+          "SQS",
+          "AmazonSQS",
+          "SNS",
+          "AmazonSNS",
+          "STS",
+          "AWSSecurityTokenService",
+          "Admin",
+          "TideqAdmin");
+  private static final Pattern CODE =
+      Pattern.compile("(?:\"__type\":\"[^\"#]*#|\"Code\":\"|<Code>)([\\w.]+)");
 
-  enum Protocol { JSON, QUERY }
+  enum Protocol {
+    JSON,
+    QUERY
+  }
 
   record Answer(int status, String body) {
     /** That of the call's error or of a batch's first, or else empty. */
@@ -43,7 +54,8 @@ final class Wire implements AutoCloseable {
     }
   }
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final URI endpoint;
 
   Wire(URI endpoint) {
@@ -57,7 +69,8 @@ final class Wire implements AutoCloseable {
 
   private static String shortName(String target) {
     for (var each : TARGETS.entrySet()) {
-      if (target.startsWith(each.getValue() + ".")) return target.replace(each.getValue(), each.getKey());
+      if (target.startsWith(each.getValue() + "."))
+        return target.replace(each.getValue(), each.getKey());
     }
     return target;
   }
@@ -96,10 +109,15 @@ final class Wire implements AutoCloseable {
                     .payload(ContentStreamProvider.fromByteArrayUnsafe(body))
                     .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, service)
                     .putProperty(AwsV4HttpSigner.REGION_NAME, "us-east-1"));
-    var request = HttpRequest.newBuilder(endpoint).timeout(Duration.ofMinutes(1)).POST(HttpRequest.BodyPublishers.ofByteArray(body));
-    signed.request().forEachHeader((name, values) -> {
-      if (!name.equals("Host")) request.header(name, values.getFirst());
-    });
+    var request =
+        HttpRequest.newBuilder(endpoint)
+            .timeout(Duration.ofMinutes(1))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    signed
+        .request()
+        .forEachHeader((name, values) -> {
+          if (!name.equals("Host")) request.header(name, values.getFirst());
+        });
     var response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
     return new Answer(response.statusCode(), response.body());
   }
@@ -147,7 +165,7 @@ final class Wire implements AutoCloseable {
       return switch (collection) {
         case "Entries" -> action + "RequestEntry";
         case "tags" -> "Tag";
-case "Actions" -> "ActionName";
+        case "Actions" -> "ActionName";
         default -> collection.substring(0, collection.length() - 1);
       };
     }

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.Matcher.Result;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.topic.Publication;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.search.PayloadMatcher;
@@ -27,7 +27,9 @@ class MovedCopyTest {
   MovedCopyTest() {
     sns("CreateTopic", "'Name':'events'");
     node.call("CreateQueue", "{'QueueName':'inbox'}");
-    asStranger("CreateQueue", "'QueueName':'inbox','Attributes':{'Policy':'" + ADMITS_TOPICS.replace("'", "\\'") + "'}");
+    asStranger(
+        "CreateQueue",
+        "'QueueName':'inbox','Attributes':{'Policy':'" + ADMITS_TOPICS.replace("'", "\\'") + "'}");
   }
 
   @ParameterizedTest
@@ -36,7 +38,8 @@ class MovedCopyTest {
     publishTo(TENANT.account(), raw);
     putTheCopyInTheStrangersQueue();
 
-    assertThat(asStranger("ReceiveMessage", "'QueueUrl':'inbox'").code()).isEqualTo("KMS.InvalidStateException");
+    assertThat(asStranger("ReceiveMessage", "'QueueUrl':'inbox'").code())
+        .isEqualTo("KMS.InvalidStateException");
     assertThat(search()).isEqualTo(Result.UNREADABLE);
   }
 
@@ -46,20 +49,27 @@ class MovedCopyTest {
     publishTo(STRANGER.account(), raw);
     putTheCopyInTheStrangersQueue();
 
-    assertThat(asStranger("ReceiveMessage", "'QueueUrl':'inbox','MessageAttributeNames':['All']").body())
+    assertThat(
+            asStranger("ReceiveMessage", "'QueueUrl':'inbox','MessageAttributeNames':['All']")
+                .body())
         .contains("invoice")
         .doesNotContain("MessageAttributes");
     assertThat(search()).isEqualTo(Result.MATCH);
   }
 
   private void publishTo(long account, boolean raw) {
-    sns("Subscribe", "%s,'Protocol':'sqs','Endpoint':'%s','Attributes':{'RawMessageDelivery':'%s'}".formatted(TOPIC, new QueueName(account, "inbox").arn(""), raw));
+    sns(
+        "Subscribe",
+        "%s,'Protocol':'sqs','Endpoint':'%s','Attributes':{'RawMessageDelivery':'%s'}"
+            .formatted(TOPIC, new QueueName(account, "inbox").arn(""), raw));
     sns("Publish", TOPIC + ",'Message':'invoice'");
   }
 
   private void putTheCopyInTheStrangersQueue() {
     var publication = new Publication(node.shards.stored().getFirst().payload());
-    var copy = new Call.Outgoing(new DedupKey(1, 1, 0), 0, publication.payloadOfCopy(publication.addressee(0), 64, 1));
+    var copy =
+        new Call.Outgoing(
+            new DedupKey(1, 1, 0), 0, publication.payloadOfCopy(publication.addressee(0), 64, 1));
     var queue = node.catalog.queue(STRANGER.account(), "inbox").join();
     node.shards.call(queue, queue.parts().getFirst(), new Call.Send(List.of(copy))).join();
   }
@@ -68,7 +78,9 @@ class MovedCopyTest {
     asStranger("SearchMessages", "'QueueUrl':'inbox','Text':'invoice'");
     var search = node.shards.callsOf(Call.Search.class).getLast();
     var copy = node.shards.callsOf(Call.Send.class).getLast().messages().getFirst();
-    return new PayloadMatcher(new Keyring(TestNode.SECRET)).compile(search.criteria()).apply(copy.payload());
+    return new PayloadMatcher(new Keyring(TestNode.SECRET))
+        .compile(search.criteria())
+        .apply(copy.payload());
   }
 
   private void sns(String action, String members) {

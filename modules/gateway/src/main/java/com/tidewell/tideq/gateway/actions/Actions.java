@@ -1,13 +1,13 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.topic.SnsErrors;
-import java.util.ArrayList;
-import java.util.List;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.Permission;
+import com.tidewell.tideq.gateway.topic.SnsErrors;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -91,7 +91,15 @@ public final class Actions {
               named("AcceptLoss", NodeActions::acceptLoss)));
 
   private static final Map<String, Map<String, Action>> BY_SERVICE =
-      Map.of(SQS_SERVICE, SQS, Identity.SERVICE, STS, SnsActions.SERVICE, SnsActions.ALL, ADMIN_SERVICE, ADMIN);
+      Map.of(
+          SQS_SERVICE,
+          SQS,
+          Identity.SERVICE,
+          STS,
+          SnsActions.SERVICE,
+          SnsActions.ALL,
+          ADMIN_SERVICE,
+          ADMIN);
 
   private Actions() {}
 
@@ -99,7 +107,8 @@ public final class Actions {
   public static List<String> targets() {
     var targets = new ArrayList<String>();
     for (var type : MessageActionType.values()) targets.add(type.target.toString());
-    BY_SERVICE.forEach((service, all) -> all.keySet().forEach(name -> targets.add(service + "." + name)));
+    BY_SERVICE.forEach(
+        (service, all) -> all.keySet().forEach(name -> targets.add(service + "." + name)));
     return targets;
   }
 

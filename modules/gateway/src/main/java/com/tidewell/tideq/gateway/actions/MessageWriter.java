@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.topic.Readers;
 import static com.tidewell.tideq.gateway.wire.MapShape.ATTRIBUTES;
 import static com.tidewell.tideq.gateway.wire.Output.VALUE;
 
@@ -15,6 +14,7 @@ import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.topic.Notification;
+import com.tidewell.tideq.gateway.topic.Readers;
 import com.tidewell.tideq.gateway.wire.Digits;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Slice;
@@ -84,8 +84,9 @@ final class MessageWriter {
       stored = plain.borrow(decrypted);
     }
     payload.read(stored, expandedBody);
-    if (account != owner && !Readers.mayInclude(owner, attributes.open(payload.attributes)) && !exchange.admin().mayHaveRestoredOrphans())
-      throw PayloadCipher.changed();
+    if (account != owner
+        && !Readers.mayInclude(owner, attributes.open(payload.attributes))
+        && !exchange.admin().mayHaveRestoredOrphans()) throw PayloadCipher.changed();
   }
 
   /**

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.Call;
@@ -9,6 +8,7 @@ import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.message.Handles;
@@ -78,8 +78,11 @@ final class Peeking {
   static OnRoute<Result> search(Exchange exchange) {
     Guards.checkVersion(exchange);
     var asked = Criteria.of(exchange.params());
-    boolean checksOwner = exchange.backend().version().atLeast(ClusterVersion.V8) && !exchange.admin().mayHaveRestoredOrphans();
-    var criteria = (checksOwner ? asked.inQueueOf(exchange.queueName().account()) : asked).toBytes();
+    boolean checksOwner =
+        exchange.backend().version().atLeast(ClusterVersion.V8)
+            && !exchange.admin().mayHaveRestoredOrphans();
+    var criteria =
+        (checksOwner ? asked.inQueueOf(exchange.queueName().account()) : asked).toBytes();
     return paged(
         exchange,
         (queue, part, after, max) ->

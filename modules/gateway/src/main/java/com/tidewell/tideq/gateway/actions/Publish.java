@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.topic.Readers;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.Queue;
@@ -17,6 +16,7 @@ import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.topic.Audience;
 import com.tidewell.tideq.gateway.topic.MessageStructure;
 import com.tidewell.tideq.gateway.topic.Notification;
+import com.tidewell.tideq.gateway.topic.Readers;
 import com.tidewell.tideq.gateway.topic.SnsErrors;
 import com.tidewell.tideq.gateway.topic.TopicName;
 import com.tidewell.tideq.gateway.wire.Output;

@@ -47,8 +47,9 @@ final class QueueAccess {
     throw denied(action);
   }
 
-  /** For a call on a subscription. Its parties need no grant, but are bound by all the rest.
-   * Only leaving is always allowed, so that no tenant can tie another's queue to its topic.
+  /**
+   * For a call on a subscription. Its parties need no grant, but are bound by all the rest. Only
+   * leaving is always allowed, so that no tenant can tie another's queue to its topic.
    */
   static void checkParty(Exchange exchange, QueueSettings topic, long owner) {
     if (owner != exchange.account() && exchange.action().equals("Unsubscribe")) return;

@@ -1,8 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Scope;
-import com.tidewell.tideq.gateway.topic.SnsErrors;
-import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.List;
 import java.util.Map;
 

@@ -1,11 +1,11 @@
 package com.tidewell.tideq.gateway.search;
 
-import java.util.OptionalLong;
 import com.google.common.base.Strings;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.wire.Params;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -14,9 +14,11 @@ import java.util.TreeMap;
  *
  * @param text empty, or a part of the body, of the group's ID or of an attribute's value
  * @param attributes whole values by name. A binary one is in base64.
- * @param owner the queue's account, if messages that cannot be its own are to count as unreadable. It needs version 8.
+ * @param owner the queue's account, if messages that cannot be its own are to count as unreadable.
+ *     It needs version 8.
  */
-public record Criteria(String text, SortedMap<String, String> attributes, OptionalLong owner) implements Encodable {
+public record Criteria(String text, SortedMap<String, String> attributes, OptionalLong owner)
+    implements Encodable {
   private static final int MAX_BYTES = 4096;
 
   public static Criteria of(Params params) {

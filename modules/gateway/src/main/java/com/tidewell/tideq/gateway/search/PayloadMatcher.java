@@ -1,7 +1,5 @@
 package com.tidewell.tideq.gateway.search;
 
-import com.tidewell.tideq.gateway.topic.Readers;
-import java.util.OptionalLong;
 import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.base.Bytes;
@@ -14,10 +12,12 @@ import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Compression;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.topic.Notification;
+import com.tidewell.tideq.gateway.topic.Readers;
 import com.tidewell.tideq.gateway.wire.JsonUnescaper;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -37,14 +37,14 @@ public record PayloadMatcher(Keyring keyring) implements Matcher {
     private final Map<String, String> wanted;
     private final @Nullable Needle needle;
     private final OptionalLong owner;
- private final PayloadCipher cipher;
+    private final PayloadCipher cipher;
     private final JsonUnescaper unescaper = new JsonUnescaper();
     private Encoder decrypted = new Encoder(0);
     private Encoder expanded = new Encoder(0);
 
     Test(Criteria criteria, PayloadCipher cipher) {
       this.cipher = cipher;
- owner = criteria.owner();
+      owner = criteria.owner();
       wanted = criteria.attributes();
       needle = criteria.text().isEmpty() ? null : new Needle(criteria.text());
     }
@@ -67,14 +67,16 @@ public record PayloadMatcher(Keyring keyring) implements Matcher {
 
     private Payload open(Decoder stored) {
       boolean isForeign = false;
-if (PayloadCipher.isEncrypted(stored)) {
-long account = cipher.decrypt(stored, decrypted);
-isForeign = account != owner.orElse(account);
+      if (PayloadCipher.isEncrypted(stored)) {
+        long account = cipher.decrypt(stored, decrypted);
+        isForeign = account != owner.orElse(account);
         stored.borrow(decrypted);
       }
       var payload = new Payload(UNUSED);
       payload.read(stored, expanded);
-if (isForeign && !Readers.mayInclude(owner.getAsLong(), new Attributes().open(payload.attributes))) throw PayloadCipher.changed();
+      if (isForeign
+          && !Readers.mayInclude(owner.getAsLong(), new Attributes().open(payload.attributes)))
+        throw PayloadCipher.changed();
       return payload;
     }
 
