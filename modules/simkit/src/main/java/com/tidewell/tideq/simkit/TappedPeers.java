@@ -14,6 +14,11 @@ public record TappedPeers(Peers peers, Tap tap) implements Peers {
   public interface Tap {
     boolean letsPass(int toNode, Encodable message);
 
+    /** Also asked of every message. */
+    default boolean carries(int port) {
+      return true;
+    }
+
     /** Also asked of each message that is not urgent. */
     default boolean carriesBulk(int toNode, int port) {
       return true;
@@ -37,12 +42,12 @@ public record TappedPeers(Peers peers, Tap tap) implements Peers {
 
   @Override
   public void send(int node, int port, Encodable message) {
-    if (tap.carriesBulk(node, port) && tap.letsPass(node, message)) peers.send(node, port, message);
+    if (tap.carries(port) && tap.carriesBulk(node, port) && tap.letsPass(node, message)) peers.send(node, port, message);
   }
 
   @Override
   public void sendUrgent(int node, int port, Encodable message) {
-    if (tap.letsPass(node, message)) peers.sendUrgent(node, port, message);
+    if (tap.carries(port) && tap.letsPass(node, message)) peers.sendUrgent(node, port, message);
   }
 
   @Override
