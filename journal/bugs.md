@@ -35,6 +35,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 Each has two histories that no node can tell apart, and [the manual](../docs/guarantees.md#where-the-promises-end) has its remedy.
 
+- [A healthy queue could not be described while its topic's shard was down](bugs/stuck-delay-hid-a-queue.md)
 - [A queue that was widened unasked needs all its shards](bugs/widened-queue-needs-all-shards.md)
 - [Replicas that were named as gone served their old state](bugs/gone-replicas-served.md)
 - [The AWS CLI retried a purge just as its lock-out ended](bugs/lock-out-ended-as-the-cli-retried.md)
@@ -75,7 +76,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A key with a prefix saw other queues' names](bugs/prefix-key-listed-other-queues.md)
 - [A restored queue refused sends, and the status was silent](bugs/restored-alias-had-no-key.md)
 - [A shared dead-letter queue did not get a copy for each subscription](bugs/shared-fallback-dropped-copies.md)
-- [A healthy queue could not be described while its topic's shard was down](bugs/stuck-delay-hid-a-queue.md)
 - [Denials and suspension did not bind the calls on a subscription](bugs/subscription-calls-passed-guards.md)
 - [A suspended tenant's queues filled from a partner's topic](bugs/suspended-queue-took-copies.md)
 - [Waiting copies were lost if their dead-letter queue had been created again](bugs/waiting-copies-missed-a-new-fallback.md)

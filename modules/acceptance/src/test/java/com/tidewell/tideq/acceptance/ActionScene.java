@@ -22,8 +22,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A queue with a source that is its redrives' destination, a dead-letter queue and a topic, each on a shard of its own, and a request
- * for every action.
+ * A queue with a source that is its redrives' destination, a dead-letter queue and a topic, each on
+ * a shard of its own, and a request for every action.
  */
 final class ActionScene {
   static final String QUEUE = "queue";
@@ -49,21 +49,32 @@ final class ActionScene {
 
   /** Placement is random, so this takes the first seed that keeps all of them apart. */
   static ActionScene of(int width) {
-    return IntStream.range(1, 100).mapToObj(seed -> new ActionScene(width, seed))
+    return IntStream.range(1, 100)
+        .mapToObj(seed -> new ActionScene(width, seed))
         .filter(scene -> scene.shards.values().stream().distinct().count() == scene.shards.size())
-        .findFirst().orElseThrow();
+        .findFirst()
+        .orElseThrow();
   }
 
   private ActionScene(int width, long seed) {
     service = new SimulatedService(seed);
-    var made = json(service.call(ADMIN_KEY, ADMIN + "CreateTenant", Map.of("name", "acme", "accountId", ACCOUNT)));
-    key = new AccessKey(made.get("accessKey").asString(), made.get("secretKey").asString(), Long.parseLong(ACCOUNT));
+    var made =
+        json(
+            service.call(
+                ADMIN_KEY, ADMIN + "CreateTenant", Map.of("name", "acme", "accountId", ACCOUNT)));
+    key =
+        new AccessKey(
+            made.get("accessKey").asString(),
+            made.get("secretKey").asString(),
+            Long.parseLong(ACCOUNT));
     must(SQS + "CreateQueue", Map.of("QueueName", "dead"));
     create("jobs", "dead", width);
     create("source", "jobs", 1);
     must(SNS + "CreateTopic", Map.of("Name", "events"));
     subscription =
-        must(SNS + "Subscribe", topic("Protocol", "sqs", "Endpoint", ARN + "jobs")).body().replaceAll("(?s).*<SubscriptionArn>|</SubscriptionArn>.*", "");
+        must(SNS + "Subscribe", topic("Protocol", "sqs", "Endpoint", ARN + "jobs"))
+            .body()
+            .replaceAll("(?s).*<SubscriptionArn>|</SubscriptionArn>.*", "");
     must(SQS + "AddPermission", queueGrant("old"));
     must(SNS + "AddPermission", topicGrant("old"));
     held = holdAMessage();
@@ -74,7 +85,9 @@ final class ActionScene {
     shards.put("destination", shardOf("source"));
     shards.put("dead-letter queue", shardOf("dead"));
     shards.put("topic", shardOf(Topics.MARK + "events"));
-    IntStream.range(0, SimulatedService.SHARDS).filter(shard -> !shards.containsValue(shard)).forEach(shard -> shards.put("shard " + shard, shard));
+    IntStream.range(0, SimulatedService.SHARDS)
+        .filter(shard -> !shards.containsValue(shard))
+        .forEach(shard -> shards.put("shard " + shard, shard));
   }
 
   private void create(String name, String deadLetters, int width) {
@@ -83,7 +96,12 @@ final class ActionScene {
   }
 
   private static String redriveTo(String name) {
-    return "{\"deadLetterTargetArn\":\"" + ARN + name + "\",\"maxReceiveCount\":" + (name.equals("jobs") ? 1 : 9) + "}";
+    return "{\"deadLetterTargetArn\":\""
+        + ARN
+        + name
+        + "\",\"maxReceiveCount\":"
+        + (name.equals("jobs") ? 1 : 9)
+        + "}";
   }
 
   private Queue route(String name) {
@@ -97,9 +115,16 @@ final class ActionScene {
   private JsonNode holdAMessage() {
     var jobs = route("jobs");
     while (true) {
-      must(SQS + "SendMessage", queue("MessageBody", "job", "MessageDeduplicationId", "" + ++dedupId));
-      var message = json(must(SQS + "ReceiveMessage", queue("VisibilityTimeout", 600))).requiredAt("/Messages/0");
-      if (service.ask(node -> node.queues().call(jobs, jobs.parts().getLast(), new Call.Count())).inFlight() > 0) return message;
+      must(
+          SQS + "SendMessage",
+          queue("MessageBody", "job", "MessageDeduplicationId", "" + ++dedupId));
+      var message =
+          json(must(SQS + "ReceiveMessage", queue("VisibilityTimeout", 600)))
+              .requiredAt("/Messages/0");
+      if (service
+              .ask(node -> node.queues().call(jobs, jobs.parts().getLast(), new Call.Count()))
+              .inFlight()
+          > 0) return message;
     }
   }
 
@@ -129,26 +154,39 @@ final class ActionScene {
   private Map<String, ?> forQueue(String action) {
     String receipt = held.get("ReceiptHandle").asString();
     var message = queue("MessageId", held.get("MessageId").asString());
-    var task = Map.of("SourceArn", ARN + "jobs", "DestinationArn", ARN + "source", "MaxNumberOfMessagesPerSecond", 1);
+    var task =
+        Map.of(
+            "SourceArn",
+            ARN + "jobs",
+            "DestinationArn",
+            ARN + "source",
+            "MaxNumberOfMessagesPerSecond",
+            1);
     return switch (action) {
       case "SendMessage" -> queue("MessageBody", "job", "MessageDeduplicationId", "" + dedupId);
-      case "SendMessageBatch" -> batch(Map.of("Id", "a", "MessageBody", "job", "MessageDeduplicationId", "" + dedupId));
+      case "SendMessageBatch" ->
+          batch(Map.of("Id", "a", "MessageBody", "job", "MessageDeduplicationId", "" + dedupId));
       case "DeleteMessage" -> queue("ReceiptHandle", receipt);
       case "DeleteMessageBatch" -> batch(Map.of("Id", "a", "ReceiptHandle", receipt));
       case "ChangeMessageVisibility" -> queue("ReceiptHandle", receipt, "VisibilityTimeout", 900);
-      case "ChangeMessageVisibilityBatch" -> batch(Map.of("Id", "a", "ReceiptHandle", receipt, "VisibilityTimeout", 900));
+      case "ChangeMessageVisibilityBatch" ->
+          batch(Map.of("Id", "a", "ReceiptHandle", receipt, "VisibilityTimeout", 900));
       case "GetMessage" -> message;
       case "DeleteMessageById" -> {
-        must(SQS + "ChangeMessageVisibility", queue("ReceiptHandle", receipt, "VisibilityTimeout", 0));
+        must(
+            SQS + "ChangeMessageVisibility",
+            queue("ReceiptHandle", receipt, "VisibilityTimeout", 0));
         yield withRevision(message);
       }
       case "RedriveMessageById" -> withRevision(queue("MessageId", makeADeadLetter()));
       case "SearchMessages" -> queue("Text", "job");
       case "GetQueueAttributes" -> queue("AttributeNames", List.of("All"));
-      case "CreateQueue" -> Map.of("QueueName", "jobs", "Attributes", Map.of("RedrivePolicy", redriveTo("dead")));
+      case "CreateQueue" ->
+          Map.of("QueueName", "jobs", "Attributes", Map.of("RedrivePolicy", redriveTo("dead")));
       case "GetQueueUrl" -> Map.of("QueueName", "jobs");
       case "ListQueues" -> Map.of();
-      case "SetQueueAttributes" -> queue("Attributes", Map.of("DelaySeconds", "5", "RedrivePolicy", redriveTo("dead")));
+      case "SetQueueAttributes" ->
+          queue("Attributes", Map.of("DelaySeconds", "5", "RedrivePolicy", redriveTo("dead")));
       case "TagQueue" -> queue("Tags", Map.of("team", "billing"));
       case "UntagQueue" -> queue("TagKeys", List.of("team"));
       case "AddPermission" -> queueGrant("new");
@@ -156,8 +194,13 @@ final class ActionScene {
       case "StartMessageMoveTask" -> task;
       case "ListMessageMoveTasks" -> Map.of("SourceArn", ARN + "jobs");
       case "CancelMessageMoveTask" -> {
-        for (int i = 0; i < 30; i++) must(SQS + "SendMessage", queue("MessageBody", "job", "MessageDeduplicationId", "more" + i));
-        yield Map.of("TaskHandle", json(must(SQS + "StartMessageMoveTask", task)).get("TaskHandle").asString());
+        for (int i = 0; i < 30; i++)
+          must(
+              SQS + "SendMessage",
+              queue("MessageBody", "job", "MessageDeduplicationId", "more" + i));
+        yield Map.of(
+            "TaskHandle",
+            json(must(SQS + "StartMessageMoveTask", task)).get("TaskHandle").asString());
       }
       default -> queue();
     };
@@ -165,13 +208,17 @@ final class ActionScene {
 
   private String makeADeadLetter() {
     var sent = must(SQS + "SendMessage", Map.of("QueueUrl", "source", "MessageBody", "poison"));
-    for (int i = 0; i < 2; i++) must(SQS + "ReceiveMessage", Map.of("QueueUrl", "source", "VisibilityTimeout", 0));
+    for (int i = 0; i < 2; i++)
+      must(SQS + "ReceiveMessage", Map.of("QueueUrl", "source", "VisibilityTimeout", 0));
     service.simulation.runFor(2_000);
     return json(sent).get("MessageId").asString();
   }
 
   private Map<String, ?> withRevision(Map<String, Object> message) {
-    return with(message, "Revision", json(must(SQS + "GetMessage", message)).requiredAt("/Message/Revision").asString());
+    return with(
+        message,
+        "Revision",
+        json(must(SQS + "GetMessage", message)).requiredAt("/Message/Revision").asString());
   }
 
   private Map<String, ?> forTopic(String action) {
@@ -180,18 +227,36 @@ final class ActionScene {
       case "Publish" -> topic("Message", "event");
       case "PublishBatch" -> topic(entry + "Id", "a", entry + "Message", "event");
       case "CreateTopic" -> Map.of("Name", "events");
-      case "SetTopicAttributes" -> topic("AttributeName", "DisplayName", "AttributeValue", "Events");
+      case "SetTopicAttributes" ->
+          topic("AttributeName", "DisplayName", "AttributeValue", "Events");
       case "AddPermission" -> topicGrant("new");
       case "RemovePermission" -> topic("Label", "old");
-      case "TagResource" -> Map.of("ResourceArn", TOPIC, "Tags.member.1.Key", "team", "Tags.member.1.Value", "billing");
+      case "TagResource" ->
+          Map.of(
+              "ResourceArn", TOPIC, "Tags.member.1.Key", "team", "Tags.member.1.Value", "billing");
       case "UntagResource" -> Map.of("ResourceArn", TOPIC, "TagKeys.member.1", "team");
       case "ListTagsForResource" -> Map.of("ResourceArn", TOPIC);
       case "Subscribe" -> {
         must(SNS + "Unsubscribe", Map.of("SubscriptionArn", subscription));
-        yield topic("Protocol", "sqs", "Endpoint", ARN + "jobs", "Attributes.entry.1.key", "RedrivePolicy", "Attributes.entry.1.value", FALLBACK);
+        yield topic(
+            "Protocol",
+            "sqs",
+            "Endpoint",
+            ARN + "jobs",
+            "Attributes.entry.1.key",
+            "RedrivePolicy",
+            "Attributes.entry.1.value",
+            FALLBACK);
       }
       case "Unsubscribe", "GetSubscriptionAttributes" -> Map.of("SubscriptionArn", subscription);
-      case "SetSubscriptionAttributes" -> Map.of("SubscriptionArn", subscription, "AttributeName", "RedrivePolicy", "AttributeValue", FALLBACK);
+      case "SetSubscriptionAttributes" ->
+          Map.of(
+              "SubscriptionArn",
+              subscription,
+              "AttributeName",
+              "RedrivePolicy",
+              "AttributeValue",
+              FALLBACK);
       case "ListTopics", "ListSubscriptions" -> Map.of();
       default -> topic();
     };
@@ -200,26 +265,33 @@ final class ActionScene {
   private Map<String, ?> forOperator(String action) {
     return switch (action) {
       case "CreateTenant" -> Map.of("name", "globex");
-      case "DescribeTenant", "SuspendTenant", "ResumeTenant", "RemoveTenant" -> Map.of("name", "acme");
+      case "DescribeTenant", "SuspendTenant", "ResumeTenant", "RemoveTenant" ->
+          Map.of("name", "acme");
       case "SetQuotas" -> Map.of("name", "acme", "queues", 50);
       case "CreateKey" -> Map.of("tenant", "acme");
       case "RotateKey", "RevokeKey" -> Map.of("accessKey", key.id());
-      case "UseMasterKey" -> Map.of("keyId", json(must(ADMIN + "ListMasterKeys", Map.of())).findValue("keyId").asString());
+      case "UseMasterKey" ->
+          Map.of(
+              "keyId",
+              json(must(ADMIN + "ListMasterKeys", Map.of())).findValue("keyId").asString());
       case "QueueInfo" -> Map.of("tenant", "acme", "name", "jobs");
       case "AddNode" -> Map.of("id", 4, "peer", "peer4:1", "endpoint", "http://node4");
       case "DrainNode", "UndrainNode", "RemoveNode", "CanStopNode" -> Map.of("id", 3);
-      case "VerifyShard", "DeleteLostMessages", "PreviewLoss", "AcceptLoss" -> Map.of("shard", "" + shards.get("topic"));
+      case "VerifyShard", "DeleteLostMessages", "PreviewLoss", "AcceptLoss" ->
+          Map.of("shard", "" + shards.get("topic"));
       case "RestoreOrphan", "DeleteOrphan" -> Map.of("id", "1");
       default -> Map.of();
     };
   }
 
   private static Map<String, ?> queueGrant(String label) {
-    return queue("Label", label, "AWSAccountIds", List.of(ACCOUNT), "Actions", List.of("SendMessage"));
+    return queue(
+        "Label", label, "AWSAccountIds", List.of(ACCOUNT), "Actions", List.of("SendMessage"));
   }
 
   private static Map<String, ?> topicGrant(String label) {
-    return topic("Label", label, "AWSAccountId.member.1", ACCOUNT, "ActionName.member.1", "Publish");
+    return topic(
+        "Label", label, "AWSAccountId.member.1", ACCOUNT, "ActionName.member.1", "Publish");
   }
 
   private static Map<String, ?> batch(Map<String, ?> entry) {

@@ -20,14 +20,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Stops each shard and the catalog in turn, and holds every action to what the manual says it needs. */
+/**
+ * Stops each shard and the catalog in turn, and holds every action to what the manual says it
+ * needs.
+ */
 class ShardNeedsTest {
   private static final Map<String, String> SERVICES =
       Map.of("## Queues", SQS, "## Topics", SNS, "## Identity", STS, "## Operators", ADMIN);
 
   /** Three sound nodes give these nothing to work on, so only the way to their refusal is tried. */
   private static final List<String> REFUSED =
-      List.of("DrainNode", "RemoveNode", "UseMasterKey", "RestoreCatalog", "RestoreOrphan", "DeleteOrphan", "PreviewLoss", "AcceptLoss");
+      List.of(
+          "DrainNode",
+          "RemoveNode",
+          "UseMasterKey",
+          "RestoreCatalog",
+          "RestoreOrphan",
+          "DeleteOrphan",
+          "PreviewLoss",
+          "AcceptLoss");
 
   record Declared(String service, String name, List<String> needs, String ofWideQueue) {
     String action() {
@@ -39,12 +50,15 @@ class ShardNeedsTest {
     var all = new ArrayList<Declared>();
     var commas = Splitter.on(", ");
     String service = "";
-    for (String line : Files.readAllLines(DevCluster.ROOT.resolve("docs/reference/availability.md"))) {
+    for (String line :
+        Files.readAllLines(DevCluster.ROOT.resolve("docs/reference/availability.md"))) {
       service = SERVICES.getOrDefault(line, service);
       if (!line.startsWith("| `")) continue;
       var cells = Splitter.on('|').trimResults().splitToList(line.replace("`", ""));
-      var needs = commas.splitToStream(cells.get(2)).flatMap(need -> inScene(need).stream()).toList();
-      for (String name : commas.split(cells.get(1))) all.add(new Declared(service, name, needs, cells.get(3)));
+      var needs =
+          commas.splitToStream(cells.get(2)).flatMap(need -> inScene(need).stream()).toList();
+      for (String name : commas.split(cells.get(1)))
+        all.add(new Declared(service, name, needs, cells.get(3)));
     }
     return all;
   }
@@ -54,7 +68,7 @@ class ShardNeedsTest {
       case "nothing", "" -> List.of();
       case "all the tenant's shards" -> List.of(QUEUE, "destination", "dead-letter queue", "topic");
       case "the first part", "the first part, and then each in turn" -> List.of(QUEUE);
- case "the named shard" -> List.of("topic");
+      case "the named shard" -> List.of("topic");
       case "the message's part" -> List.of(SECOND_PART);
       case "every part", "every part, to answer empty" -> List.of(QUEUE, SECOND_PART);
       default -> List.of(need);
@@ -63,7 +77,9 @@ class ShardNeedsTest {
 
   @Test
   void theManualListsEveryActionOnce() throws Exception {
-    assertThat(declared()).map(Declared::action).containsExactlyInAnyOrderElementsOf(actionsOfTheGateway());
+    assertThat(declared())
+        .map(Declared::action)
+        .containsExactlyInAnyOrderElementsOf(actionsOfTheGateway());
   }
 
   @ParameterizedTest
@@ -71,20 +87,29 @@ class ShardNeedsTest {
   void anActionNeedsJustWhatTheManualSays(Declared declared) {
     var sound = ActionScene.of(1);
     var usual = sound.call(declared.action(), sound.prepare(declared.action()));
-    assertThat(usual.status()).as(usual.body()).isEqualTo(REFUSED.contains(declared.name) ? 400 : 200);
+    assertThat(usual.status())
+        .as(usual.body())
+        .isEqualTo(REFUSED.contains(declared.name) ? 400 : 200);
 
-    assertThat(needed(declared, 1, sound.shards.keySet(), usual)).as(declared.action()).containsExactlyInAnyOrderElementsOf(declared.needs);
-    assertThat(needed(declared, 2, List.of(QUEUE, SECOND_PART), usual)).as("%s, of a wide queue", declared.action()).isEqualTo(inScene(declared.ofWideQueue));
+    assertThat(needed(declared, 1, sound.shards.keySet(), usual))
+        .as(declared.action())
+        .containsExactlyInAnyOrderElementsOf(declared.needs);
+    assertThat(needed(declared, 2, List.of(QUEUE, SECOND_PART), usual))
+        .as("%s, of a wide queue", declared.action())
+        .isEqualTo(inScene(declared.ofWideQueue));
   }
 
-  private static List<String> needed(Declared declared, int width, Collection<String> shards, Answer usual) {
+  private static List<String> needed(
+      Declared declared, int width, Collection<String> shards, Answer usual) {
     var needed = new ArrayList<String>();
     for (String shard : shards) {
       var scene = ActionScene.of(width);
       var params = scene.prepare(declared.action());
       scene.service.stop(scene.shards.get(shard));
       var answer = scene.call(declared.action(), params);
-      assertThat(answer.status()).as("%s without the %s: %s", declared.action(), shard, answer).isIn(usual.status(), 503);
+      assertThat(answer.status())
+          .as("%s without the %s: %s", declared.action(), shard, answer)
+          .isIn(usual.status(), 503);
       if (answer.status() == 503) needed.add(shard);
     }
     return needed;
@@ -93,8 +118,15 @@ class ShardNeedsTest {
   /** From the gateway's own tables, which it shows to no other package. */
   private static List<String> actionsOfTheGateway() throws ReflectiveOperationException {
     var actions = new ArrayList<String>();
-    for (var table : List.of(List.of(SQS, "Actions", "SQS"), List.of(SNS, "SnsActions", "ALL"), List.of(STS, "Actions", "STS"), List.of(ADMIN, "Actions", "ADMIN"))) {
-      ((Map<?, ?>) read(table.get(1), table.get(2), null)).keySet().forEach(name -> actions.add(table.getFirst() + name));
+    for (var table :
+        List.of(
+            List.of(SQS, "Actions", "SQS"),
+            List.of(SNS, "SnsActions", "ALL"),
+            List.of(STS, "Actions", "STS"),
+            List.of(ADMIN, "Actions", "ADMIN"))) {
+      ((Map<?, ?>) read(table.get(1), table.get(2), null))
+          .keySet()
+          .forEach(name -> actions.add(table.getFirst() + name));
     }
     for (var type : (Object[]) read("MessageActionType", "ALL", null)) {
       var name = (String) read("MessageActionType", "action", type);
@@ -103,7 +135,8 @@ class ShardNeedsTest {
     return actions;
   }
 
-  private static Object read(String type, String name, Object of) throws ReflectiveOperationException {
+  private static Object read(String type, String name, Object of)
+      throws ReflectiveOperationException {
     var field = Class.forName("com.tidewell.tideq.gateway.actions." + type).getDeclaredField(name);
     field.setAccessible(true);
     return field.get(of);

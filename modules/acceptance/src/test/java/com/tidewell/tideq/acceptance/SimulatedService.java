@@ -21,6 +21,7 @@ import com.tidewell.tideq.gateway.GatewaySettings;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.gateway.topic.Audience;
+import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simkit.SimNetwork;
@@ -72,16 +73,23 @@ final class SimulatedService {
   private final List<Node> nodes = new ArrayList<>();
   private final Set<Integer> deadPorts = new HashSet<>();
   private final Gateway gateway =
-      new Gateway(new GatewaySettings(SECRET, keyring, null, 64 << 20, 64 << 20, 1_000), (_, _) -> false, _ -> {});
+      new Gateway(
+          new GatewaySettings(SECRET, keyring, null, 64 << 20, 64 << 20, 1_000),
+          (_, _) -> false,
+          _ -> {});
   private final Backend backend;
 
   SimulatedService(long seed) {
- simulation = new Simulation(seed);
- network = new SimNetwork(simulation);
+    simulation = new Simulation(seed);
+    network = new SimNetwork(simulation);
     var founders =
-        IntStream.rangeClosed(1, 3).mapToObj(id -> new Founder(id, "peer" + id + ":1", "http://node" + id, "", "")).toList();
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(id -> new Founder(id, "peer" + id + ":1", "http://node" + id, "", ""))
+            .toList();
     founders.forEach(founder -> boot(founder.id(), founders));
-    simulation.runUntil(() -> nodes.size() == founders.size() && nodes.stream().allMatch(node -> node.backend(0).admin().isReady()));
+    simulation.runUntil(() ->
+        nodes.size() == founders.size()
+            && nodes.stream().allMatch(node -> node.backend(0).admin().isReady()));
     simulation.runFor(3_000);
     backend = nodes.getFirst().backend(0);
     gateway.attach(backend);
@@ -95,8 +103,20 @@ final class SimulatedService {
     var storage = NodeStorage.open(disk, StorageSettings.tiny());
     var loops = List.<Loop>of(process.newLoop());
     var spec =
-        new NodeSpec(id, SHARDS, Cells.UNBOUNDED, founders, List.of(), _ -> false, () -> 0, 64 << 20, 600_000,
-            Weighing.DEFAULT, () -> new PayloadMatcher(keyring), Audience::admits);
+        new NodeSpec(
+            id,
+            SHARDS,
+            Cells.UNBOUNDED,
+            founders,
+            List.of(),
+            _ -> false,
+            () -> 0,
+            64 << 20,
+            600_000,
+            Weighing.DEFAULT,
+            ViewCaps.DEFAULT,
+            () -> new PayloadMatcher(keyring),
+            Audience::admits);
     var tap =
         new TappedPeers.Tap() {
           @Override
@@ -114,7 +134,10 @@ final class SimulatedService {
           var peers = network.join(id, process, greeter).peers(loops);
           return lane -> new TappedPeers(peers.apply(lane), tap);
         };
-    loops.getFirst().execute(() -> nodes.add(Node.start(spec, RaftSettings.defaults(), storage, loops, tapped)));
+    loops
+        .getFirst()
+        .execute(
+            () -> nodes.add(Node.start(spec, RaftSettings.defaults(), storage, loops, tapped)));
   }
 
   /** Its replicas hear no more of each other. */
@@ -125,7 +148,8 @@ final class SimulatedService {
 
   <T> T ask(Function<Backend, CompletableFuture<T>> question) {
     CompletableFuture<T> answer =
-        simulation.await(asked -> backend.loop().execute(() -> asked.accept(question.apply(backend))));
+        simulation.await(
+            asked -> backend.loop().execute(() -> asked.accept(question.apply(backend))));
     simulation.runUntil(answer::isDone);
     return answer.join();
   }
@@ -134,15 +158,18 @@ final class SimulatedService {
   Answer call(AccessKey key, String action, Map<String, ?> params) {
     var channel = new EmbeddedChannel();
     var request = Unpooled.copiedBuffer(request(key, action, params), UTF_8);
-    backend.loop().execute(() -> {
-      gateway.serve(channel, backend, () -> {});
-      channel.writeInbound(request);
-    });
+    backend
+        .loop()
+        .execute(() -> {
+          gateway.serve(channel, backend, () -> {});
+          channel.writeInbound(request);
+        });
     simulation.runUntil(120_000, () -> !channel.outboundMessages().isEmpty());
     var text = new StringBuilder();
     channel.outboundMessages().forEach(piece -> text.append(((ByteBuf) piece).toString(UTF_8)));
     backend.loop().execute(channel::finishAndReleaseAll);
-    return new Answer(Integer.parseInt(text.substring(9, 12)), text.substring(text.indexOf("\r\n\r\n") + 4));
+    return new Answer(
+        Integer.parseInt(text.substring(9, 12)), text.substring(text.indexOf("\r\n\r\n") + 4));
   }
 
   private String request(AccessKey key, String action, Map<String, ?> params) {
@@ -150,9 +177,13 @@ final class SimulatedService {
     boolean isJson = service.equals("sqs");
     String body = isJson ? JsonMapper.shared().writeValueAsString(params) : form(action, params);
     var head =
-        SdkHttpRequest.builder().method(SdkHttpMethod.POST).uri(URI.create("http://node.test/"))
+        SdkHttpRequest.builder()
+            .method(SdkHttpMethod.POST)
+            .uri(URI.create("http://node.test/"))
             .putHeader("Content-Length", Integer.toString(body.length()));
-    if (isJson) head.putHeader("X-Amz-Target", action).putHeader("Content-Type", "application/x-amz-json-1.0");
+    if (isJson)
+      head.putHeader("X-Amz-Target", action)
+          .putHeader("Content-Type", "application/x-amz-json-1.0");
     var now = Clock.fixed(Instant.ofEpochMilli(backend.loop().wallMillis()), ZoneOffset.UTC);
     var text = new StringBuilder("POST / HTTP/1.1\r\n");
     AwsV4HttpSigner.create()
@@ -171,7 +202,8 @@ final class SimulatedService {
 
   private static String form(String action, Map<String, ?> params) {
     return params.entrySet().stream()
-        .map(each -> "&" + each.getKey() + "=" + URLEncoder.encode(each.getValue().toString(), UTF_8))
+        .map(each ->
+            "&" + each.getKey() + "=" + URLEncoder.encode(each.getValue().toString(), UTF_8))
         .collect(Collectors.joining("", "Action=" + action.substring(action.indexOf('.') + 1), ""));
   }
 }

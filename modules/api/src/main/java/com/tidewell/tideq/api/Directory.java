@@ -64,10 +64,7 @@ public interface Directory {
         .thenApply(first -> first.stream().filter(queue -> queue.name().equals(name)).findAny());
   }
 
-  /**
-   * The queue with a policy and a delay that no later publish can be behind. While a change of
-   * those is pending, it gives the former ones if they are known, and else waits.
-   */
+  /** Completes once no publish can be addressed under an earlier policy or delay of the queue's. */
   CompletableFuture<Queue> whenTopicsFollow(Queue queue);
 
   /** The queue, once none of its parts can go by earlier settings. */

@@ -42,7 +42,8 @@ public record TappedPeers(Peers peers, Tap tap) implements Peers {
 
   @Override
   public void send(int node, int port, Encodable message) {
-    if (tap.carries(port) && tap.carriesBulk(node, port) && tap.letsPass(node, message)) peers.send(node, port, message);
+    if (tap.carries(port) && tap.carriesBulk(node, port) && tap.letsPass(node, message))
+      peers.send(node, port, message);
   }
 
   @Override

@@ -100,4 +100,12 @@ public record QueueLink(
         in.fixed32(),
         in.fixed64());
   }
+
+  /** Settings that differ from these in all that a link copies, and in nothing else. */
+  public static QueueSettings withOtherTerms(QueueSettings settings) {
+    return settings.with(draft -> {
+      draft.delaySeconds = draft.delaySeconds == 0 ? 1 : 0;
+      if (draft.documents.remove(POLICY) == null) draft.documents.put(POLICY, "{}");
+    });
+  }
 }

@@ -9,19 +9,14 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A queue, and how far its latest change has come.
  *
  * <p>The revision of the write that begins a change becomes the queue's version, and the subject of
  * a new part. Revisions never repeat, so neither do those, and no counter is contended for.
- *
- * @param formerTerms what a pending change replaces, and topics may still go by. It needs version
- *     8.
  */
-public record QueueEntry(Phase phase, Queue queue, @Nullable TopicTerms formerTerms)
-    implements Encodable, Table.Sharing<QueueEntry> {
+public record QueueEntry(Phase phase, Queue queue) implements Encodable, Table.Sharing<QueueEntry> {
   /** Written for a version or a subject that is to be the revision of the write. */
   public static final long THIS_REVISION = 0;
 
@@ -39,10 +34,6 @@ public record QueueEntry(Phase phase, Queue queue, @Nullable TopicTerms formerTe
     HELD
   }
 
-  public QueueEntry(Phase phase, Queue queue) {
-    this(phase, queue, null);
-  }
-
   /** The entry that begins a change. */
   public static QueueEntry begin(Phase phase, Queue queue) {
     return new QueueEntry(phase, queue.withVersion(THIS_REVISION));
@@ -56,16 +47,12 @@ public record QueueEntry(Phase phase, Queue queue, @Nullable TopicTerms formerTe
   @Override
   public void encode(Encoder out) {
     out.choice(phase).value(queue);
-    if (formerTerms != null) out.value(formerTerms);
   }
 
   static QueueEntry decode(Decoder in, long revision) {
     var phase = in.choice(Phase.values());
     var queue = Queue.decode(in);
-    return new QueueEntry(
-        phase,
-        queue.version() == THIS_REVISION ? at(revision, queue) : queue,
-        in.remaining() > 0 ? TopicTerms.decode(in) : null);
+    return new QueueEntry(phase, queue.version() == THIS_REVISION ? at(revision, queue) : queue);
   }
 
   /** Calls that wait keep older versions alive, and no budget counts those. */
@@ -80,7 +67,7 @@ public record QueueEntry(Phase phase, Queue queue, @Nullable TopicTerms formerTe
                 known.forEach((name, text) -> {
                   if (draft.documents.remove(name, text)) draft.documents.put(name, text);
                 }));
-    return new QueueEntry(phase, queue.withSettings(shared, queue.modifiedSeconds()), formerTerms);
+    return new QueueEntry(phase, queue.withSettings(shared, queue.modifiedSeconds()));
   }
 
   /** What the queue becomes when a change to it begins at that revision. */

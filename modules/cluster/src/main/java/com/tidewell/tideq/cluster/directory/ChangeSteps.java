@@ -115,6 +115,12 @@ public final class ChangeSteps {
         job, entry, () -> routes.enact(job, entry, link, again), _ -> next.run(), again);
   }
 
+  /** Does only the second step. */
+  void enact(Job<?> job, QueueEntry entry, Runnable next, Runnable superseded) {
+    turns.stepAsideSoon(job);
+    routes.enact(job, entry, next, superseded);
+  }
+
   private void settle(Job<?> job, QueueEntry entry, Runnable next) {
     var queue = entry.queue();
     var name = QueueName.of(queue);
@@ -156,13 +162,12 @@ public final class ChangeSteps {
       ChangeAttempt attempt,
       LongConsumer next) {
     var name = QueueName.of(queue);
-    var former = queues.get(name);
-    var edits =
-        List.of(queues.put(name, links.withTermsOf(former, QueueEntry.begin(phase, queue))));
+    var edits = List.of(queues.put(name, QueueEntry.begin(phase, queue)));
     Runnable write =
         () ->
             attempt.write(
                 job, asOf, edits, phase == QueueEntry.Phase.DELETING ? queue : null, next);
+    var former = queues.get(name);
     // The new version would not know that the links to a pending one are not yet in force.
     if (phase == QueueEntry.Phase.CONFIGURING && former != null && former.phase() == phase)
       links.awaitLinksTo(job, name, write);

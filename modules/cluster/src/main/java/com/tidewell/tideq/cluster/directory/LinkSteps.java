@@ -4,12 +4,10 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.api.topic.Topics;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
-import com.tidewell.tideq.cluster.catalog.TopicTerms;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
 import java.util.List;
@@ -43,36 +41,6 @@ final class LinkSteps {
 
   boolean existTo(QueueName queue) {
     return !links.topicsOf(queue).isEmpty();
-  }
-
-  /** The pending entry, with the policy and delay that it replaces if topics go by those. */
-  QueueEntry withTermsOf(@Nullable QueueEntry former, QueueEntry pending) {
-    var queue = pending.queue();
-    if (former == null
-        || !catalog.version().atLeast(ClusterVersion.V8)
-        || !existTo(QueueName.of(queue))) return pending;
-    var terms = TopicTerms.of(former.queue());
-    return terms.equals(TopicTerms.of(queue))
-        ? pending
-        : new QueueEntry(pending.phase(), queue, terms);
-  }
-
-  /** Gives the queue with a policy and a delay that no later publish can be behind. */
-  void show(Job<Queue> job, Queue queue) {
-    Runnable answer =
-        () -> {
-          var terms = formerTermsOf(queue);
-          if (terms != null) job.succeed(terms.appliedTo(queue));
-          else awaitLinksTo(job, QueueName.of(queue), () -> job.succeed(queue));
-        };
-    // A change that this copy has as pending may have been answered.
-    if (formerTermsOf(queue) != null) catalog.sync(job, answer);
-    else answer.run();
-  }
-
-  private @Nullable TopicTerms formerTermsOf(Queue queue) {
-    var entry = queues.get(QueueName.of(queue));
-    return entry != null && entry.queue().version() == queue.version() ? entry.formerTerms() : null;
   }
 
   /** Goes on once every topic's link to the name is in force. It needs no other topic's shard. */

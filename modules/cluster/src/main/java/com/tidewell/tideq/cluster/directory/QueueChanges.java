@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Invariant;
@@ -102,8 +103,8 @@ final class QueueChanges {
     var deletion = recent.lastDeletion(name);
     Runnable again =
         () -> create(job, name, settings, modifiedBySeconds, checkExisting, attempt, waitedOut);
-    if (entry != null && !attempt.hasSucceeded() && matchesAsShown(entry, checkExisting)) {
-      job.succeed(entry.queue());
+    if (entry != null && !attempt.hasSucceeded() && needsNoTopic(entry, checkExisting)) {
+      steps.enact(job, entry, () -> job.succeed(entry.queue()), again);
     } else if (entry != null && entry.phase() != QueueEntry.Phase.SETTLED) {
       steps.finish(job, entry, again);
     } else if (attempt.hasSucceeded()) {
@@ -159,12 +160,16 @@ final class QueueChanges {
         now);
   }
 
-  /** Such a creation takes its place before the pending change, and so needs no topic. */
-  private static boolean matchesAsShown(QueueEntry entry, Consumer<QueueSettings> check) {
-    var terms = entry.formerTerms();
-    if (terms == null) return false;
+  /**
+   * Whether a queue amid a change suits its creation, whichever policy and delay its topics go by.
+   */
+  private boolean needsNoTopic(QueueEntry entry, Consumer<QueueSettings> check) {
+    if (entry.phase() != QueueEntry.Phase.CONFIGURING
+        || entry.mayBeNew()
+        || !links.existTo(QueueName.of(entry.queue()))) return false;
     try {
-      check.accept(terms.appliedTo(entry.queue()).settings());
+      check.accept(entry.queue().settings());
+      check.accept(QueueLink.withOtherTerms(entry.queue().settings()));
       return true;
     } catch (RuntimeException differs) {
       return false;

@@ -76,7 +76,7 @@ record QueueDirectory(
   public CompletableFuture<Queue> whenTopicsFollow(Queue queue) {
     var name = QueueName.of(queue);
     if (!links.existTo(name)) return CompletableFuture.completedFuture(queue);
-    return start(job -> links.show(job, queue));
+    return start(job -> links.awaitLinksTo(job, name, () -> job.succeed(queue)));
   }
 
   @Override

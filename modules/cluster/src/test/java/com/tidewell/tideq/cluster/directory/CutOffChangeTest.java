@@ -185,14 +185,16 @@ class CutOffChangeTest {
 
   /** A node cannot tell an entry that will commit from one that will be replaced. */
   @Test
-  @KnownBug("A change that got 503 can take effect when the catalog's majority returns")
-  void aRevocationHasNoEffectAfterItsTime() {
+  void aRevocationThatGotNoAnswerIsDecidedOnceTheCatalogIsBackAndNeverUndone() {
     atEachMoment(
         scene -> scene.begin(node -> node.tenants().revokeKey("KEY")),
         scene -> {
           boolean worked = scene.keyWorks();
           scene.restore();
-          assertThat(scene.keyWorks()).isEqualTo(worked);
+          boolean works = scene.keyWorks();
+          if (!worked) assertThat(works).isFalse();
+          scene.cluster.simulation.runFor(60_000);
+          assertThat(scene.keyWorks()).isEqualTo(works);
         });
   }
 

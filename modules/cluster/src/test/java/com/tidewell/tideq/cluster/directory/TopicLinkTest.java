@@ -59,7 +59,7 @@ class TopicLinkTest {
   }
 
   @Test
-  void aQueueWhoseTopicFailsAmidANewDelayIsShownAndDeclaredWithItsFormerOne() {
+  void aQueueWhoseTopicFailsAmidANewDelayIsDeclaredButShowsNoDelayThatSendsDoNotGoBy() {
     var topic = createTopic(List.of(cluster.create(1, "billing")));
     var directory = cluster.node(1).backend(1).directory();
     var changing = change(1, "billing", draft -> draft.delaySeconds = 9);
@@ -70,7 +70,10 @@ class TopicLinkTest {
     }
     assertThat(cluster.refusal(changing)).isEqualTo(Refusal.UNAVAILABLE);
 
-    assertThat(shownDelay()).isZero();
+    var route = cluster.lookUp(2, "billing");
+    assertThat(route.settings().delaySeconds()).isEqualTo(9);
+    assertThat(cluster.refusal(2, node -> node.directory().whenTopicsFollow(route)))
+        .isEqualTo(Refusal.UNAVAILABLE);
     cluster.create(2, "billing");
 
     cluster.feedAll();

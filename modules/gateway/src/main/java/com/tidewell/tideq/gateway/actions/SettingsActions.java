@@ -39,10 +39,10 @@ final class SettingsActions {
               : completedFuture(queue);
       return counts.thenCombine(
           inForce.thenCompose(exchange.directory()::whenPartsFollow),
-          (total, shown) -> {
+          (total, _) -> {
             var attributes =
                 QueueAttributes.select(
-                    names, shown, exchange.region(), total, exchange.context().backend().version());
+                    names, queue, exchange.region(), total, exchange.context().backend().version());
             return out -> out.textMap(MapShape.ATTRIBUTES, attributes);
           });
     };
