@@ -8,6 +8,7 @@
 
 **Fix.** `OldestStart` checks the index's answer against the view. If that message is gone, it walks from one older live message to the next.
 
-**Limit.** The walk stops after 256 steps with the oldest live message that it met, so that a count takes bounded time. Retention still uses the index alone, which errs toward looking early.
+**Limit.** The walk stops after 256 steps, so that a count takes bounded time, and believes the index for the rest. The age can then be too high.
+It first answered with the oldest live message that it had met. An independent test saw the age of a stuck message fall from 889 s to 1 s so, which would silence an alert: see `theAgeMissesNoMessageBehindManyThatAreGoneButKept`. Retention still uses the index alone, which errs toward looking early.
 
 **Test.** `LongDelayTest.theAgeIsNotThatOfALaterMessageWhichIsGone` fails on 0.3.0.

@@ -6,9 +6,11 @@
 
 **Cause.** A pending creation is not listed until its topics know of it. It was told from a pending change by its two timestamps being equal, and by a field that only version 8 stores.
 
-**Fix.** A change is dated at least a second after the creation, in every version.
+**Fix.** From version 8 a change is dated at least a second after the creation. Before that, every entry that has been rewritten is listed.
 
-**Rejected.** Comparing the entry's version with its subject. The cluster itself can rewrite a pending creation, which would then open too early and lose publishes.
+**A first fix** only dated the change, in every version. A second test made it through a node of 0.3.0, which still wrote equal dates.
+
+**Rejected.** Going by the rewrite for good. The cluster itself can rewrite a pending creation, which would then open too early and lose publishes.
 
 **Cost.** `LastModifiedTimestamp` can be up to a second ahead.
 

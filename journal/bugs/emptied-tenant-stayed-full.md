@@ -8,6 +8,6 @@
 
 **Fix.** Until version 8 the leader keeps them in memory, as 0.3.0 does.
 
-**Left, until then.** If the catalog's leader fails too, its successor has no counts. It cannot tell whether the silent shard holds everything or nothing, and keeps the mark. 0.3.0 cleared it, which let a tenant store its quota twice. An operator can remove the quota meanwhile.
+**Left, until then.** If the catalog's leader fails too, its successor has no counts. If the shards that answer explain the mark, it goes on from those; the first fix missed that, as a second test showed. Otherwise it cannot tell whether the silent shard holds everything or nothing, and keeps the mark. 0.3.0 cleared it, which let a tenant store its quota twice. An operator can remove the quota meanwhile.
 
 **Test.** `StorageMeterTest.emptyQueueOnADeadShardKeepsNoTenantFull` now runs on both versions, and failed on 7.

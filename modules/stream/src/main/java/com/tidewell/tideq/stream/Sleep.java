@@ -118,6 +118,11 @@ public final class Sleep {
     return first(subject, after, sum -> sum.firstStartMillis() < millis);
   }
 
+  /** It finds every one that slept, but may pass others by. */
+  public long nextStartedSince(long subject, long after, long millis) {
+    return first(subject, after, sum -> sum.lastStartMillis() >= millis);
+  }
+
   /** The last number up to which all have started before that time. */
   public long startedThrough(long subject, long after, long millis) {
     long later = first(subject, after, sum -> sum.asleep() > 0 || sum.lastStartMillis() >= millis);

@@ -281,7 +281,9 @@ final class QueueChanges {
     }
     Invariant.check(settings.width() >= old.settings().width(), "queue %s would lose parts", name);
     // A later second tells a pending change from a pending creation.
-    long atSeconds = Math.max(loop.wallMillis() / 1000, old.createdSeconds() + 1);
+    long atSeconds = loop.wallMillis() / 1000;
+    if (catalog.version().atLeast(ClusterVersion.V8))
+      atSeconds = Math.max(atSeconds, old.createdSeconds() + 1);
     var changed = old.withSettings(settings, atSeconds);
     Runnable again = () -> update(job, name, change, attempt);
     Runnable write =

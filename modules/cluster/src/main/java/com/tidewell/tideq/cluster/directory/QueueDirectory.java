@@ -212,7 +212,7 @@ record QueueDirectory(
             entry.queue().account() == account
                 && entry.queue().name().startsWith(prefix)
                 && Topics.isTopic(entry.queue().name()) == Topics.isTopic(prefix))
-        .filter(index.topicLinks()::isListed)
+        .filter(entry -> index.topicLinks().isListed(entry, catalog.version()))
         .map(QueueEntry::queue);
   }
 

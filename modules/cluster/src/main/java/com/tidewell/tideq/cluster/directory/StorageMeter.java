@@ -141,11 +141,11 @@ final class StorageMeter {
     long limitBytes = (long) tenant.quotas().storedMb() << 20;
     var kept = Objects.requireNonNullElse(tables.storedBytes.get(account), StoredBytes.NONE);
     var last = beforeV8.getOrDefault(account, kept);
-    // If no counts explain a mark, the silent shards may hold everything.
-    if (tenant.full() && last.total() < limitBytes && !tally.silent.isEmpty()) return;
-
     var found = tally.filledInFrom(last);
     boolean full = found.total() >= limitBytes;
+    // If no counts explain a mark, the silent shards may hold everything.
+    if (tenant.full() && !full && last.total() < limitBytes && !tally.silent.isEmpty()) return;
+
     var edits = new ArrayList<Edit>();
     if (full != tenant.full()) edits.add(tables.accounts.put(account, tenant.withFull(full)));
     if (!catalog.version().atLeast(ClusterVersion.V8)) {

@@ -55,6 +55,24 @@ class StorageMeterTest {
   }
 
   @Test
+  void beforeVersion8ANewLeaderFreesATenantWhoseMarkItHasSeenExplained() {
+    cluster = TestCluster.onVersion(ClusterVersion.V7, 1, 6, 2);
+    var tenant = tenant(1);
+    var queue = queueOn(SOUND, tenant);
+    queueOn(DOOMED, tenant);
+    fill(queue);
+    cluster.eventually(5_000, () -> isFull(tenant));
+    killDoomedShard();
+    cluster.kill(1, 2, 3);
+    cluster.start(1, 2, 3);
+    cluster.simulation.runFor(30_000);
+
+    delete(tenant, queue);
+
+    cluster.eventually(5_000, () -> !isFull(tenant));
+  }
+
+  @Test
   void whatAFullTenantHoldsOnADeadShardStillCounts() {
     var tenant = tenant(1);
     fill(queueOn(DOOMED, tenant));

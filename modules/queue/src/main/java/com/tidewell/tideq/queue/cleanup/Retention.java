@@ -80,7 +80,8 @@ public final class Retention {
   private static boolean areAllOld(QueueView view, long through) {
     var stores = view.context.stores;
     long cutOffMillis = stores.streamMillis() - retentionMillis(view) + STEP_MILLIS;
-    return through <= stores.stream().lastBefore(view.subject(), cutOffMillis);
+    return through
+        <= stores.stream().sleep().startedThrough(view.subject(), view.oldest() - 1, cutOffMillis);
   }
 
   private static long held(QueueView view) {

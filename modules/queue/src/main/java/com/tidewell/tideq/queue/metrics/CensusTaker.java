@@ -18,6 +18,8 @@ import java.util.function.Consumer;
 
 /** Works out queues' {@link Figures}: all for a {@link Census}, or those that a call names. */
 public final class CensusTaker {
+  private static final int MOST_WOKEN = 1_024;
+
   private final Shard shard;
   private final Stores stores;
   private final Mishaps mishaps;
@@ -130,9 +132,23 @@ public final class CensusTaker {
   private long nearingRetention(QueueView view, Set<Long> left, long oldestAgeMillis) {
     long nearMillis = view.rules().retentionSeconds() * 1000L * 4 / 5;
     if (oldestAgeMillis <= nearMillis) return 0;
-    long last = stores.stream().lastBefore(view.subject(), stores.streamMillis() - nearMillis);
+    long cutOffMillis = stores.streamMillis() - nearMillis;
+    long last = stores.stream().lastBefore(view.subject(), cutOffMillis);
     return view.undelayedThrough(last)
         + view.delayedThrough(last)
-        - left.stream().filter(each -> each <= last).count();
+        - left.stream().filter(each -> each <= last).count()
+        - wokenSince(view, left, cutOffMillis, last);
+  }
+
+  /** Their retention began only then. Past a bound, the rest are taken for old. */
+  private long wokenSince(QueueView view, Set<Long> left, long millis, long last) {
+    long woken = 0;
+    long next = view.oldest() - 1;
+    for (int step = 0; step < MOST_WOKEN; step++) {
+      next = stores.stream().sleep().nextStartedSince(view.subject(), next, millis);
+      if (next > last) break;
+      if (view.stateOf(next) != null && !left.contains(next)) woken++;
+    }
+    return woken;
   }
 }

@@ -124,10 +124,14 @@ public final class LookUps {
    * epoch, so those before the oldest known epoch are searched for the call's stamp.
    */
   public static void findRemoval(ShardExchange exchange, long stamp) {
+    findRemovalAfter(exchange, stamp, 0);
+  }
+
+  private static void findRemovalAfter(ShardExchange exchange, long stamp, long after) {
     var stores = exchange.shard().stores();
     long subject = exchange.subject();
     var record = new MessageRecord();
-    long sequence = 0;
+    long sequence = after;
     for (int read = 0; read < MOST_RECORDS_READ; read++) {
       sequence = stores.state().keyAfter(Spaces.messages(subject), sequence);
       if (sequence == StateStore.NO_KEY || stores.stream().serial(subject, sequence) != sequence) {
@@ -139,7 +143,18 @@ public final class LookUps {
         return;
       }
     }
-    exchange.refuse(Refusal.UNAVAILABLE);
+    if (stores.stateMillis() > exchange.stateDeadlineMillis()) {
+      exchange.refuse(Refusal.UNAVAILABLE);
+      return;
+    }
+    long last = sequence;
+    stores
+        .loop()
+        .schedule(
+            1,
+            () ->
+                exchange.enter(
+                    _ -> exchange.confirmBoth(_ -> findRemovalAfter(exchange, stamp, last))));
   }
 
   /** The first message outside the index that the attempt holds, or that was left unread. */

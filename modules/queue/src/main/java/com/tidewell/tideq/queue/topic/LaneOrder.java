@@ -56,11 +56,20 @@ final class LaneOrder {
     boolean isKnown = queues.areKnownAsOf(topic.version());
     long name = lane.way.isDetour() ? lane.way.targetName() : queues.nameHashOf(lane.cursor.queue);
     for (var other : name == 0 && !isKnown ? byFallbackName.values() : byFallbackName.get(name)) {
-      if (other.cursor.hasWaiting()
-          && other.cursor.last() < limit
+      if (!other.cursor.hasWaiting()) continue;
+      if (areSiblings(lane.way, other.way)) limit = Math.min(limit, other.cursor.sent() + 1);
+      if (other.cursor.last() < limit
           && (other.way.isDetour() || !isKnown || queues.nameHashOf(other.cursor.queue) == 0))
         limit = other.cursor.last();
     }
     return limit;
+  }
+
+  /** Their copies can alternate, if the fallback came and went, so they move in step. */
+  private static boolean areSiblings(Way one, Way other) {
+    return one.isDetour()
+        && other.isDetour()
+        && one.addressee().equals(other.addressee())
+        && !one.equals(other);
   }
 }

@@ -9,7 +9,7 @@ import java.util.Set;
  * and the stream's index of starts also has messages that are gone but whose bodies are kept.
  */
 final class OldestStart {
-  /** Past so many, the oldest live message that was met will do. */
+  /** Past so many the index is believed for the rest, which can only make the age too high. */
   private static final int STEPS = 256;
 
   private OldestStart() {}
@@ -36,7 +36,7 @@ final class OldestStart {
       }
       next = sleep.nextStartedBefore(view.subject, Math.max(next, live - 1), bestMillis);
     }
-    return bestMillis;
+    return next == Sleep.NEVER ? bestMillis : sleep.firstStartMillis(view.subject, next - 1);
   }
 
   private static long nextLive(CommittedView view, Set<Long> left, long from) {

@@ -60,6 +60,29 @@ class CensusTest {
   }
 
   @Test
+  void aMessageWhoseLongDelayHasJustEndedIsNotNearingIt() {
+    var queue = shards.queueOn(0, new Rules(false, 1_100, 1_000, null));
+    queue.send("old");
+    queue.sendDelayed("just due", 1_000);
+
+    shards.simulation.runFor(1_005_000);
+
+    assertThat(queue.tally().visible()).isEqualTo(2);
+    assertThat(census(shards.leader(0)).queues().getFirst().nearingRetention()).isEqualTo(1);
+  }
+
+  @Test
+  void aPurgeOfLongDelaysIsNoExpiry() {
+    var queue = shards.queueOn(0, new Rules(false, 60, 1_000, null));
+    queue.sendDelayed("tomorrow", 86_400);
+    shards.simulation.runFor(70_000);
+
+    queue.purge();
+
+    assertThat(census(shards.leader(0)).expiredMessages()).isZero();
+  }
+
+  @Test
   void messagesThatExpireAreCountedAndThoseDeletedOrPurgedAreNot() {
     var queue = shards.queueOn(0, new Rules(false, 60, 1_000, null));
     queue.send("held", "done", "waiting");

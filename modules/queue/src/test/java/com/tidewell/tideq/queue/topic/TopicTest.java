@@ -299,6 +299,24 @@ class TopicTest {
   }
 
   @Test
+  void aFallbackThatCameAndWentAmidABacklogGetsItInOrder() {
+    var former = shards.queueOn(0, FIFO);
+    shards.largestBatch = 10;
+    shards.silentShards.add(1);
+    publish(numbered("invoice ", 300), withFallback(far, Part.NOWHERE, SPARE));
+    publish(List.of("2", "3"), withSpare(far, former));
+    former.call(new Call.Drop());
+    publish(List.of("4", "5"), withFallback(far, Part.NOWHERE, SPARE));
+    publish(List.of("6"), withSpare(far, near));
+    far.call(new Call.Drop());
+
+    shards.silentShards.clear();
+    shards.simulation.runFor(20_000);
+
+    assertThat(near.drain()).isEqualTo(invoicesAnd("2", "3", "4", "5", "6"));
+  }
+
+  @Test
   void twoFallbacksThatWereAbsentAtThePublishEachGetTheirOwn() {
     var other = shards.queueOn(0, FIFO);
     shards.silentShards.add(1);

@@ -105,6 +105,24 @@ class LongDelayTest {
   }
 
   @Test
+  void theAgeMissesNoMessageBehindManyThatAreGoneButKept() {
+    var dead = shards.queueOn(1, STANDARD);
+    queue.deadLetterTo(dead.part, 1);
+    shards.nodes.powerCut(3);
+    for (int i = 0; i < 300; i++) {
+      queue.sendDelayed("young", SECONDS);
+      queue.send("poison");
+      queue.receiveOne(0);
+    }
+    assertThat(queue.receive(1, 0)).isEmpty();
+    queue.send("stuck");
+
+    shards.simulation.runFor(MILLIS + 5_000);
+
+    assertThat(queue.call(new Call.Count()).oldestAgeMillis()).isGreaterThan(MILLIS);
+  }
+
+  @Test
   void retentionBeginsWhenItIsDue() {
     queue.configure(KEEPS_A_MINUTE);
     queue.sendDelayed("later", 2 * SECONDS);
