@@ -309,9 +309,13 @@ class TopicTest {
     publish(List.of("4", "5"), withFallback(far, Part.NOWHERE, SPARE));
     publish(List.of("6"), withSpare(far, near));
     far.call(new Call.Drop());
-
+    shards.subscribers.isCutOff = true;
     shards.silentShards.clear();
-    shards.simulation.runFor(20_000);
+    shards.simulation.runFor(10_000);
+
+    shards.courierDelayMillis = 100;
+    shards.subscribers.isCutOff = false;
+    shards.simulation.runFor(60_000);
 
     assertThat(near.drain()).isEqualTo(invoicesAnd("2", "3", "4", "5", "6"));
   }
