@@ -67,6 +67,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A rotation of the admin key failed each time behind a balancer](bugs/rotation-met-a-cut-off-node.md)
 - [A repeat with --keep-grants mended nothing](bugs/repeated-restore-kept-no-grants.md)
 - [A subscriber could not leave a topic](bugs/subscriber-could-not-leave.md)
+- [One large topic stopped every tenant's restore](bugs/large-topic-stopped-a-restore.md)
+- [A revocation could not be confirmed, or seemed confirmed](bugs/revocation-unconfirmed.md)
 - [A rotation expired the new admin key, and kept the old one](bugs/rotation-kept-the-old-admin-key.md)
 - [In a new cluster, a stranger got a removed partner's grant](bugs/stranger-got-a-removed-partners-grant.md)
 - [A survivor that had missed a rotation could not be backed up](bugs/survivor-could-not-be-backed-up.md)

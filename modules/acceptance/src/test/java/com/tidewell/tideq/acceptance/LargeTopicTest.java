@@ -78,6 +78,31 @@ class LargeTopicTest {
     }
   }
 
+  @Test
+  void aTopicThatASmallNodeCannotHoldKeepsNothingElseFromBeingRestored() throws Exception {
+    var backup = dir.resolve("backup");
+    try (var cluster = DevCluster.start(1, "--shards", "1");
+        var small = DevCluster.start(1, "--shards", "1");
+        var neighbour = new Tenant(cluster);
+        var tenant = new Tenant(cluster);
+        var app = new Publisher(tenant)) {
+      SmallNodeTest.shrink(small);
+      app.createTopic("events");
+      tenant.createQueue("billing");
+      neighbour.createQueue("orders");
+      cluster.run("catalog", "backup", backup).succeeds();
+      var founding = cluster.clusterFile().resolveSibling("founding.yaml");
+      enlargeTopic(backup, founding);
+
+      var others = small.run("catalog", "restore", backup, "--yes", "--founding", founding, "--tenant", neighbour.name());
+      var own = small.run("catalog", "restore", backup, "--yes", "--founding", founding, "--tenant", tenant.name());
+
+      assertThat(others.succeeds()).contains("1 tenant and 1 queue");
+      assertThat(own.status()).isOne();
+      assertThat(own.output()).contains("1 tenant and 1 queue", "~events", "Raise memoryMb");
+    }
+  }
+
   /** Gives it the size that 0.3.0 let a topic reach. */
   private static void enlargeTopic(Path backup, Path founding) throws Exception {
     String secret = YAMLMapper.shared().readTree(founding).get("secret").asString();

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Ascii;
@@ -135,10 +136,15 @@ final class TenantActions {
                             key, oldId, key.createdSeconds() + grace, issuing(exchange, oldId))));
   }
 
+  /** With {@code orConfirm}, a key that this node saw revoked is no error, so every node is asked again. */
   static CompletableFuture<Result> revokeKey(Exchange exchange) {
     String id = exchange.params().text("accessKey");
-    return tenants(exchange)
-        .revokeKey(id, exchange.stamp(id, ""))
+    boolean orConfirm = exchange.params().integer("orConfirm", 0, 1, 0) == 1;
+return tenants(exchange).revokeKey(id, exchange.stamp(id, ""))
+        .exceptionallyCompose(failure ->
+            orConfirm && Refusals.unwrap(failure) instanceof RejectedException && tenants(exchange).known(id) == null && tenants(exchange).revokedSeconds(id) != 0
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : CompletableFuture.failedFuture(failure))
         .thenApply(key -> key.map(TenantActions::show).orElse(out -> out.text("accessKey", id)));
   }
 

@@ -161,7 +161,7 @@ final class CatalogCommand extends Subcommand {
           var request = new HashMap<>(options);
           request.put("rehearse", rehearsal ? 1 : 0);
           if (!rehearsal) request.put("stage", stage);
-          answers.add(restorePage(client, request, backup.pages.get(page)));
+          answers.add(restoreWhatFits(client, request, backup.pages.get(page)));
           nextStages[page] = answers.getLast().path("nextStage").asInt(0);
           if ((page + 1) % PAGES_A_NOTE == 0)
             output.note(
@@ -176,6 +176,18 @@ final class CatalogCommand extends Subcommand {
     var outcomes = new ArrayList<JsonNode>();
     answers.forEach(answer -> answer.path("outcomes").forEach(outcomes::add));
     return new RestoreReport(backup.taken, rehearsal, outcomes);
+  }
+
+  private JsonNode restoreWhatFits(BlockingClient client, Map<String, Object> request, String page) {
+    try {
+      return restorePage(client, new HashMap<>(request), page);
+    } catch (CallFailedException e) {
+      if (!(request.get("vaultKey") instanceof String key)
+          || !String.valueOf(e.getMessage()).contains("too large for this node")) throw e;
+      var trimmed = TrimmedPage.of(page, key);
+      var answer = restoreWhatFits(client, request, trimmed.rest());
+      return trimmed.complete(answer, request.get("tenant"), request.get("stage"));
+    }
   }
 
   /** A topic from 0.3.0 can make a page too long for one request. */

@@ -31,6 +31,9 @@ final class EveryNode {
     output.print(answer, forPeople);
     var silent = answer.path("silentNodes");
     UserException.require(
+        !silent.isMissingNode(),
+        "the change is made, but the node that answered runs an earlier release, which cannot tell whether every node has it. Stop any node that 'tideq status' cannot reach.");
+    UserException.require(
         silent.isEmpty(),
         "the change is made, but nodes [%s] have not confirmed it, and may go on using the old key. Stop them, or mend their links: they hear of it as soon as they reach another node."
             .formatted(Table.joined(silent)));

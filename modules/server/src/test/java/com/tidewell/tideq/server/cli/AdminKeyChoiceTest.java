@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +24,14 @@ import org.junit.jupiter.api.io.TempDir;
 /** Commands reach a node that has no majority, and knows only an earlier admin key. */
 class AdminKeyChoiceTest {
   private final List<String> accepted = new CopyOnWriteArrayList<>();
+  private volatile String confirmation = ",'silentNodes':[]";
+
+  @Test
+  void aRevocationThroughAnEarlierReleaseIsNotCalledConfirmed(@TempDir Path dir) throws IOException {
+    assertThat(run(dir, "key", "revoke", "LEAKED")).isZero();
+    confirmation = "";
+    assertThat(run(Files.createDirectory(dir.resolve("mixed")), "key", "revoke", "LEAKED")).isOne();
+  }
 
   @Test
   void aRotationFailsRatherThanSpareTheEarlierKey(@TempDir Path dir) throws IOException {
@@ -89,7 +98,7 @@ class AdminKeyChoiceTest {
       if (isKnown) accepted.add(String.valueOf(headers.getFirst("X-Amz-Target")));
       String json =
           isKnown
-              ? "{'accessKey':'NEW','secretKey':'secret','page':'sealed'}"
+              ? "{'accessKey':'NEW','secretKey':'secret','page':'sealed'" + confirmation + "}"
               : "{'__type':'com.amazonaws.sqs#ServiceUnavailable','message':'No majority.'}";
       byte[] body = json.replace('\'', '"').getBytes(UTF_8);
       exchange.sendResponseHeaders(isKnown ? 200 : 503, body.length);
