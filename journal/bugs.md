@@ -5,6 +5,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 ## Open, or fixed only in part
 
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
+- [Amid a change of a queue's policy, two nodes judged a publish differently](bugs/two-nodes-two-policies.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)

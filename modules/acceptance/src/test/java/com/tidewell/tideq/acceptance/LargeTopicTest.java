@@ -94,8 +94,26 @@ class LargeTopicTest {
       var founding = cluster.clusterFile().resolveSibling("founding.yaml");
       enlargeTopic(backup, founding);
 
-      var others = small.run("catalog", "restore", backup, "--yes", "--founding", founding, "--tenant", neighbour.name());
-      var own = small.run("catalog", "restore", backup, "--yes", "--founding", founding, "--tenant", tenant.name());
+      var others =
+          small.run(
+              "catalog",
+              "restore",
+              backup,
+              "--yes",
+              "--founding",
+              founding,
+              "--tenant",
+              neighbour.name());
+      var own =
+          small.run(
+              "catalog",
+              "restore",
+              backup,
+              "--yes",
+              "--founding",
+              founding,
+              "--tenant",
+              tenant.name());
 
       assertThat(others.succeeds()).contains("1 tenant and 1 queue");
       assertThat(own.status()).isOne();

@@ -56,9 +56,11 @@ class ShutOutTest {
 
       assertThat(cluster.run("key", "revoke", key).fails())
           .contains("nodes [3] have not confirmed");
-      assertThat(cluster.run("key", "revoke", key).fails()).contains("nodes [3] have not confirmed");
+      assertThat(cluster.run("key", "revoke", key).fails())
+          .contains("nodes [3] have not confirmed");
       cluster.run("key", "revoke", key, "--gone", "3").succeeds();
-      assertThat(cluster.run("key", "revoke", key + "X", "--gone", "3").fails()).contains("There is no key");
+      assertThat(cluster.run("key", "revoke", key + "X", "--gone", "3").fails())
+          .contains("There is no key");
       cluster.run("tenant", "suspend", "dev", "--gone", "3").succeeds();
     }
   }

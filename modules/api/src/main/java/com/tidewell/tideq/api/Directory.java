@@ -3,6 +3,7 @@ package com.tidewell.tideq.api;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.retry.Trace;
+import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.Prefetchable;
 import java.util.List;
 import java.util.Optional;
@@ -74,6 +75,12 @@ public interface Directory {
 
   /** The queue that has this subject, as far as this node's copy knows. */
   @Nullable Queue queueOf(long subject);
+
+  /**
+   * The same, but amid a change of its policy or delay, with those that the link was made for, if
+   * this node has seen them.
+   */
+  @Nullable Queue queueOf(QueueLink link);
 
   /** The account's queues with that prefix, by this node's copy. Any thread may ask. */
   List<Queue> allKnown(long account, String prefix);

@@ -54,14 +54,26 @@ class AudienceTest {
   }
 
   @Test
-  @KnownBug("Amid a change of a queue's policy, two nodes can judge a publish differently")
   void oneVersionOfATopicHasOneAudienceWhateverANodeHasHeardOfANewPolicy() {
     var topic = topicWith(QueueLink.to(billing));
     var onALaggingNode = addressees(topic);
 
     catalog.update(ACCOUNT, "billing", _ -> settingsWith(DENIAL), null).join();
+    catalog.amidAChange = billing;
 
     assertThat(addressees(topic.withVersion(topic.version()))).isEqualTo(onALaggingNode);
+  }
+
+  @Test
+  @KnownBug(
+      "A node that starts amid a change of a queue's policy can judge a publish unlike the others")
+  void itHasThatAudienceEvenOnANodeThatNeverSawTheOldPolicy() {
+    var topic = topicWith(QueueLink.to(billing));
+    var onOtherNodes = addressees(topic);
+
+    catalog.update(ACCOUNT, "billing", _ -> settingsWith(DENIAL), null).join();
+
+    assertThat(addressees(topic.withVersion(topic.version()))).isEqualTo(onOtherNodes);
   }
 
   private Queue topicWith(QueueLink link) {

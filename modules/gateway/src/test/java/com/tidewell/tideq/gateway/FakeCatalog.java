@@ -21,6 +21,7 @@ import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.retry.Trace;
+import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -137,6 +138,13 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public boolean takesDeadLetters(long subject) {
     return false;
+  }
+
+  @Override
+  public @Nullable Queue queueOf(QueueLink link) {
+    return amidAChange != null && link.actsAs(QueueLink.to(amidAChange))
+        ? amidAChange
+        : queueOf(link.part().subject());
   }
 
   @Override
@@ -390,6 +398,9 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   boolean hasHadALoss;
+
+  /** A queue as it was before a change that its topics have yet to follow. */
+  @Nullable Queue amidAChange;
 
   @Override
   public boolean mayHaveRestoredOrphans() {

@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.retry.Trace;
+import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -88,6 +89,12 @@ record QueueDirectory(
   @Override
   public @Nullable Queue queueOf(long subject) {
     return index.withSubject(subject);
+  }
+
+  @Override
+  public @Nullable Queue queueOf(QueueLink link) {
+    var queue = queueOf(link.part().subject());
+    return queue == null ? null : index.topicLinks().asLinked(queue, link);
   }
 
   @Override

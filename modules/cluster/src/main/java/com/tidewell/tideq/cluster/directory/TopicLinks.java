@@ -10,8 +10,10 @@ import com.tidewell.tideq.cluster.catalog.Table;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +41,20 @@ final class TopicLinks {
   private final NavigableSet<Link> outdated =
       new ConcurrentSkipListSet<>(Comparator.comparing(Link::topic).thenComparing(Link::queue));
 
+  /** Subscribed queues whose change is pending, as this node knew them before it. */
+  private final Map<QueueName, Queue> beforeChanges = new ConcurrentHashMap<>();
+
   TopicLinks(Table<QueueName, QueueEntry> entries) {
     this.entries = entries;
+  }
+
+  /**
+   * A new policy counts for a topic from the version that has the new link, so that nodes agree
+   * whether or not they have heard of it. Once the change is settled, no older link is in force.
+   */
+  Queue asLinked(Queue queue, QueueLink link) {
+    var former = beforeChanges.get(QueueName.of(queue));
+    return former != null && link.actsAs(QueueLink.to(former)) ? former : queue;
   }
 
   Stream<QueueName> misdirected() {
@@ -115,6 +129,11 @@ final class TopicLinks {
 
   void changed(QueueName name, @Nullable QueueEntry before, @Nullable QueueEntry after) {
     if (!Topics.isTopic(name.name())) {
+      if (after == null || after.phase() != QueueEntry.Phase.CONFIGURING)
+        beforeChanges.remove(name);
+      else if (before != null
+          && before.queue().version() != after.queue().version()
+          && !topicsOf(name).isEmpty()) beforeChanges.put(name, before.queue());
       topicsOf(name).forEach(topic -> judge(new Link(name, topic)));
       return;
     }

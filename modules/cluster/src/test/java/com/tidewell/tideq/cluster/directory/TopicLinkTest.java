@@ -82,6 +82,25 @@ class TopicLinkTest {
   }
 
   @Test
+  void amidAChangeOfPolicyEachLinkLeadsToThePolicyThatItWasMadeFor() {
+    cluster.create(1, "billing");
+    var before =
+        cluster.finish(change(1, "billing", draft -> draft.documents.put("Policy", "allow")));
+    createTopic(List.of(before));
+    var directory = cluster.node(1).backend(1).directory();
+
+    var changing = change(1, "billing", draft -> draft.documents.put("Policy", "deny"));
+    cluster.simulation.runUntil(() -> directory.known(ACCOUNT, "billing") == null);
+
+    var pending = directory.queueOf(before.parts().getFirst().subject());
+    assertThat(directory.queueOf(QueueLink.to(before)).settings().documents())
+        .containsEntry("Policy", "allow");
+    assertThat(directory.queueOf(QueueLink.to(pending)).settings().documents())
+        .containsEntry("Policy", "deny");
+    cluster.finish(changing);
+  }
+
+  @Test
   void aNewQueueIsNeitherListedNorOpenUntilItsTopicKnowsOfIt() {
     var topic = createTopic(List.of(cluster.create(1, "billing")));
     cluster.on(1, node -> node.directory().delete(ACCOUNT, "billing"));

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Ascii;
@@ -19,6 +18,7 @@ import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -136,13 +136,20 @@ final class TenantActions {
                             key, oldId, key.createdSeconds() + grace, issuing(exchange, oldId))));
   }
 
-  /** With {@code orConfirm}, a key that this node saw revoked is no error, so every node is asked again. */
+  /**
+   * With {@code orConfirm}, a key that this node saw revoked is no error, so every node is asked
+   * again.
+   */
   static CompletableFuture<Result> revokeKey(Exchange exchange) {
     String id = exchange.params().text("accessKey");
     boolean orConfirm = exchange.params().integer("orConfirm", 0, 1, 0) == 1;
-return tenants(exchange).revokeKey(id, exchange.stamp(id, ""))
+    return tenants(exchange)
+        .revokeKey(id, exchange.stamp(id, ""))
         .exceptionallyCompose(failure ->
-            orConfirm && Refusals.unwrap(failure) instanceof RejectedException && tenants(exchange).known(id) == null && tenants(exchange).revokedSeconds(id) != 0
+            orConfirm
+                    && Refusals.unwrap(failure) instanceof RejectedException
+                    && tenants(exchange).known(id) == null
+                    && tenants(exchange).revokedSeconds(id) != 0
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : CompletableFuture.failedFuture(failure))
         .thenApply(key -> key.map(TenantActions::show).orElse(out -> out.text("accessKey", id)));

@@ -156,7 +156,7 @@ public final class Audience {
     var link = name == null ? null : QueueLink.find(topic.settings(), name.account(), name.name());
     if (link == null || link.isBroken()) return null;
     if (link.policyHash() == 0) return link.account() == topic.account() ? link : null;
-    var queue = directory.queueOf(link.part().subject());
+    var queue = directory.queueOf(link);
     if ((queue == null || queue.version() < link.version()) && revision < topic.version())
       throw SqsError.UNAVAILABLE.because(
           "This node is catching up with the catalog. Try again shortly.");

@@ -178,7 +178,8 @@ final class CatalogCommand extends Subcommand {
     return new RestoreReport(backup.taken, rehearsal, outcomes);
   }
 
-  private JsonNode restoreWhatFits(BlockingClient client, Map<String, Object> request, String page) {
+  private JsonNode restoreWhatFits(
+      BlockingClient client, Map<String, Object> request, String page) {
     try {
       return restorePage(client, new HashMap<>(request), page);
     } catch (CallFailedException e) {

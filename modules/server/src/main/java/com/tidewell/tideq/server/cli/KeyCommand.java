@@ -63,7 +63,11 @@ final class KeyCommand extends Subcommand {
       @Mixin EveryNode everyNode,
       @Mixin Output output) {
     everyNode.run(
-        tideq(), "RevokeKey", Map.of("accessKey", accessKey, "orConfirm", 1), output, _ -> "Revoked " + accessKey);
+        tideq(),
+        "RevokeKey",
+        Map.of("accessKey", accessKey, "orConfirm", 1),
+        output,
+        _ -> "Revoked " + accessKey);
     output.note(
         "What it granted to other tenants stays. The nodes' audit lines with its byKey list that.");
   }

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.tenancy.Vault;
+import com.tidewell.tideq.server.UserException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -20,13 +20,18 @@ record TrimmedPage(String rest, BackupPage.SavedQueue leftOut) {
     var page = vault.openBackup(Bytes.wrap(Base64.getDecoder().decode(sealed)), vault);
     if (page == null || page.queues().isEmpty()) throw new UserException("the backup is damaged.");
     var queues = new ArrayList<>(page.queues());
-    var largest = Collections.max(queues, Comparator.comparingLong(saved -> saved.queue().settings().storedBytes()));
+    var largest =
+        Collections.max(
+            queues, Comparator.comparingLong(saved -> saved.queue().settings().storedBytes()));
     queues.remove(largest);
-    var rest = vault.sealBackup(new BackupPage(page.revision(), page.tenants(), queues, page.place()));
+    var rest =
+        vault.sealBackup(new BackupPage(page.revision(), page.tenants(), queues, page.place()));
     return new TrimmedPage(Base64.getEncoder().encodeToString(rest.toArray()), largest);
   }
 
-  /** Makes the answer for the rest one for the whole page. A null tenant or stage stands for all. */
+  /**
+   * Makes the answer for the rest one for the whole page. A null tenant or stage stands for all.
+   */
   JsonNode complete(JsonNode answer, @Nullable Object tenant, @Nullable Object stage) {
     var whole = answer.asObject().put("entries", answer.path("entries").asLong() + 1);
     if ((tenant == null || tenant.equals(leftOut.tenant())) && (stage == null || stage.equals(0))) {

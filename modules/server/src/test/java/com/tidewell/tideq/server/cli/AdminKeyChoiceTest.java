@@ -1,6 +1,5 @@
 package com.tidewell.tideq.server.cli;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,8 @@ class AdminKeyChoiceTest {
   private volatile String confirmation = ",'silentNodes':[]";
 
   @Test
-  void aRevocationThroughAnEarlierReleaseIsNotCalledConfirmed(@TempDir Path dir) throws IOException {
+  void aRevocationThroughAnEarlierReleaseIsNotCalledConfirmed(@TempDir Path dir)
+      throws IOException {
     assertThat(run(dir, "key", "revoke", "LEAKED")).isZero();
     confirmation = "";
     assertThat(run(Files.createDirectory(dir.resolve("mixed")), "key", "revoke", "LEAKED")).isOne();
