@@ -127,12 +127,12 @@ Ninety-one scripts that once showed a fault were run, 11 of them with their cont
 
 ## Open
 
-- **A recovery with 100,000 gaps kept its queues closed for 92 s** on starved cores. The 30 s for which clients wait are checked only between a recall's rounds. It was not timed on quiet cores.
-- **A full survivor's recovery can log "found no copy" as an error,** as in 12 runs, and again with the chains. No message was missing, and `status` was clear by the end. Most likely they are bodies that it had dropped since its leader had released them.
+- [A recovery with 100,000 gaps kept its queues closed for 92 s](bugs/long-recall.md) on starved cores.
+- A full survivor's recovery logged "found no copy" in 12 runs. [Those were deleted messages](bugs/full-survivor-found-no-copy.md).
 
 ## Not reached
 
 - A survivor whose state store lags while its stream is current. Only simulated tests starve the state store alone.
 - Power cuts, TLS, separate machines, deep backlogs, and a loss amid a replica's move.
 - Wide orphans, forgotten nodes, and backups.
-- From reading: if B is purged or deleted while A waits, the records that prevent a second copy may be retired. The same suspicion for a source that stays down [proved right, and is fixed](bugs/moved-message-came-twice.md#the-first-guess-was-a-bug-too).
+- We suspected that the records which prevent a second copy are retired if B is purged or deleted while A waits. `ChainsOfMovesTest` has since run that, and found no double. The same suspicion for a source that stays down [proved right, and is fixed](bugs/moved-message-came-twice.md#the-first-guess-was-a-bug-too).

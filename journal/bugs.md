@@ -14,7 +14,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A retried receive on a smaller node gets only some of its messages](bugs/replay-on-a-smaller-node.md)
 - [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bugs/dead-source-holds-up-a-task.md)
-- [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](breaking-the-recovery.md#open)
+- [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](bugs/long-recall.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
@@ -26,7 +26,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bugs/volumes-of-an-old-release.md)
 - [The history checker cannot judge a redelivery that was handed back, so the simulator makes none](encryption-at-rest.md#what-the-first-version-got-wrong)
-- [A full survivor's recovery logs lost bodies that nobody needs](breaking-the-recovery.md#open)
 - While 60,000 queues were being set up on 27 nodes, one node stalled, and one call then got an immediate 503 from every node for 55 s. Not traced.
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/internals/placement.md#deadlines); not traced.
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
@@ -385,6 +384,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Not bugs
 
+- [A full survivor's recovery logged "found no copy"](bugs/full-survivor-found-no-copy.md)
 - [A count had one message more than were live](bugs/counted-after-its-target-deleted-it.md)
 - [`CreateQueue` got 503 just after two nodes paused](bugs/creation-just-after-a-pause.md)
 - [`join --replaces` cannot reuse the dead node's address in a cluster of three](bugs/join-at-a-dead-nodes-address.md)

@@ -4,14 +4,13 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Loss and wrong answers
 
-- Nobody has tried two dead shards during a move task's detour.
 - Three cases in which a [half-done salvage of 0.2.0](finishing-an-old-salvage.md) can bring a message back were reasoned, and not run.
 - One real run listed 2 orphans of 8, and kept no logs. Its cut may have come late. Five others listed all 8.
 
 ## Stalls and refusals
 
 - A move task can fail while moves wait for a dead shard. A new one to a sound destination should then move nothing.
-- A stale membership in mid-move may give "no loss to accept" while nobody can be elected.
+- A simulated survivor with an exhausted disk of 4 MiB was restarted, and had 24 KB left. `accept-loss` then got 503 six times, 20 s apart, most likely as its log waited for room. Without the restart it works. It was not tried at a real size.
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](bugs/stalls-of-earlier-builds.md).
 - `GetMessage` searches a dead-letter queue at [about 4.6 million messages a second](bugs/long-walks.md), so past some 45 million it should get 503.
 - If one loop stands still for a second while memory for requests is half spent, another may take its uploads for stalled.
@@ -21,7 +20,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - An unready node that was cut from the catalog and its neighbours took up to 22 s to learn of a resume.
 - `shard verify` failed once after a run with many faults, and its output was not kept. In 1,100 more it showed no difference, and once `UNCHECKED` during a move.
 - On a quiet node a dead part may take long to count as down, and two short stalls with no call between them count as one.
-- Two small replacements may be able to fill a shard's majority. A node that is short of room may copy segments round and round under a very small `maxDiskMb`.
+- A node that is short of room may copy segments round and round under a very small `maxDiskMb`.
 - The notes of retried calls can take three times the room that they did, which nobody has measured on a node of 256 MB.
 - A plain first start once logged that a peer "may belong to a copy".
 - After the last fix for small uploads, a neighbour's large send was refused once, on a very busy machine.

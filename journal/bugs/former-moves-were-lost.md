@@ -26,7 +26,13 @@ The recovery of such a source waits for its target's shard, and logs that. To se
 | A leader of 0.2.0 moves message 2 and purges 1, seconds after the survivor's stream fell behind. | The state store was leaderless for six minutes, so its clock is that far behind the stream's. Then the stream falls behind, and 1 is moved. Six minutes later its record is retired, 2 is moved, and the queue is purged. Both log times end as in the first history. The wall clocks have stepped back, and the survivor has restarted. | Keep both. |
 
 A source whose stream was current has freed the body within seconds, and then no disk has it. Two tests in `UndoneFormerMovesTest` show that loss and the second row, and are expected to fail.
-This build could make its own old-form moves only while every replica of both shards is level. That would stop dead letters during each restart of a rolling upgrade, and do nothing for the moves that 0.2.0 made. It was not built.
+
+| Remedy | Verdict |
+|---|---|
+| Make an old-form move only while every replica of both shards has it | Built, and dropped. The source called `Stores.awaitLevel` before it sent, and the target before it answered. With one node of three down, a dead letter then never left, and its FIFO group delivered nothing for the 60 s that we waited. That breaks a promise under an ordinary fault, and at each restart of a rolling upgrade. It does nothing for the moves that 0.2.0 made. 150 seeds missed the stall, so `deadLetterDoesNotHoldUpItsGroupWhileOneNodeIsDown` now guards it. |
+| Finalize only while replicas are level | It makes matters worse. A lagging survivor lacks the same old moves whether or not the cluster was finalized, and to wait only makes more of them. |
+| Refuse to finalize amid a salvage of 0.2.0 | What returns there is what 0.2.0 did not record, and returns under 0.2.0 too. A second loss could then not be accepted. |
+| Keep the bodies until the target is level | Not built. It would mend the loss, though not the double, and only under this build's leaders. Version 6 has no call that asks that, so they would stay until the upgrade is finalized. |
 
 ## A recent purge returned
 

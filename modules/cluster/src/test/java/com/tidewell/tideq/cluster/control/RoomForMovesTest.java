@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves toward nodes that have little room. */
 class RoomForMovesTest {
@@ -67,6 +68,35 @@ class RoomForMovesTest {
     cluster.eventually(120_000, () -> cluster.hosts(0).equals(List.of(1, 2, 4)));
     cluster.send(4, queue, LARGE);
     assertThat(cluster.drain(4, queue)).hasSize(501);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 4_200, 4_600, 5_000, 5_500, 6_000, 7_000})
+  void twoSmallReplacementsLeaveAMajorityWithRoom(int diskKb) {
+    var cluster = new TestCluster(1, 3, 1);
+    cluster.kill(1, 2, 3);
+    for (int node = 1; node <= 3; node++) cluster.disk(node).setCapacity(8 << 20);
+    cluster.start(1, 2, 3);
+    cluster.awaitReady();
+    Queue queue = cluster.create(1, "orders");
+    for (int i = 0; i < 500; i++) {
+      cluster.send(1, queue, LARGE);
+      cluster.simulation.runFor(20);
+    }
+
+    for (int old : List.of(2, 3)) {
+      int fresh = old + 2;
+      cluster.join(1, fresh, "");
+      cluster.kill(fresh);
+      cluster.disk(fresh).setCapacity(diskKb * 1024L);
+      cluster.start(fresh);
+      cluster.simulation.runFor(3_000);
+      cluster.on(1, node -> node.admin().setDraining(old, true));
+      cluster.simulation.runFor(120_000);
+    }
+
+    cluster.send(1, queue, LARGE);
+    assertThat(cluster.drain(1, queue)).hasSize(501);
   }
 
   @Test

@@ -117,6 +117,25 @@ class PurgeAndMovesTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
+  void heldBackMoveThatTheNextLeaderMakesIsThereWhenThePurgeIsAnswered(long seed) {
+    createQueues(seed);
+    int target = cluster.leader(shardOf(dead));
+    holdBackTheSecondOfTwoMoves();
+    var undelayed = new ArrayList<>(cluster.hosts(shardOf(source)));
+    undelayed.removeIf(host -> host == via || cluster.hosts(shardOf(dead)).contains(host));
+    cluster.simulation.runFor(100);
+    cluster.passLead(shardOf(source), undelayed.getFirst());
+
+    purge();
+
+    assertThat(cluster.finish(cluster.call(target, dead, new Call.Count())).visible()).isEqualTo(2);
+    assertThat(cluster.drain(target, dead)).containsExactly("in time", "held back");
+    cluster.simulation.runFor(20_000);
+    assertThat(cluster.drain(target, dead)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
   void heldBackMoveThatTheNextLeaderMayMakeIsThereWhenThePurgeIsAnsweredOrNever(long seed) {
     createQueues(seed);
     int target = cluster.leader(shardOf(dead));

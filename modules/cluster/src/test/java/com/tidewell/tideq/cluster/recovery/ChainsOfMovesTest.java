@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply.Verdict;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Spaces;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Inbox;
@@ -157,6 +159,53 @@ class ChainsOfMovesTest extends LostShardScenario {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"123", "12123"})
+  void copyThatCameAgainWithItsLeaseMovesOnToo(String route) {
+    travelWhile("NONE STREAM BOTH NONE", "01");
+    assertThat(receive(names.get(1), JOBS, 20)).hasSize(JOBS);
+    fallBehind("NONE BOTH BOTH NONE");
+    cluster.simulation.runFor(30_000);
+    travel(route);
+    loseTheOthers();
+    recover("01");
+    var middle = cluster.node(1).shards().get(1);
+    long subject = queue(names.get(1)).parts().getFirst().subject();
+    var last = new MessageRecord();
+    last.read(middle.state(), subject, middle.stream().last(subject));
+    assertThat(last.isLeased()).as("a copy that came again is leased").isTrue();
+
+    recover("23");
+
+    assertAllAreIn(names.getLast());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE STREAM NONE,false", "NONE STREAM STREAM,false", "STATE STREAM STREAM,false",
+        "STATE BOTH STREAM,false",
+    "NONE STREAM NONE,true", "NONE STREAM STREAM,true", "STATE STREAM STREAM,true",
+        "STATE BOTH STREAM,true"
+  })
+  void middleQueueMayBePurgedOrDeletedWhileTheFirstWaits(String behind, boolean isDeleted) {
+    travelWhile(behind, "012");
+    assertThat(receive(names.getLast(), JOBS, 0)).hasSize(JOBS);
+    var middle = names.get(1);
+    purge(middle);
+    cluster.simulation.runFor(1_000);
+    loseTheOthers();
+    recover("12");
+    if (isDeleted) cluster.on(2, node -> node.directory().delete(ACCOUNT, middle));
+    cluster.simulation.runFor(UNTIL_FORGOTTEN_MILLIS);
+
+    recover("0");
+
+    if (isDeleted) names = List.of(names.getFirst(), names.getLast());
+    else purge(middle);
+    cluster.simulation.runFor(UNTIL_FORGOTTEN_MILLIS);
+    assertAllAreIn(names.getLast());
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {"STATE BOTH BOTH NONE", "STATE STREAM STREAM NONE", "BOTH STATE STATE NONE"})
   void secondLossMayUndoTheRepair(String behindAgain) {
@@ -276,6 +325,53 @@ class ChainsOfMovesTest extends LostShardScenario {
     assertThat(names.stream().flatMap(name -> drain(name).stream()))
         .as("%s,%s,%s,%d", behind, route, order, laterMillis)
         .containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
+  /** The topic has a shard of its own, which misses nothing. */
+  @ParameterizedTest
+  @MethodSource("randomChains")
+  void anyChainLeavesEachOfATopicsCopiesOnce(
+      String behind, String route, String order, int laterMillis) {
+    publishWhile(behind);
+    travel(route);
+    cluster.simulation.runFor(laterMillis % 20_000);
+
+    loseTheOthers();
+    recover(
+        new StringBuilder(order)
+            .insert(laterMillis % (order.length() + 1), order.length())
+            .toString());
+
+    assertThat(names.stream().flatMap(name -> drain(name).stream()))
+        .as("%s,%s,%s,%d", behind, route, order, laterMillis)
+        .containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BOTH BOTH NONE", "STREAM STREAM NONE", "STATE STATE NONE"})
+  void secondLossMayUndoTheRepairOfATopicsCopies(String behindAgain) {
+    publishWhile("BOTH BOTH NONE");
+    travel("01012");
+    loseTheOthers();
+    recover("01");
+    fallBehind(behindAgain);
+    recover("32");
+
+    loseTheOthers();
+    recover("3210");
+
+    assertAllAreIn(names.get(2));
+  }
+
+  private void publishWhile(String behind) {
+    int shards = Splitter.on(' ').splitToList(behind).size();
+    cluster = new TestCluster(72, 3, shards + 1);
+    names = cluster.queueOnEachShard(1).stream().map(each -> each.name()).toList();
+    var topic = queueOn(shards, Topics.entryName("events"), TestCluster.SETTINGS);
+    fallBehind(behind);
+    jobs = IntStream.range(0, JOBS).mapToObj(i -> "event " + i).toList();
+    jobs.forEach(job -> call(topic, publish(job, names.getFirst())));
+    awaitVisible(names.getFirst(), JOBS);
   }
 
   private void travelWhile(String behind, String route) {

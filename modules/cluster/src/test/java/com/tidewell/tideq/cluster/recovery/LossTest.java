@@ -231,16 +231,26 @@ class LossTest {
   void wipedNodesThatKnowOnlyDeadFoundersRejoinAfterTheLossIsAccepted() {
     cluster = MembershipTest.withoutFounders(52);
     var old = cluster.create(4, "jobs");
-    cluster.send(4, old, "job");
+    long serial =
+        cluster.finish(cluster.call(4, old, cluster.sendOf("job"))).sequences().getFirst();
     cluster.simulation.runFor(500);
     wipeAndStart(5, 6);
     cluster.simulation.runFor(10_000);
 
     assertThat(acceptLoss(Admin.CATALOG)).containsExactly(4);
-    for (int shard = 0; shard < cluster.node(4).shards().size(); shard++)
-      assertThat(acceptLoss(shard)).containsExactly(4);
+    assertThat(acceptLoss(shardOf(old))).containsExactly(4);
+    cluster.simulation.runFor(30_000);
 
-    assertThat(cluster.drain(5, cluster.lookUp(5, "jobs"))).containsExactly("job");
+    // They have rejoined, with the job, while the other shards are still closed.
+    long subject = old.parts().getFirst().subject();
+    for (int node : List.of(5, 6))
+      assertThat(cluster.node(node).shards())
+          .anyMatch(each -> each.stream().sequenceOf(subject, serial) != 0);
+    cluster.send(5, cluster.lookUp(5, "jobs"), "later");
+    for (int shard = 0; shard < cluster.node(4).shards().size(); shard++) {
+      if (shard != shardOf(old)) assertThat(acceptLoss(shard)).containsExactly(4);
+    }
+    assertThat(cluster.drain(5, cluster.lookUp(5, "jobs"))).containsExactly("job", "later");
   }
 
   @Test

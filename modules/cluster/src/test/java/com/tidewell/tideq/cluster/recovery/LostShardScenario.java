@@ -5,6 +5,7 @@ import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
@@ -39,6 +40,14 @@ abstract class LostShardScenario {
     var queues = cluster.queueOnEachShard(1);
     healthy = queues.getFirst().name();
     lost = queues.get(SHARD).name();
+  }
+
+  final String queueOn(int shard, String prefix, QueueSettings settings) {
+    for (int i = 0; ; i++) {
+      var name = prefix + "-" + i;
+      var queue = cluster.on(2, node -> node.directory().create(ACCOUNT, name, settings));
+      if (TestCluster.shardOf(queue) == shard) return name;
+    }
   }
 
   final Queue queue(String name) {
@@ -193,9 +202,13 @@ abstract class LostShardScenario {
 
   /** What a topic is sent for one copy to each of those queues. */
   final Call.Send publish(String body, String... to) {
+    return publish(body, 0, to);
+  }
+
+  final Call.Send publish(String body, int delaySeconds, String... to) {
     var addressees =
         Stream.of(to)
-            .map(name -> new Addressee(queue(name).parts().getFirst(), ACCOUNT, 0, true))
+            .map(name -> new Addressee(queue(name).parts().getFirst(), ACCOUNT, delaySeconds, true))
             .sorted(Addressee.ORDER)
             .toList();
     var out = new Encoder(64);

@@ -128,6 +128,38 @@ class UndoneCopiesTest extends UndoneMovesScenario {
     assertThat(drain(lost)).isEmpty();
   }
 
+  /** Its delay would begin again, had it no record. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void delayedCopiesThatWorkersHoldAreCountedAndDeliveredOnce(boolean isFifo, boolean restarts) {
+    var settings = QueueSettings.plain(new Rules(isFifo, 345_600, 120_000, null), 30, 1 << 20);
+    var topic = queueOn(0, Topics.entryName("events"), settings);
+    lost = queueOn(SHARD, "orders", settings);
+    fallBehind(Behind.STREAM);
+    for (int i = 0; i < 4; i++) call(topic, publish("event " + i, 60, lost));
+    cluster.simulation.runFor(61_000);
+    var held = receive(lost, 3, 300);
+    cluster.simulation.runFor(1_000);
+
+    loseTheOthersAndRecover();
+    if (restarts) {
+      cluster.kill(1, 4, 5);
+      cluster.start(1, 4, 5);
+      awaitRecovery();
+    }
+
+    var counts = call(lost, new Call.Count());
+    assertThat(List.of(counts.visible(), counts.inFlight(), counts.delayed()))
+        .containsExactly(0L, 3L, 1L);
+    assertThat(delete(lost, held.getFirst())).isEqualTo(Reply.Verdict.OK);
+    cluster.simulation.runFor(70_000);
+    counts = call(lost, new Call.Count());
+    assertThat(List.of(counts.visible(), counts.inFlight(), counts.delayed()))
+        .containsExactly(1L, 2L, 0L);
+    cluster.simulation.runFor(300_000);
+    assertThat(drain(lost)).containsExactlyInAnyOrder("event 1", "event 2", "event 3");
+  }
+
   @Test
   void fifoSendStaysBehindTheCopiesThatAreSentAgain() {
     var fifo = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);

@@ -73,6 +73,26 @@ class UndoneFormerMovesTest extends LostShardScenario {
     assertThat(List.of(source, target)).flatMap(this::drain).isEqualTo(jobs);
   }
 
+  /** To wait for every replica would mend the two above, and break this. */
+  @Test
+  void deadLetterDoesNotHoldUpItsGroupWhileOneNodeIsDown() {
+    var fifo = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);
+    var source = create(0, "source", fifo);
+    var target = create(1, "target", fifo);
+    var jobs = send(source, 2);
+    link(source, target);
+    cluster.kill(3);
+    cluster.simulation.runFor(5_000);
+
+    receive(source, 1, 0);
+    var next = new ArrayList<>(receive(source, 1, 3_600));
+    cluster.simulation.runFor(60_000);
+    next.addAll(receive(source, 1, 3_600));
+
+    assertThat(next).map(each -> each.payload().asUtf8()).containsExactly(jobs.getLast());
+    assertThat(drain(target)).containsExactly(jobs.getFirst());
+  }
+
   @Test
   void messagesThatArrivedOrWereDeletedStayAway() {
     var source = create(0, "source", TestCluster.SETTINGS);

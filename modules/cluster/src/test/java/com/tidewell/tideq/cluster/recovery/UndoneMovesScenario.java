@@ -3,7 +3,6 @@ package com.tidewell.tideq.cluster.recovery;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
 
@@ -18,14 +17,6 @@ abstract class UndoneMovesScenario extends LostShardScenario {
 
   String neighbour(String prefix) {
     return queueOn(SHARD, prefix, TestCluster.SETTINGS);
-  }
-
-  String queueOn(int shard, String prefix, QueueSettings settings) {
-    for (int i = 0; ; i++) {
-      var name = prefix + "-" + i;
-      var queue = cluster.on(2, node -> node.directory().create(ACCOUNT, name, settings));
-      if (TestCluster.shardOf(queue) == shard) return name;
-    }
   }
 
   void deleteQueue(String name) {

@@ -204,11 +204,9 @@ public final class Recall {
     private final Set<Integer> gapsUnlisted = new TreeSet<>();
     private final Set<Integer> owing = new TreeSet<>();
     private final MoveGaps gaps = new MoveGaps(stores, losses());
-    private final RecalledMoves recalled = new RecalledMoves(shard, this::isOver);
+    private final MoveLists lists = new MoveLists(shard, gaps, this::isOver, () -> searchesBegun++);
     private final RecallGate gate =
         new RecallGate(stores, shard.names().shards(), hasReached(OPENED), hasHeardAll());
-    private boolean isSearchDue;
-    private boolean hasSearched;
     private boolean areAllLevel;
     private boolean isListingHeld = true;
     private boolean isListing = true;
@@ -240,7 +238,7 @@ public final class Recall {
       isAnySilent = false;
       askEach(
           unlisted,
-          (other, heard) -> list(other, firstPage(Which.HELD), heard),
+          (other, heard) -> lists.hear(other, Which.HELD, heard),
           () -> {
             isListingHeld = false;
             askForLost();
@@ -252,7 +250,7 @@ public final class Recall {
           lostUnlisted,
           (other, heard) -> {
             if (unlisted.contains(other)) heard.accept(false);
-            else list(other, firstPage(Which.LOST), heard);
+            else lists.hear(other, Which.LOST, heard);
           },
           this::askForGaps);
     }
@@ -262,27 +260,12 @@ public final class Recall {
           gapsUnlisted,
           (other, heard) -> {
             if (unlisted.contains(other)) heard.accept(false);
-            else list(other, firstPage(Which.GAPS), heard);
+            else lists.hear(other, Which.GAPS, heard);
           },
           () -> {
             isListing = false;
-            search(() -> askEach(owing, this::askToRepeat, this::endRound));
+            lists.searchIfDue(() -> askEach(owing, this::askToRepeat, this::endRound));
           });
-    }
-
-    private void search(Runnable next) {
-      if (!isSearchDue) {
-        next.run();
-        return;
-      }
-      Consumer<Boolean> searched =
-          isWhole -> {
-            hasSearched = true;
-            isSearchDue = !isWhole;
-            next.run();
-          };
-      searchesBegun++;
-      new StaleSearch(shard, gaps, this::isOver, searched).start();
     }
 
     /** Removes the shards that are heard. */
@@ -354,7 +337,7 @@ public final class Recall {
       long nowMillis = stores.loop().nowMillis();
       boolean haveAllAnswered = !isAnySilent && lostUnlisted.isEmpty() && gapsUnlisted.isEmpty();
       if (haveAllAnswered) answeredMillis = Math.min(answeredMillis, nowMillis);
-      boolean isDone = owing.isEmpty() && gapsUnlisted.isEmpty() && !isSearchDue;
+      boolean isDone = owing.isEmpty() && gapsUnlisted.isEmpty() && !lists.isSearchDue();
       if (haveAllAnswered
           && (isDone || nowMillis - answeredMillis >= RecallGate.LONGEST_HOLD_MILLIS)) gate.open();
       if (!gate.isOpen()) {
@@ -397,7 +380,7 @@ public final class Recall {
 
     private void endIfNoGapIsLeft() {
       askAll(
-          firstPage(Which.GAPS),
+          lists.firstPage(Which.GAPS),
           reply ->
               reply instanceof Reply.TakenMoves page && page.isWhole() && page.moves().isEmpty(),
           areFilled -> {
@@ -422,58 +405,6 @@ public final class Recall {
       long revision = stores.state().read(Spaces.SHARD, Spaces.RECALLED_KEY, new Decoder());
       stores.putNote(
           0, Spaces.RECALLED_KEY, revision, out -> out.number(mark), WriteListener.of(_ -> {}));
-    }
-
-    private Call.ListMoves firstPage(Which which) {
-      return new Call.ListMoves(ownShard(), which, 0, 0, 0);
-    }
-
-    private Call.ListMoves pageAfter(Reply.TakenMove last, Which which) {
-      long number = which == Which.HELD ? last.number() : last.arrival().sequence();
-      return new Call.ListMoves(ownShard(), which, last.source(), last.target(), number);
-    }
-
-    private void list(int other, Call.ListMoves call, Consumer<Boolean> heard) {
-      shard
-          .courier()
-          .call(
-              new Part(other, 0),
-              call,
-              reply -> {
-                if (isOver() || !(reply instanceof Reply.TakenMoves page)) heard.accept(false);
-                else if (!page.moves().isEmpty()) take(other, call.which(), page, heard);
-                else heard.accept(page.isWhole());
-              });
-    }
-
-    private void take(int other, Which which, Reply.TakenMoves page, Consumer<Boolean> heard) {
-      Consumer<Boolean> heardRest = isWhole -> heard.accept(isWhole && page.isWhole());
-      Consumer<Boolean> taken =
-          isSure -> {
-            if (isOver()) heard.accept(false);
-            else if (isSure) list(other, pageAfter(page.moves().getLast(), which), heardRest);
-            else stores.loop().schedule(POLL_MILLIS, () -> take(other, which, page, heard));
-          };
-      long lossesSurvived = which == Which.LOST ? 0 : page.losses();
-      if (isOver()) heard.accept(false);
-      else if (which == Which.GAPS) noteGaps(other, page.moves(), taken);
-      else
-        Gather.<Reply.TakenMove, Boolean>all(
-            page.moves(),
-            (move, marked) -> recalled.mark(other, move, lossesSurvived, marked),
-            marked -> taken.accept(!marked.contains(false)));
-    }
-
-    private void noteGaps(int other, List<Reply.TakenMove> listed, Consumer<Boolean> noted) {
-      // An earlier leader may have noted them, and not have searched.
-      isSearchDue |= !hasSearched;
-      var heard = listed.stream().map(each -> gapOf(other, each)).toList();
-      gaps.add(heard, () -> isSearchDue = true, noted);
-    }
-
-    private static MoveGaps.Gap gapOf(int other, Reply.TakenMove listed) {
-      var arrival = MoveId.decode(new Decoder(listed.memo()));
-      return new MoveGaps.Gap(arrival.message(), arrival.count(), new Part(other, listed.target()));
     }
   }
 }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a recovered shard's live messages, which begins the move of each that the {@link
- * MoveGaps} show to be stale. It reads the bodies of those that were moved here. Messages that come
- * later are checked by {@link StrandedLeases#expect}.
+ * MoveGaps} show to be stale. It reads the bodies of those that were moved here, and of topics'
+ * copies if one has a gap. Messages that come later are checked by {@link StrandedLeases#expect}.
  */
 final class StaleSearch {
   private static final int MESSAGES_PER_TURN = 256;
@@ -28,6 +28,7 @@ final class StaleSearch {
   private final Shard shard;
   private final Stores stores;
   private final MoveGaps gaps;
+  private final boolean readsCopies;
   private final BooleanSupplier isOver;
   private final Consumer<Boolean> done;
   private final MoveMemory memory;
@@ -38,9 +39,15 @@ final class StaleSearch {
   private boolean isWhole = true;
 
   /** It gives whether it has dealt with every message. */
-  StaleSearch(Shard shard, MoveGaps gaps, BooleanSupplier isOver, Consumer<Boolean> done) {
+  StaleSearch(
+      Shard shard,
+      MoveGaps gaps,
+      boolean readsCopies,
+      BooleanSupplier isOver,
+      Consumer<Boolean> done) {
     this.shard = shard;
     this.gaps = gaps;
+    this.readsCopies = readsCopies;
     this.isOver = isOver;
     this.done = done;
     stores = shard.stores();
@@ -86,13 +93,13 @@ final class StaleSearch {
       }
       entries.add(entry);
       after = entry.sequence();
-      if (Tag.hasEnvelope(entry.tag())) bytes += entry.bodyBytes();
+      if (Tag.hasEnvelope(entry.tag()) && mayBeStale(entry)) bytes += entry.bodyBytes();
     }
     return entries;
   }
 
   private void identify(long subject, Stores.Entry entry, Consumer<Boolean> checked) {
-    if (!isLive(subject, entry)) checked.accept(true);
+    if (!mayBeStale(entry) || !isLive(subject, entry)) checked.accept(true);
     else if (!Tag.hasEnvelope(entry.tag())) check(subject, entry, null, checked);
     else
       stores.stream()
@@ -104,6 +111,10 @@ final class StaleSearch {
                   checked.accept(!isOver.getAsBoolean() && !isLive(subject, entry));
                 else check(subject, entry, Envelope.open(entry.tag(), body).move(), checked);
               });
+  }
+
+  private boolean mayBeStale(Stores.Entry entry) {
+    return readsCopies || !Tag.isCopy(entry.tag());
   }
 
   private boolean isLive(long subject, Stores.Entry entry) {

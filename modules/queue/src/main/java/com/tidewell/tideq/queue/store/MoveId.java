@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record MoveId(Part source, long number, long message, int count, int skipped)
     implements Encodable {
   private static final long TRAIL_STEP = 0x9E3779B97F4A7C15L;
+  private static final long COPY_BITS = 0xFFL << 56;
 
   public static MoveId after(@Nullable MoveId last, Part source, long number, int skipped) {
     return last == null
@@ -47,6 +48,15 @@ public record MoveId(Part source, long number, long message, int count, int skip
   /** A hash of where it was sent. Neighbours stay neighbours, so that their keys share pages. */
   public static long identity(Part first, long serial) {
     return HashCommon.murmurHash3(HashCommon.murmurHash3(first.subject()) + first.shard()) + serial;
+  }
+
+  /** It is marked, so that a search for other messages need not read every copy. */
+  public static long identityOfCopy(Part way, long serial) {
+    return identity(way, serial) | COPY_BITS;
+  }
+
+  public static boolean mayBeOfACopy(long message) {
+    return (message & COPY_BITS) == COPY_BITS;
   }
 
   /** Names the stay that this move began, by whichever move the message comes again. */

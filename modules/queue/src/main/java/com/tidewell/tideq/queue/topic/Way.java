@@ -45,7 +45,7 @@ record Way(Part addressee, Part target, long targetName) {
 
   /** What the copy of that publication is known by, in all its moves. */
   long identityOf(Part topic, long serial) {
-    return MoveId.identity(new Part(topic.shard(), hash(topic)), serial);
+    return MoveId.identityOfCopy(new Part(topic.shard(), hash(topic)), serial);
   }
 
   private long hash(Part topic) {

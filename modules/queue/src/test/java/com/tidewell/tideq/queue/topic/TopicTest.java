@@ -399,6 +399,27 @@ class TopicTest {
         addressee(queue).withFallback(new Addressee(fallback, ACCOUNT, 0, true, nameHash, null)));
   }
 
+  @Test
+  void lossOwesAQueueOnHoldNoCopyThatItNeverHad() {
+    shards.suspendedQueues.add(far.part.subject());
+    publish(List.of("kept back"), far);
+    shards.simulation.runFor(1_000);
+
+    assertThat(topic.reply(new Call.RepeatMoves(1, 1))).isEqualTo(new Reply.Done());
+    assertThat(far.drain()).isEmpty();
+  }
+
+  @Test
+  void lossOwesOnlyTheQueuesWhoseCopiesHaveNotArrived() {
+    shards.fullShards.add(1);
+    publish(List.of("waits"), near, far);
+    shards.simulation.runFor(1_000);
+
+    assertThat(topic.call(new Call.ListOwed(1, 1)))
+        .isEqualTo(new Reply.Owed(List.of(far.part.subject()), true));
+    assertThat(topic.reply(new Call.RepeatMoves(1, 1))).isInstanceOf(Reply.Refused.class);
+  }
+
   private void configure(Rules rules) {
     topic.version++;
     topic.call(new Call.Configure(OWNER, rules, false));
