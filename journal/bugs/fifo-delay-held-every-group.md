@@ -12,6 +12,6 @@
 
 **What went wrong first.** The second cursor passed a message while it was in flight, and never came back when it was released. The test that was written for the bug passed. `FifoModelTest` failed 3 of 12 seeds, and passes 150 since.
 
-**Limit.** Each group that has a visible message behind its own delayed one takes memory. Past the tenant's share the second cursor waits, as all of them did before.
+**What went wrong next.** Each group that had a visible message behind its own delayed one [took memory](lowered-delay-spent-the-memory.md).
 
 **Tests.** `FifoQueueTest.aDelayHoldsUpItsOwnGroupAlone` fails on 0.3.0. The case on real processes passes.

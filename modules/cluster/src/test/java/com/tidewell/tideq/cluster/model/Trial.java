@@ -39,6 +39,7 @@ final class Trial {
             oneOf(0, 1, 2),
             oneOf(1, 2, 4),
             oneOf(1, 2, 4),
+            oneOf(4, 8),
             oneOf(1, 2, 4),
             oneOf(1, 2));
     cluster.start(1, 2, 3);

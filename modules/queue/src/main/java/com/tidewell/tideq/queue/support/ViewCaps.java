@@ -11,6 +11,8 @@ package com.tidewell.tideq.queue.support;
  *     one from a single group
  * @param waitingGroups a search for more of one FIFO group stops once so many wait. That bounds
  *     their memory, and leaves work for as many workers.
+ * @param soughtGroups of how many FIFO groups behind a delay one search finds the oldest messages;
+ *     at least {@code waitingGroups}
  * @param noisyGroups how many groups of a fair queue can have a lane. A group gets one if it comes
  *     up again before so many others have.
  * @param unusedPicks how many picks that were given up a fair queue keeps by number
@@ -20,7 +22,8 @@ public record ViewCaps(
     int blockBits,
     int remembered,
     int waitingGroups,
+    int soughtGroups,
     int noisyGroups,
     int unusedPicks) {
-  public static final ViewCaps DEFAULT = new ViewCaps(Long.SIZE, 5, 32, 128, 128, 64);
+  public static final ViewCaps DEFAULT = new ViewCaps(Long.SIZE, 5, 32, 128, 1 << 18, 128, 64);
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * only while it has a record or the search has passed one of its messages. A group remembers a few
  * of those. Past them it remembers only where to search again, so a deep backlog costs no memory.
  * Nor do delayed messages: the search stops at the first, and only visible ones behind it are met.
+ * Of the groups that begin with a delayed one, it keeps only a few.
  */
 public final class GroupOrder {
   private static final int SEARCH_STEPS = 8192;
@@ -44,10 +45,18 @@ public final class GroupOrder {
   private long memberBytes;
   private long searchedThrough;
 
-  /** Behind a delay, the groups have met every message up to this that was visible then. */
+  /** Behind a delay, every message up to this that was visible then has been met or skipped. */
   private long scoutedThrough;
 
   private long lastScouted;
+
+  /** The newest message as the scouting last went back. */
+  private long roundThrough;
+
+  /** For the stretch that is being scouted. */
+  private @Nullable GroupHeads heads;
+
+  private final SkippedGroups skipped = new SkippedGroups();
 
   /** The newest message whose delay ended after it was scouted past, or 0. */
   private long lastRipened;
@@ -79,7 +88,7 @@ public final class GroupOrder {
 
   /**
    * Fills the list with up to {@code max} visible messages that are not reserved, and none after
-   * {@code last}. It passes over a group of which the choice wants no message.
+   * {@code last}. It takes a group's messages only up to the last that the choice wants.
    */
   void pick(int max, long last, LongPredicate newChoice, LongList picked) {
     pickThrough = last;
@@ -139,6 +148,8 @@ public final class GroupOrder {
 
   /** The same with no search, so a view that is only partly loaded may call it. */
   void remove(long sequence, long tag) {
+    skipped.noteGone(tag);
+    stopScoutingIfUndelayed();
     var group = groups.get(Tag.group(tag));
     if (group == null) return;
     group.members.rem(sequence);
@@ -148,6 +159,8 @@ public final class GroupOrder {
 
   /** The same for a message whose group is not known. It looks through all of them. */
   void removeUntagged(long sequence) {
+    skipped.noteAnyGone();
+    stopScoutingIfUndelayed();
     if (sequence > Math.max(searchedThrough, lastScouted)) return;
     groups.values().stream()
         .filter(group -> group.members.contains(sequence))
@@ -156,6 +169,8 @@ public final class GroupOrder {
   }
 
   void closedThrough(long last) {
+    skipped.noteAnyGone();
+    stopScoutingIfUndelayed();
     searchedThrough = Math.max(searchedThrough, last);
     for (var group : List.copyOf(groups.values())) {
       group.members.removeIf((long member) -> member <= last);
@@ -173,7 +188,8 @@ public final class GroupOrder {
   }
 
   long heapBytes() {
-    return groups.isEmpty() ? 0 : (long) groups.size() * GROUP_BYTES + memberBytes;
+    long bytes = skipped.heapBytes() + (heads == null ? 0 : heads.heapBytes());
+    return groups.isEmpty() ? bytes : bytes + (long) groups.size() * GROUP_BYTES + memberBytes;
   }
 
   private void findDeliverable(int max, LongList picked) {
@@ -185,9 +201,11 @@ public final class GroupOrder {
       var group = groupsLeft.next();
       if (group.rank > pickThrough) return;
       passed++;
+      long chosen = lastChosen(group);
       boolean hasSearched =
-          isChosen(group)
-              ? takeKnown(group, max, picked) && searchForMore(group, max - picked.size(), passed)
+          chosen != 0
+              ? takeKnown(group, chosen, max, picked)
+                  && searchForMore(group, max - picked.size(), passed)
               : group.hasForgotten() && searchForMore(group, 0, passed);
       if (hasSearched) {
         picked.clear();
@@ -197,23 +215,24 @@ public final class GroupOrder {
     }
   }
 
-  private boolean isChosen(FifoGroup group) {
-    if (choice.equals(group.passedOverBy)) return false;
-    for (int i = 0; i < group.members.size(); i++) {
+  /** The newest member that the pick wants, or 0. */
+  private long lastChosen(FifoGroup group) {
+    if (choice.equals(group.passedOverBy)) return 0;
+    for (int i = group.members.size() - 1; i >= 0; i--) {
       long member = group.members.getLong(i);
-      if (member <= pickThrough && choice.test(member)) return true;
+      if (member <= pickThrough && choice.test(member)) return member;
     }
     group.passedOverBy = choice;
-    return false;
+    return 0;
   }
 
   /** Returns whether the list has room for a message of the group that is not known yet. */
-  private boolean takeKnown(FifoGroup group, int max, LongList picked) {
+  private boolean takeKnown(FifoGroup group, long through, int max, LongList picked) {
     long knownThrough = group.knownThrough(searchedThrough);
     for (int i = 0; i < group.members.size() && picked.size() < max; i++) {
       long member = group.members.getLong(i);
       if (member > knownThrough) break;
-      if (member > pickThrough || !view.isFree(member)) return false;
+      if (member > through || !view.isFree(member)) return false;
       picked.add(member);
     }
     return picked.size() < max;
@@ -280,31 +299,70 @@ public final class GroupOrder {
 
   /**
    * Meets the next few visible messages behind the delay that has stopped the search, and returns
-   * whether there were any. Their groups then search for what stands before them.
+   * whether there were any.
    */
   private boolean scout() {
     scouted = List.of();
-    if (!isAtADelay() || !view.charge().isWithinShare(QueueMemory.Margin.NONE)) return false;
-    if (lastRipened > searchedThrough) scoutedThrough = 0;
-    lastRipened = 0;
-    long next = view.nextVisible(Math.max(scoutedThrough, searchedThrough) + 1);
+    stopScoutingIfUndelayed();
+    long next =
+        isAtADelay() && view.charge().isWithinShare(QueueMemory.Margin.NONE)
+            ? nextToScout()
+            : SequenceSet.NONE;
+    if (next > view.lastSequence() || (heads != null && heads.endsBefore(next))) heads = null;
     if (next > pickThrough) return false;
+    if (heads == null) heads = new GroupHeads(view, searchedThrough, next);
+    var found = heads;
+    stepsLeft = found.proceed(stepsLeft);
+    if (stepsLeft <= 0) return false;
     scouted = new ArrayList<>();
-    for (int i = 0;
-        i < view.context.caps.waitingGroups() && next <= pickThrough;
-        i++, stepsLeft--) {
+    for (int left = view.context.caps.waitingGroups();
+        left > 0 && next <= pickThrough && !found.endsBefore(next);
+        left--, stepsLeft--) {
       var entry = view.context.stores.entry(view.subject(), next);
-      if (entry != null) {
-        var group = groupOf(entry.tag());
-        group.meet(next, searchedThrough);
-        rank(group);
-        scouted.add(group);
-      }
+      if (entry != null) meet(next, entry.tag(), found);
       scoutedThrough = next;
       next = view.nextVisible(next + 1);
     }
     lastScouted = Math.max(lastScouted, scoutedThrough);
     return true;
+  }
+
+  /** It goes back only at the end of a round, so that neither old nor new messages starve. */
+  private long nextToScout() {
+    long next = view.nextVisible(Math.max(scoutedThrough, searchedThrough) + 1);
+    boolean hasMissedSome = skipped.mayBeFree() || lastRipened > searchedThrough;
+    if (!hasMissedSome || next <= Math.min(roundThrough, pickThrough)) return next;
+    stopScouting();
+    roundThrough = view.lastSequence();
+    return view.nextVisible(searchedThrough + 1);
+  }
+
+  private void stopScoutingIfUndelayed() {
+    if (view.delayedCount() == 0) stopScouting();
+  }
+
+  private void stopScouting() {
+    scoutedThrough = 0;
+    lastRipened = 0;
+    heads = null;
+    skipped.clear();
+  }
+
+  private void meet(long sequence, long tag, GroupHeads found) {
+    long head = found.of(Tag.group(tag));
+    boolean isNew = !groups.containsKey(Tag.group(tag));
+    if (isNew && view.isDelayed(head) && groups.size() >= view.context.caps.waitingGroups()) {
+      skipped.add(tag);
+      return;
+    }
+    var group = groupOf(tag);
+    group.meet(sequence, isNew ? Math.max(searchedThrough, head - 1) : searchedThrough);
+    if (isNew && view.isDelayed(head)) {
+      add(group, head);
+      group.knowThrough(Math.max(head, found.secondOf(group.id) - 1));
+    }
+    rank(group);
+    scouted.add(group);
   }
 
   /** Finds the group's next messages, and those of every other group that it can on the way. */

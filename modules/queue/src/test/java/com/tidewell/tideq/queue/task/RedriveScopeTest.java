@@ -126,6 +126,22 @@ class RedriveScopeTest {
   }
 
   @Test
+  void whatWasHiddenBehindTheLastVisibleMessageOfItsFifoGroupStays() {
+    var dead = shards.queueOn(0, FIFO);
+    var jobs = shards.queueOn(1, FIFO);
+    dead.sendToGroup(1, List.of("ahead", "visible", "behind"));
+    var held = dead.receiveAll(2);
+    dead.changeVisibility(held.get(1), 0);
+    dead.sendAll(List.of(dead.outgoing("delayed", 1, 1)));
+
+    dead.call(new Call.StartTask(7, jobs.part, 0));
+    shards.simulation.runFor(10_000);
+
+    assertThat(jobs.drain()).containsExactly("ahead", "visible");
+    assertThat(dead.drain()).containsExactly("behind", "delayed");
+  }
+
+  @Test
   void whatIsLookedAtBetweenTwoInFlightMovesAllTheSame() {
     var dead = shards.queueOn(0, STANDARD);
     var jobs = shards.queueOn(1, STANDARD);

@@ -20,6 +20,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A greedy tenant grows all that it can in the engine, beside a neighbour that must be served. */
@@ -250,6 +251,25 @@ class QueueMemoryTest {
     queue.sendDelayed("again", 1);
     queue.purge();
     assertNothingStaysCharged();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 40000", "160, 150000"})
+  void fifoGroupsBehindTheirOwnDelaysTakeLittleMemoryOrTime(int megabytes, int groups) {
+    start(_ -> (long) megabytes << 20);
+    var queue = greedyQueue(0, FIFO);
+    for (int delaySeconds : List.of(900, 0))
+      queue.sendAll(
+          IntStream.rangeClosed(1, groups)
+              .mapToObj(group -> queue.outgoing("m", delaySeconds, group))
+              .toList());
+    queue.sendToGroup(groups + 1L, List.of("free"));
+    long beganMillis = shards.simulation.nowMillis();
+
+    assertThat(TestQueue.bodies(queue.receive(10, 30))).containsExactly("free");
+
+    assertThat(shards.simulation.nowMillis() - beganMillis).isLessThan(1_000);
+    assertThat(shards.chargedBytes()).isLessThan(10L * groups);
   }
 
   @Test
