@@ -18,7 +18,7 @@ The same test found three more faults of that design, in which a fallback was a 
 
 Copies are still dropped if the name is free when the detour asks, as the manual says. The test's own case is one: deleting the queue ends the quota's hold at once, before the next is created. That is the deletion of a queue with what was on its way there.
 
-**What that missed.** A second test deleted and created the dead-letter queue twice amid a backlog, and got a group out of order. The copies from its two absences share a detour, with another's between them, and `LaneOrder` assumed that detours follow each other. Those of one queue now move in step. `aFallbackThatCameAndWentAmidABacklogGetsItInOrder` failed before.
+**What that missed.** A second test deleted and created the dead-letter queue twice amid a backlog, and got a group out of order. The copies from its two absences share a detour, with another's between them, and `LaneOrder` assumed that detours follow each other. Those of one queue now move in step. `aFallbackThatCameAndWentAmidABacklogGetsItInOrder` fails without that. Its first three drafts did not, since their detours kept pace with the lane that fed them.
 
 **Rejected.** One detour for each name, which would need the catalog before its first copy. Refusing such a subscription: 0.3.0 has stored them.
 

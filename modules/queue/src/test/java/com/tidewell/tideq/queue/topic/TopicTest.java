@@ -301,23 +301,22 @@ class TopicTest {
   @Test
   void aFallbackThatCameAndWentAmidABacklogGetsItInOrder() {
     var former = shards.queueOn(0, FIFO);
-    shards.largestBatch = 10;
-    shards.silentShards.add(1);
-    publish(numbered("invoice ", 300), withFallback(far, Part.NOWHERE, SPARE));
-    publish(List.of("2", "3"), withSpare(far, former));
     former.call(new Call.Drop());
-    publish(List.of("4", "5"), withFallback(far, Part.NOWHERE, SPARE));
-    publish(List.of("6"), withSpare(far, near));
-    far.call(new Call.Drop());
-    shards.subscribers.isCutOff = true;
-    shards.silentShards.clear();
+    near.call(new Call.Drop());
+    var present = withSpare(near, far);
+    shards.silentShards.add(1);
+    publish(numbered("invoice ", 300), withFallback(near, Part.NOWHERE, SPARE));
+    publish(List.of("2", "3"), withFallback(near, former.part, SPARE));
+    publish(List.of("4", "5"), withFallback(near, Part.NOWHERE, SPARE));
+    publish(List.of("6"), present);
     shards.simulation.runFor(10_000);
 
+    shards.largestBatch = 10;
     shards.courierDelayMillis = 100;
-    shards.subscribers.isCutOff = false;
+    shards.silentShards.clear();
     shards.simulation.runFor(60_000);
 
-    assertThat(near.drain()).isEqualTo(invoicesAnd("2", "3", "4", "5", "6"));
+    assertThat(far.drain()).isEqualTo(invoicesAnd("2", "3", "4", "5", "6"));
   }
 
   @Test
