@@ -13,7 +13,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A repeat was refused before its trace was looked for](bugs/refused-before-its-trace-was-sought.md)
 - [A retried receive on a smaller node gets only some of its messages](bugs/replay-on-a-smaller-node.md)
 - [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
-- [A source whose shard is down held up a move task that returns messages to several](bugs/dead-source-holds-up-a-task.md)
 - [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](bugs/long-recall.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
@@ -35,6 +34,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 Each has two histories that no node can tell apart, and [the manual](../docs/guarantees.md#where-the-promises-end) has its remedy.
 
+- [A source whose shard is down held up a move task that returns messages to several](bugs/dead-source-holds-up-a-task.md)
 - [A healthy queue could not be described while its topic's shard was down](bugs/stuck-delay-hid-a-queue.md)
 - [A queue that was widened unasked needs all its shards](bugs/widened-queue-needs-all-shards.md)
 - [Replicas that were named as gone served their old state](bugs/gone-replicas-served.md)

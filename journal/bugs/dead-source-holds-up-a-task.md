@@ -1,6 +1,6 @@
 # A source whose shard is down held up a move task that returns messages to several
 
-**Partly fixed.** Sound sources get their messages, but the task's end still waits. Nothing is lost.
+**Fixed.** Sound sources get their messages, and the task can be cancelled. Its end is **impossible** while a shard that failed amid a batch is down.
 
 **Found by** the developer of [an earlier fix](task-waited-for-a-dead-letter.md), and shown since by a test.
 
@@ -14,8 +14,11 @@
 
 **Cost.** A source is known only from the body, so the messages that are passed over are read more than once. The task pauses about 3 s before it takes a shard for silent.
 
-**What remains.** A move that has begun cannot be taken back until its target answers, so the end of a task, or its cancellation, waits for that one batch.
-To end it sooner would report a count that may be wrong, and let a message move after `CANCELLED`. That was not built. `MoveTargetsTest.cancellationEndsThoughAMoveWaitsForASilentShard` is expected to fail.
+**Its end.** A task still began one batch for a shard that was down already. That batch kept it from ending as `CANCELLED`, and so kept any new task from starting, and its queue from being counted.
+Now it asks each batch's destinations first (`Destinations`), and goes around those that do not answer in 500 ms. That costs a round trip for each batch. `MoveTargetsTest.cancellationWaitsOnlyForAShardThatMayHaveTakenABatch` failed before.
+
+**What cannot be had.** If the shard fails after that answer, the batch may have arrived or not, and [the source cannot tell](deleted-letter-shown-by-source.md#why-some-count-must-wait). A task at full speed is mostly amid a batch.
+Taking the batch back could double it. Ending without it would report a count that may be wrong, and let a message move after `CANCELLED`. So the cancellation is answered and stops all other moves, and the task stays `CANCELLING`.
 
 ## FIFO queues
 

@@ -18,3 +18,11 @@ After each live node had been paused for 3 s, 30 of 30 answered 503, and all sti
 0.2.0 answered these counts, so the note is now made the other way round, and costs nothing while targets answer. A leader that finds a shard silent stores how far it has sent (`MovePauses`), and ends that pause before it sends again.
 The first version let a new leader end the pause just to try, and a second failover lost it. It now asks first. A queue with no move under way never asked, and so never got this 503.
 Until the upgrade is finalized no pause is stored, since a leader of 0.2.0 would send in spite of it and leave the same state.
+
+## Why some count must wait
+
+A source has sent a move, and its target falls silent. In one history the move never arrived, and the source's count must include the message, which was acknowledged and is nowhere else.
+In the other it arrived, and a worker's delete was acknowledged, so no count may include it. The source sees the same in both, so it can only refuse.
+
+Another protocol moves the wait. If the target delivers only once the source has committed the departure, then a target whose source falls silent cannot tell whether the message is its own yet, and cannot count or purge.
+Some last word passes between the two shards, and the one that awaits it is in doubt. `LeavingMessagesTest.countIsRefusedWhileItsTargetIsSilentAmidAMoveAndIsExactAfterwards` plays both histories.

@@ -163,6 +163,9 @@ public final class SimulatedShards {
   /** Calls to these shards get no answer until their time is up. */
   public final Set<Integer> silentShards = new HashSet<>();
 
+  /** Whether they answer a task's question, as if they failed only amid each of its batches. */
+  public boolean silentShardsAnswerChecks;
+
   /** How many pages each state store caches, from its next start on. */
   public int statePages = ReplicatedStateStore.DEFAULT_CACHED_PAGES;
 
@@ -420,7 +423,7 @@ public final class SimulatedShards {
                 call,
                 reply -> done.accept(losesReply ? unavailable : reply));
     if (courierIsCut) done.accept(moves > 0 ? Engine.Courier.UNSENT : unavailable);
-    else if (silentShards.contains(part.shard()))
+    else if (silentShards.contains(part.shard()) && !(silentShardsAnswerChecks && call instanceof Call.Check))
       simulation.afterMillis(Engine.Courier.LIFE_MILLIS, () -> done.accept(unavailable));
     else if (courierDelayMillis == 0) deliver.run();
     else simulation.afterMillis(courierDelayMillis, deliver);

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.task;
 
+import com.google.common.collect.Sets;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply.Stepped.Outcome;
@@ -49,13 +50,15 @@ public final class Redriver {
   private static final class Search {
     final long task;
     final TaskWalk walk;
+    final Destinations destinations;
     boolean isBusy;
     Loop.Timer expiry = () -> {};
 
     /** Ends the reservations that keep unreadable messages out of the way of the others. */
     final List<Runnable> unreadable = new ArrayList<>();
 
-    Search(long task, TaskWalk walk) {
+    Search(long task, TaskWalk walk, Destinations destinations) {
+ this.destinations = destinations;
       this.task = task;
       this.walk = walk;
     }
@@ -98,7 +101,9 @@ public final class Redriver {
     search.isBusy = true;
     search.expiry.cancel();
     var job = new Job(view, batch, search, done);
-    if (view.redrivenCount() > 0 && !mayGoAround(job)) {
+    search.destinations.askSilentOnesAgain();
+    boolean hasNoWay = batch.step.destination() != null && !search.destinations.silentShards().isEmpty();
+    if (hasNoWay || (view.redrivenCount() > 0 && !mayGoAround(job))) {
       end(job, Outcome.HELD_UP);
       return;
     }
@@ -125,7 +130,7 @@ public final class Redriver {
     if (known != null && (known.task == step.task() || known.isBusy)) return known;
     if (known != null) forget(subject);
     var scope = new TaskScope(stores, subject, step.hidden());
-    var search = new Search(step.task(), new TaskWalk(scope, step.through()));
+    var search = new Search(step.task(), new TaskWalk(scope, step.through()), new Destinations(stores.loop(), shard.courier()));
     searches.put(subject, search);
     return search;
   }
@@ -176,7 +181,9 @@ public final class Redriver {
     long left = TaskScope.mostToMove(job.step()) - job.batch.begun - job.search.unreadable.size();
     int max = (int) Math.min(left, job.step().max());
     var picked = new LongArrayList();
-    if (max > 0) job.search.walk.pick(view, max, picked);
+    var destinations = job.search.destinations;
+    var awaited = Sets.union(view.shardsAwaitedByRedrive(), destinations.silentShards());
+    if (max > 0) job.search.walk.pick(view, awaited, max, picked);
     if (picked.isEmpty()) {
       var outcome = whyNone(job, max > 0);
       if (outcome == Outcome.UNREADABLE) job.search.releaseUnreadable();
@@ -213,10 +220,14 @@ public final class Redriver {
     var lack = job.search.walk.lack();
     if (wantsMore && (view.hasMoreToSearch() || lack == TaskWalk.Lack.MORE_TO_READ))
       return Outcome.GOES_ON;
-    if (view.redrivenCount() > 0) return Outcome.HELD_UP;
+    if (awaitsAShard(job)) return Outcome.HELD_UP;
     if (!job.search.unreadable.isEmpty()) return Outcome.UNREADABLE;
     boolean mayYetPick = lack == TaskWalk.Lack.SOME_WAIT || job.search.walk.awaitsAMove(view);
     return wantsMore && mayYetPick ? Outcome.HELD_UP : Outcome.DRAINED;
+  }
+
+  private static boolean awaitsAShard(Job job) {
+    return job.view.redrivenCount() > 0 || job.search.walk.mayHavePassedSome(job.view);
   }
 
   private void address(
@@ -248,12 +259,19 @@ public final class Redriver {
       }
     }
     if (!targets.isEmpty()) {
-      move(job, movers, targets, unreserve);
+      job.search.destinations.check(targets, areUp -> {
+        if (areUp && mayGoOn(job)) {
+          move(job, movers, targets, unreserve);
+          return;
+        }
+        unreserve.run();
+        if (!areUp) end(job, Outcome.GOES_ON);
+      });
       return;
     }
     unreserve.run();
     if (!hasNoSource) end(job, isHeldBack ? Outcome.HELD_UP : Outcome.GOES_ON);
-    else end(job, view.redrivenCount() > 0 ? Outcome.HELD_UP : Outcome.NO_SOURCE);
+    else end(job, awaitsAShard(job) ? Outcome.HELD_UP : Outcome.NO_SOURCE);
   }
 
   /**

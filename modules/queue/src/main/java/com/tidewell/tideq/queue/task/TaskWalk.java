@@ -47,13 +47,13 @@ final class TaskWalk {
   }
 
   /** It starts over once the task no longer waits for some shard that it has avoided. */
-  void pick(QueueView view, int max, LongList picked) {
-    if (!view.shardsAwaitedByRedrive().containsAll(avoided)) {
+  void pick(QueueView view, Set<Integer> awaitedShards, int max, LongList picked) {
+    if (!awaitedShards.containsAll(avoided)) {
       avoided.clear();
       passedThrough = 0;
       readThrough = 0;
     }
-    avoided.addAll(view.shardsAwaitedByRedrive());
+    avoided.addAll(awaitedShards);
     if (view.isFifo() && !avoided.isEmpty()) {
       pickInLine(view, max, picked);
       return;
@@ -78,6 +78,10 @@ final class TaskWalk {
   /** Whether the task waited for that shard at the last pick. */
   boolean avoids(int shard) {
     return avoided.contains(shard);
+  }
+
+  boolean mayHavePassedSome(QueueView view) {
+    return !avoided.isEmpty() && view.nextVisible(1) <= Math.min(through, view.lastSequence());
   }
 
   boolean awaitsAMove(QueueView view) {

@@ -99,14 +99,23 @@ class LeavingMessagesTest {
     return first.call(new Call.ReadFigures(parts.toList())).parts();
   }
 
-  @Test
-  @KnownBug(
-      "A queue cannot be counted or listed while the shard that it moves a message to is down")
-  void queueIsCountedThoughItsTargetFellSilentAmidAMove() {
-    beginAMoveWhoseReplyIsLost();
-    shards.courierLosesReplies = true;
+  /** The source sees the same in both histories, and their counts differ. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countIsRefusedWhileItsTargetIsSilentAmidAMoveAndIsExactAfterwards(boolean hasArrived) {
+    shards.losesRepliesToMoves = true;
+    if (!hasArrived) shards.silentShards.add(1);
+    beginAMove("round");
+    assertThat(second.tally().visible()).isEqualTo(hasArrived ? 1 : 0);
+    shards.courierIsCut = true;
 
-    assertThat(first.reply(new Call.Count())).isInstanceOf(Reply.Counts.class);
+    assertThat(first.reply(new Call.Count())).isEqualTo(UNAVAILABLE);
+
+    shards.courierIsCut = false;
+    shards.silentShards.clear();
+    shards.simulation.runFor(10_000);
+    assertThat(first.tally()).isEqualTo(Tally.EMPTY);
+    assertThat(second.drain()).containsExactly("round");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue.move;
 
+import com.tidewell.tideq.api.Refusal;
+import org.junit.jupiter.params.ParameterizedClass;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
@@ -25,6 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves whose target is no queue, is not one yet, or does not answer. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class MoveTargetsTest {
   private final SimulatedShards shards = new SimulatedShards(1);
   private final TestQueue source = shards.queue(STANDARD);
@@ -32,6 +36,10 @@ class MoveTargetsTest {
   private static void exhaust(TestQueue queue, List<String> bodies) {
     queue.send(bodies);
     queue.receive(bodies.size(), 0);
+  }
+
+  MoveTargetsTest(boolean failsAmidABatch) {
+    shards.silentShardsAnswerChecks = failsAmidABatch;
   }
 
   @Test
@@ -161,12 +169,12 @@ class MoveTargetsTest {
     shards.simulation.runFor(20_000);
 
     assertThat(source.tally().visible()).isEqualTo(300);
-    assertThat(dead.ownTally()).as("one batch is under way").isEqualTo(new Tally(290, 10, 0));
+    assertThatAllButABatchUnderWayAreVisible(dead);
     assertThat(dead.newestRedrive().status()).isEqualTo(Status.RUNNING);
 
     shards.restartAll();
     shards.simulation.runFor(20_000);
-    assertThat(dead.ownTally()).isEqualTo(new Tally(290, 10, 0));
+    assertThatAllButABatchUnderWayAreVisible(dead);
     shards.silentShards.clear();
     shards.simulation.runFor(20_000);
 
@@ -175,6 +183,17 @@ class MoveTargetsTest {
     assertThat(dead.newestRedrive())
         .extracting(Redrive::status, Redrive::moved)
         .containsExactly(Status.COMPLETED, 600L);
+  }
+
+  private void assertThatAllButABatchUnderWayAreVisible(TestQueue dead) {
+    if (shards.silentShardsAnswerChecks) {
+      assertThat(dead.ownTally()).isEqualTo(new Tally(290, 10, 0));
+      shards.courierIsCut = true;
+      assertThat(dead.reply(new Call.Count())).isEqualTo(new Reply.Refused(Refusal.UNAVAILABLE));
+      shards.courierIsCut = false;
+    } else {
+      assertThat(dead.tally()).isEqualTo(new Tally(300, 0, 0));
+    }
   }
 
   @Test
@@ -235,8 +254,7 @@ class MoveTargetsTest {
   }
 
   @Test
-  @KnownBug("A redrive cannot end while the shard of one of its destinations is down")
-  void cancellationEndsThoughAMoveWaitsForASilentShard() {
+  void cancellationWaitsOnlyForAShardThatMayHaveTakenABatch() {
     var dead = deadLettersInTurns(STANDARD, shards.queueOn(1, STANDARD), source, 1);
     shards.silentShards.add(1);
     dead.call(new Call.StartTask(7, null, 100));
@@ -245,7 +263,26 @@ class MoveTargetsTest {
     dead.call(new Call.CancelRedrive(7));
     shards.simulation.runFor(60_000);
 
+    assertThat(dead.newestRedrive().status()).isEqualTo(shards.silentShardsAnswerChecks ? Status.CANCELLING : Status.CANCELLED);
+    shards.silentShards.clear();
+    shards.simulation.runFor(10_000);
     assertThat(dead.newestRedrive().status()).isEqualTo(Status.CANCELLED);
+    assertThat(dead.tally().visible() + dead.newestRedrive().moved()).isEqualTo(20);
+  }
+
+  @Test
+  void taskToOneDestinationWaitsForItsShardAndThenMovesAll() {
+    var away = shards.queueOn(1, STANDARD);
+    var dead = deadLettersInTurns(STANDARD, away, source, 1);
+    shards.silentShards.add(1);
+    dead.call(new Call.StartTask(7, away.part, 100));
+    shards.simulation.runFor(20_000);
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.RUNNING);
+
+    shards.silentShards.clear();
+    shards.simulation.runFor(10_000);
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+    assertThat(away.drain()).hasSize(20);
   }
 
   @Test
