@@ -44,7 +44,8 @@ public enum CallKind {
   READ_HISTORY,
   /** From version 8. */
   CONFIRM_MOVES,
-  LIST_OWED;
+  LIST_OWED,
+  SUMMARIZE_PURGES;
 
   static final CallKind[] ALL = values();
 

@@ -25,6 +25,7 @@ public final class Effects {
           CONFIRM_MOVES,
           LIST_MOVES,
           LIST_OWED,
+          SUMMARIZE_PURGES,
           CHECK_LEVEL,
           FIND_MOVE_FLOOR,
           CHECK,

@@ -423,7 +423,8 @@ public final class SimulatedShards {
                 call,
                 reply -> done.accept(losesReply ? unavailable : reply));
     if (courierIsCut) done.accept(moves > 0 ? Engine.Courier.UNSENT : unavailable);
-    else if (silentShards.contains(part.shard()) && !(silentShardsAnswerChecks && call instanceof Call.Check))
+    else if (silentShards.contains(part.shard())
+        && !(silentShardsAnswerChecks && call instanceof Call.Check))
       simulation.afterMillis(Engine.Courier.LIFE_MILLIS, () -> done.accept(unavailable));
     else if (courierDelayMillis == 0) deliver.run();
     else simulation.afterMillis(courierDelayMillis, deliver);

@@ -103,6 +103,10 @@ final class StreamState {
     return sendKeys;
   }
 
+  MarkRecords records() {
+    return records;
+  }
+
   Marks marks() {
     return marks;
   }

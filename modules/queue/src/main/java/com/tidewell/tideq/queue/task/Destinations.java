@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * Asks a task's destinations, before each batch, whether their shards are up. A move that has been
- * sent cannot be taken back, so it would keep the task from ending and its queue from being counted.
+ * sent cannot be taken back, so it would keep the task from ending and its queue from being
+ * counted.
  */
 final class Destinations {
   /** For so long the batch's messages may be kept from receives. */

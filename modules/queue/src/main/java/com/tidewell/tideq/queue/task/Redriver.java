@@ -58,7 +58,7 @@ public final class Redriver {
     final List<Runnable> unreadable = new ArrayList<>();
 
     Search(long task, TaskWalk walk, Destinations destinations) {
- this.destinations = destinations;
+      this.destinations = destinations;
       this.task = task;
       this.walk = walk;
     }
@@ -102,7 +102,8 @@ public final class Redriver {
     search.expiry.cancel();
     var job = new Job(view, batch, search, done);
     search.destinations.askSilentOnesAgain();
-    boolean hasNoWay = batch.step.destination() != null && !search.destinations.silentShards().isEmpty();
+    boolean hasNoWay =
+        batch.step.destination() != null && !search.destinations.silentShards().isEmpty();
     if (hasNoWay || (view.redrivenCount() > 0 && !mayGoAround(job))) {
       end(job, Outcome.HELD_UP);
       return;
@@ -130,7 +131,11 @@ public final class Redriver {
     if (known != null && (known.task == step.task() || known.isBusy)) return known;
     if (known != null) forget(subject);
     var scope = new TaskScope(stores, subject, step.hidden());
-    var search = new Search(step.task(), new TaskWalk(scope, step.through()), new Destinations(stores.loop(), shard.courier()));
+    var search =
+        new Search(
+            step.task(),
+            new TaskWalk(scope, step.through()),
+            new Destinations(stores.loop(), shard.courier()));
     searches.put(subject, search);
     return search;
   }
@@ -259,14 +264,16 @@ public final class Redriver {
       }
     }
     if (!targets.isEmpty()) {
-      job.search.destinations.check(targets, areUp -> {
-        if (areUp && mayGoOn(job)) {
-          move(job, movers, targets, unreserve);
-          return;
-        }
-        unreserve.run();
-        if (!areUp) end(job, Outcome.GOES_ON);
-      });
+      job.search.destinations.check(
+          targets,
+          areUp -> {
+            if (areUp && mayGoOn(job)) {
+              move(job, movers, targets, unreserve);
+              return;
+            }
+            unreserve.run();
+            if (!areUp) end(job, Outcome.GOES_ON);
+          });
       return;
     }
     unreserve.run();

@@ -13,7 +13,6 @@ import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

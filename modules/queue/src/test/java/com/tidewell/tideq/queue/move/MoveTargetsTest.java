@@ -1,7 +1,5 @@
 package com.tidewell.tideq.queue.move;
 
-import com.tidewell.tideq.api.Refusal;
-import org.junit.jupiter.params.ParameterizedClass;
 import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
@@ -12,17 +10,18 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Redrive.Status;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -263,7 +262,8 @@ class MoveTargetsTest {
     dead.call(new Call.CancelRedrive(7));
     shards.simulation.runFor(60_000);
 
-    assertThat(dead.newestRedrive().status()).isEqualTo(shards.silentShardsAnswerChecks ? Status.CANCELLING : Status.CANCELLED);
+    assertThat(dead.newestRedrive().status())
+        .isEqualTo(shards.silentShardsAnswerChecks ? Status.CANCELLING : Status.CANCELLED);
     shards.silentShards.clear();
     shards.simulation.runFor(10_000);
     assertThat(dead.newestRedrive().status()).isEqualTo(Status.CANCELLED);
