@@ -9,6 +9,7 @@
 **Fix.** `RepeatMoves` also rewinds every lane to the recovered shard, and is answered once each has sent what it had when the topic's leader heard of the loss. A new leader cannot tell which of those had arrived before, so all count. A FIFO queue takes no send while [it may be owed any](loss-beside-an-outage.md#a-target-that-cannot-take-its-messages).
 
 A queue whose tenant is over its quota would then wait for ever: its copies are held, and it could not be purged. So it is owed only what the cursor shows as delivered, and those pass the hold.
+At first only the leader's memory had that mark. An independent test restarted the leader, and ten copies came after a purge. A cursor is now saved as it was before the loss until they have gone again, which needs no new form (`CursorTest`).
 
 **Cost.** After an accepted loss, a shard's FIFO queues take no sends while another shard is down.
 

@@ -21,3 +21,11 @@ The row is keyed by the copy's identity. By its number, [a publish in a survivor
 **Cost.** 28 bytes in each copy's body, about 20 in its record, and an envelope to open at each receive. None of this was timed.
 
 **Tests.** Four stories in `UndoneCopiesTest`: a copy that has moved on, one that comes while its next queue is down, one that was deleted two queues on, and one that a worker holds.
+
+`ChainsOfMovesTest` also begins its random chains at a topic. Without the fix 4 of its 12 failed. With it, 100 passed.
+
+## A copy in the survivor's tail
+
+An independent test of the fix found 10 of 10 still doubled. The survivor had logged them without a commit, and the lost majority had taken them under other serial numbers. With no row, the floor passed for proof of the same arrival.
+A serial number of a lost term lies past all that the survivor had. If a listed move's does, and the queue holds messages from before the loss, the recall now notes the move and searches that queue's copies. A needless search is usually short, since workers have come that far.
+`TailOfAShardTest.copyInTheTailIsOnlyWhereItsLostTwinHadMoved` failed before.

@@ -42,6 +42,18 @@ A topic numbers its copies by sequence number, which does not skip, and a queue 
 
 **Tests.** The two stories of publishes in `TailOfAShardTest`, which failed before, and three in `InboxTest`.
 
+### That fix doubled a retried publish
+
+An independent test of it, on real nodes, retried the publish *before* the loss, as SDKs do. The retry was delivered and deleted. The first attempt then came from the tail, where the single floor had covered it by luck.
+
+Only the queue has seen both, and it knew no dedup key. The stream's own window would not do, since a loss may be accepted hours later. So a publication now keeps 8 bytes of its key. While a replica of the topic lacks a term's start, that term's copies of the first five minutes leave an inbox row under their key. A copy is a repeat if its key's row cannot be of its own history, so an ID that is reused later is never dropped. The rows go once the topic's shard has been level at two passes, a minute apart.
+
+**Cost.** 8 bytes in each publication and 9 in each copy's entry. After an election with a replica of the topic away, five minutes' copies keep a row each until it is back or replaced.
+
+**Test.** `publishInTheTailWhoseRetryWasDeliveredDoesNotComeAgain`, which failed before.
+
 ## What remains
+
+From reading, a tail's copy that waits for minutes after the recovery, as for a queue on hold, finds its key's row gone and is doubled.
 
 From reading, sequence numbers can also mislead a state store that survives from the newer history beside a stream from the older one. That takes two different survivors, or a cut of one group alone.

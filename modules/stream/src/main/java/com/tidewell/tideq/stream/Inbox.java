@@ -53,24 +53,34 @@ public interface Inbox {
    * @param base what the sender's epoch adds to a sequence number to make a serial number
    * @param isAgreed whether no replica of the sender can have other messages before that epoch
    * @param rowNumber unless 0, the message leaves a row under that number, which decides no repeat
+   * @param key of the call that gave the sender the message, or 0. Its retry may have been stored
+   *     in the history that the sender has lost, and taken from there.
+   * @param mayBeARetry whether to keep a row under that key, as a replica of the sender may hold
+   *     the first attempt
    */
-  record Span(long base, boolean isAgreed, long rowNumber) {
+  record Span(long base, boolean isAgreed, long rowNumber, long key, boolean mayBeARetry) {
     public Span(long base, boolean isAgreed) {
-      this(base, isAgreed, 0);
+      this(base, isAgreed, 0, 0, false);
     }
 
     public Span withRow(long number) {
-      return new Span(base, isAgreed, number);
+      return new Span(base, isAgreed, number, key, mayBeARetry);
     }
 
     public static @Nullable Span of(Bytes memo) {
       if (memo.length() == 0) return null;
       var in = new Decoder(memo);
-      return new Span(in.number(), in.bool(), in.number());
+      return new Span(in.number(), in.bool(), in.number(), in.fixed64(), in.bool());
     }
 
     public Bytes toMemo() {
-      return new Encoder(21).number(base).bool(isAgreed).number(rowNumber).toBytes();
+      return new Encoder(30)
+          .number(base)
+          .bool(isAgreed)
+          .number(rowNumber)
+          .fixed64(key)
+          .bool(mayBeARetry)
+          .toBytes();
     }
   }
 

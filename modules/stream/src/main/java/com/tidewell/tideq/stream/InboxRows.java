@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Inbox} as it lies in the replicated table. No channel or row is kept in memory. */
 final class InboxRows {
   /** A floor that counts only for messages of the {@link Span} with that base. */
-  private record SpanFloor(long base, long floor) {}
+  private record SpanFloor(long base, long floor) {
+    /** Whether its message cannot precede that one in one history of their sender. */
+    boolean rivals(Span span, long number) {
+      return base > span.base() || (base < span.base() && floor >= number);
+    }
+  }
 
   /** A channel's floors, and the highest number that has had a row. */
   private record Bounds(long losses, long floor, long highest, List<SpanFloor> spans) {
@@ -60,6 +65,30 @@ final class InboxRows {
     return bounds(channel).covers(losses, number, span);
   }
 
+  /** Whether a retry of that message has come from a history that its sender has lost. */
+  boolean hasRetryOf(Channel channel, Span span, long number) {
+    if (span.key() == 0
+        || bounds(channel).spans.stream().noneMatch(each -> each.rivals(span, number)))
+      return false;
+    var row = find(channel, numberOfKey(span));
+    if (row == null || row.memo().length() == 0) return false;
+    var in = new Decoder(row.memo());
+    return new SpanFloor(in.number(), in.number()).rivals(span, number);
+  }
+
+  /** Adds the rows that a message's span asks for. */
+  void addRowsOf(Channel channel, Span span, long number, long sequence, long tag, long index) {
+    if (span.rowNumber() != 0)
+      add(new Row(channel, span.rowNumber(), sequence, tag, index, Bytes.EMPTY));
+    if (!span.mayBeARetry()) return;
+    var place = new Encoder(20).number(span.base()).number(number).toBytes();
+    add(new Row(channel, numberOfKey(span), sequence, tag, index, place));
+  }
+
+  private static long numberOfKey(Span span) {
+    return 1 + (span.key() >>> 2);
+  }
+
   List<Row> after(Channel channel, long number, int max) {
     return scan(RowKind.after(key(channel, number)), RowKind.INBOX.end(), max);
   }
@@ -100,7 +129,7 @@ final class InboxRows {
     var spans = new ArrayList<SpanFloor>();
     for (var each : bounds.spans) {
       if (each.base == span.base()) continue;
-      if (span.isAgreed() && each.floor < number) floor = Math.max(floor, each.floor);
+      if (span.isAgreed() && !each.rivals(span, number)) floor = Math.max(floor, each.floor);
       else spans.add(each);
     }
     spans.add(new SpanFloor(span.base(), number));

@@ -235,6 +235,13 @@ public final class ReplicatedStream implements Stream {
   }
 
   @Override
+  public boolean mayRepeatAnEarlierEpoch(long subject, long sequence) {
+    var meta = new Meta();
+    long beganMillis = context.index().subject(subject).spanBeganMillis(sequence);
+    return find(subject, sequence, meta) && meta.timeMillis() - beganMillis <= DEDUP_WINDOW_MILLIS;
+  }
+
+  @Override
   public boolean isEpochAgreed() {
     return replica().heldByAll()
         >= Math.min(context.state().indexInEpoch() - 1, replica().appliedIndex());

@@ -41,6 +41,14 @@ record Serials(List<Span> spans) implements Encodable {
     return sequence;
   }
 
+  /** When the first message of that one's span was appended. */
+  long beganMillis(long sequence) {
+    for (var span : spans.reversed()) {
+      if (sequence >= span.first) return span.beganMillis;
+    }
+    return 0;
+  }
+
   /** 0 if no message up to the last has that serial number. */
   long sequenceOf(long serial, long last) {
     long end = last;

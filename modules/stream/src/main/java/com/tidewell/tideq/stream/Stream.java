@@ -273,6 +273,9 @@ public interface Stream {
   /** Whether every replica is known to have this log as far as the start of the present epoch. */
   boolean isEpochAgreed();
 
+  /** Whether the message came so early in its epoch that it may repeat a send of the one before. */
+  boolean mayRepeatAnEarlierEpoch(long subject, long sequence);
+
   /** The sequence number of the message with that serial number, or 0 if there was none. */
   long sequenceOf(long subject, long serial);
 

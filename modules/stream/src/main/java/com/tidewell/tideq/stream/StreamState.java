@@ -287,14 +287,17 @@ final class StreamState {
     if (earlier != null) return new Done(earlier.sequence(), true);
     if (inbox.isForgotten(channel, append.losses(), append.number(), span))
       return new Done(0, true);
+    if (span != null && inbox.hasRetryOf(channel, span, append.number())) {
+      inbox.raiseFloor(channel, span, append.number());
+      return new Done(0, true);
+    }
     if (inbox.shutsOut(append.fences())) return Refused.STALE_VERSION;
     var subject = index.subject(channel.subject());
     if (subject.sealed) return Refused.SEALED;
     var content = append.content();
     long sequence = subject.last + 1;
-    if (span != null && span.rowNumber() != 0)
-      inbox.add(
-          new Inbox.Row(channel, span.rowNumber(), sequence, content.tag(), logIndex, Bytes.EMPTY));
+    if (span != null)
+      inbox.addRowsOf(channel, span, append.number(), sequence, content.tag(), logIndex);
     if (span != null) inbox.raiseFloor(channel, span, append.number());
     else if (append.inOrder()) inbox.raiseFloor(channel, append.losses(), append.number());
     else

@@ -86,6 +86,10 @@ final class Subject extends RowCache.Row implements Encodable {
     return sequence >= spanFirst ? spanBase + sequence : serials.of(sequence);
   }
 
+  long spanBeganMillis(long sequence) {
+    return serials.beganMillis(sequence);
+  }
+
   long sequenceOf(long serial) {
     return serials.sequenceOf(serial, last);
   }

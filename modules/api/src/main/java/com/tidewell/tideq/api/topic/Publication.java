@@ -16,26 +16,35 @@ import org.jspecify.annotations.Nullable;
  * to know no subscription, filter or key.
  *
  * <pre>
- * | group 8 | count 4 | {@link Addressee}s, by subject | their fallbacks | the gateway's payload |
+ * | group 8 | count 4 | {@link Addressee}s, by subject | their fallbacks | key 8 | payload |
  * </pre>
  *
- * <p>The fallbacks are there only if the count's top bit is set, which needs version 8.
+ * <p>The fallbacks are there only if the count's top bit is set, and the key if the next is. Both
+ * need version 8.
  */
 public record Publication(Bytes body) {
   private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
   private static final int HAS_FALLBACKS = Integer.MIN_VALUE;
+  private static final int HAS_KEY = 1 << 30;
   private static final Addressee NOBODY = new Addressee(Part.NOWHERE, 0, 0, false);
   private static final int MARKS_PER_QUEUE = 3;
   private static final int TAG_BITS = Long.bitCount(SentTag.GROUP_MASK);
 
   /** Writes all but the payload. The group is as for {@link SentTag#of}. */
   public static void begin(Encoder out, long group, List<Addressee> sorted) {
+    begin(out, group, 0, sorted);
+  }
+
+  /** The same, with a {@link #key}. */
+  public static void begin(Encoder out, long group, long key, List<Addressee> sorted) {
     boolean hasFallbacks = false;
     for (int i = 0; i < sorted.size(); i++) hasFallbacks |= sorted.get(i).fallback() != null;
-    out.fixed64(group).fixed32(sorted.size() | (hasFallbacks ? HAS_FALLBACKS : 0));
+    out.fixed64(group)
+        .fixed32(sorted.size() | (hasFallbacks ? HAS_FALLBACKS : 0) | (key == 0 ? 0 : HAS_KEY));
     for (int i = 0; i < sorted.size(); i++) sorted.get(i).encode(out);
     for (int i = 0; hasFallbacks && i < sorted.size(); i++)
       Objects.requireNonNullElse(sorted.get(i).fallback(), NOBODY).encodeAsFallback(out);
+    if (key != 0) out.fixed64(key);
   }
 
   /**
@@ -58,7 +67,20 @@ public record Publication(Bytes body) {
   }
 
   public int count() {
-    return from(Long.BYTES).fixed32() & ~HAS_FALLBACKS;
+    return from(Long.BYTES).fixed32() & ~(HAS_FALLBACKS | HAS_KEY);
+  }
+
+  /** Part of its dedup key, which the stream keeps only for minutes, or 0. */
+  public long key() {
+    return hasKey() ? from(offsetOfKey()).fixed64() : 0;
+  }
+
+  private boolean hasKey() {
+    return (from(Long.BYTES).fixed32() & HAS_KEY) != 0;
+  }
+
+  private int offsetOfKey() {
+    return offsetOfFallback(hasFallbacks() ? count() : 0);
   }
 
   private boolean hasFallbacks() {
@@ -79,7 +101,7 @@ public record Publication(Bytes body) {
   }
 
   public Bytes payloadOfCopy(Addressee addressee, long topicSubject, long serial) {
-    int start = offsetOfFallback(hasFallbacks() ? count() : 0);
+    int start = offsetOfKey() + (hasKey() ? Long.BYTES : 0);
     var payload = body.slice(start, body.length() - start);
     return addressee.raw() ? payload : Payloads.notification(topicSubject, serial, payload);
   }

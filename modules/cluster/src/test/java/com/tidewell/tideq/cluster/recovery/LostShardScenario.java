@@ -212,8 +212,8 @@ abstract class LostShardScenario {
             .sorted(Addressee.ORDER)
             .toList();
     var out = new Encoder(64);
-    Publication.begin(out, 0, addressees);
     var key = cluster.sendOf(body).messages().getFirst().key();
+    Publication.begin(out, 0, key.high() ^ key.low(), addressees);
     var payload = out.raw(Bytes.utf8(body)).toBytes();
     return new Call.Send(List.of(new Call.Outgoing(key, Publication.tagFor(addressees), payload)));
   }

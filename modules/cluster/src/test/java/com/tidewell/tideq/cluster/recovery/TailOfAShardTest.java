@@ -6,6 +6,8 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.stream.Inbox;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -105,13 +107,74 @@ class TailOfAShardTest extends UndoneMovesScenario {
     assertThat(drain(healthy)).isEqualTo(events);
   }
 
-  private void cutOffNodeOneAmid(Call<?> call) {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void publishInTheTailWhoseRetryWasDeliveredDoesNotComeAgain(int othersFirst) {
+    lost = queueOn(SHARD, Topics.entryName("events"), TestCluster.SETTINGS);
+    var retried = publish("retried", healthy);
+    cutOffNodeOneAmid(publish("given up", healthy), retried);
+    var events = new ArrayList<String>();
+    for (int i = 0; i < othersFirst; i++) {
+      events.add("other " + i);
+      call(lost, publish(events.getLast(), healthy));
+    }
+    call(lost, retried);
+    awaitVisible(healthy, othersFirst + 1);
+    cluster.kill(4, 5);
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+
+    recoverFromNodeOne();
+    call(lost, publish("after", healthy));
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+
+    events.addAll(List.of("retried", "given up", "after"));
+    assertThat(drain(healthy)).isEqualTo(events);
+    var inbox = cluster.node(2).shards().getFirst().stream().inbox();
+    assertThat(inbox.rowsAfter(Inbox.Channel.FIRST, 0, 1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyInTheTailIsOnlyWhereItsLostTwinHadMoved(boolean passesANeighbour) {
+    var topic = queueOn(0, Topics.entryName("events"), TestCluster.SETTINGS);
+    var middle = neighbour();
+    cluster.simulation.runFor(2_000);
+    if (cluster.leader(0) != 2) cluster.passLead(0, 2);
+    if (cluster.leader(SHARD) != 1) cluster.passLead(SHARD, 1);
+    call(topic, publish("first", lost));
+    awaitVisible(lost, 1);
+    cluster.simulation.runFor(3_000);
+    var stream = cluster.node(1).shards().getLast().stream();
+    long logged = stream.replica().status().lastIndex();
+    List.of(4, 5).forEach(node -> cluster.starve(node, Groups.stream(SHARD)));
+    call(topic, publish("event", lost));
+    cluster.simulation.runFor(100);
+    assertThat(stream.replica().status().lastIndex()).isGreaterThan(logged);
+    cluster.network.isolate(1);
+    cluster.simulation.runFor(100);
+    cluster.feedAll();
+    cluster.simulation.runFor(10_000);
+    awaitVisible(lost, 2);
+    if (passesANeighbour) move(lost, middle, /* isRedrive= */ true, 2);
+    move(passesANeighbour ? middle : lost, healthy, /* isRedrive= */ true, 2);
+
+    recoverFromNodeOne();
+
+    assertThat(call(lost, new Call.Count()).visible()).isZero();
+    cluster.simulation.runFor(10_000);
+    assertThat(List.of(drain(lost), drain(middle), drain(healthy)))
+        .containsExactly(List.of(), List.of(), List.of("first", "event"));
+  }
+
+  private void cutOffNodeOneAmid(Call<?>... calls) {
     var queue = queue(lost);
     cluster.simulation.runFor(2_000);
     if (cluster.leader(SHARD) != 1) cluster.passLead(SHARD, 1);
     cluster.finish(cluster.call(1, queue, new Call.Count()));
     cluster.network.isolate(1);
-    var _ = cluster.call(1, queue, call);
+    for (var call : calls) {
+      var _ = cluster.call(1, queue, call);
+    }
     cluster.simulation.runFor(20_000);
   }
 

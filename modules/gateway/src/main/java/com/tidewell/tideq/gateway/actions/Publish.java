@@ -116,7 +116,11 @@ final class Publish extends Send {
     }
     long group = payload.groupId.isEmpty() ? 0 : exchange().context().keys().group(payload.groupId);
     draft.tag = Publication.tagFor(addressees);
-    draft.heading = out -> Publication.begin(out, group, addressees);
+    long key =
+        exchange().backend().version().atLeast(ClusterVersion.V8)
+            ? draft.key.high() ^ draft.key.low()
+            : 0;
+    draft.heading = out -> Publication.begin(out, group, key, addressees);
     return part;
   }
 

@@ -11,6 +11,8 @@ import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.stream.Inbox;
 import com.tidewell.tideq.stream.Inbox.Channel;
 import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Removes the rows of the stream's {@link Inbox} that their sources can no longer need. While there
@@ -25,6 +27,11 @@ public final class InboxSweeper {
 
   /** Whether a row has been seen or added since the last pass began. */
   private boolean hasRows;
+
+  /** Whether each topic's shard was level in this pass, and in the one before. */
+  private Map<Integer, Boolean> isLevel = new HashMap<>();
+
+  private Map<Integer, Boolean> wasLevel = new HashMap<>();
 
   public InboxSweeper(Shard shard) {
     this.shard = shard;
@@ -42,6 +49,8 @@ public final class InboxSweeper {
             PASS_PAUSE_MILLIS,
             () -> {
               hasRows = false;
+              wasLevel = isLevel;
+              isLevel = new HashMap<>();
               visitAfter(Channel.FIRST);
             });
   }
@@ -80,9 +89,7 @@ public final class InboxSweeper {
     hasRows = true;
     var channel = rows.getFirst().channel();
     if (Tag.isCopy(rows.getFirst().tag())) {
-      // Only this shard's own recall needs them.
-      long last = mayResume(channel.subject()) ? 0 : Long.MAX_VALUE;
-      forget(channel, rows.getFirst().number(), new Reply.MoveFloor(last, 0));
+      visitCopies(channel, rows.getFirst().number());
       return;
     }
     shard
@@ -95,6 +102,33 @@ public final class InboxSweeper {
                 forget(channel, rows.getFirst().number(), floor);
               else visitAfter(new Channel(channel.group(), Long.MAX_VALUE, Long.MAX_VALUE));
             });
+  }
+
+  /**
+   * Copies' rows serve this shard's recall, or stop what a lagging replica of their topic may hold.
+   * A topic's shard that has become level by a loss gets a pass's time to send that.
+   */
+  private void visitCopies(Channel channel, long first) {
+    int topicShard = channel.group();
+    var level = isLevel.get(topicShard);
+    if (level == null) {
+      shard
+          .courier()
+          .call(
+              new Part(topicShard, 0),
+              new Call.CheckLevel(),
+              reply -> {
+                isLevel.put(topicShard, reply instanceof Reply.Done);
+                visitCopies(channel, first);
+              });
+      return;
+    }
+    boolean haveServed =
+        level
+            && wasLevel.getOrDefault(topicShard, false)
+            && shard.leads()
+            && !mayResume(channel.subject());
+    forget(channel, first, new Reply.MoveFloor(haveServed ? Long.MAX_VALUE : 0, 0));
   }
 
   private void forget(Channel channel, long first, Reply.MoveFloor floor) {

@@ -9,9 +9,13 @@ import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.store.MoveId;
 import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.store.Tag;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Pages through other shards' lists for one leader's {@link Recall}, and acts on what they say. */
 final class MoveLists {
@@ -23,8 +27,12 @@ final class MoveLists {
   private final BooleanSupplier isOver;
   private final Runnable onSearch;
   private final RecalledMoves recalled;
+
+  /** The subjects that may hold a copy under another serial number than its move names. */
+  private final LongSet suspects = new LongLinkedOpenHashSet();
+
   private boolean isSearchDue;
-  private boolean hasSearched;
+  private boolean hasGaps;
   private boolean hasGapsOfCopies;
 
   MoveLists(Shard shard, MoveGaps gaps, BooleanSupplier isOver, Runnable onSearch) {
@@ -33,7 +41,7 @@ final class MoveLists {
     this.isOver = isOver;
     this.onSearch = onSearch;
     stores = shard.stores();
-    recalled = new RecalledMoves(shard, isOver);
+    recalled = new RecalledMoves(shard, isOver, this::suspect);
   }
 
   boolean isSearchDue() {
@@ -51,6 +59,8 @@ final class MoveLists {
 
   private Call.ListMoves pageAfter(Reply.TakenMove last, Which which) {
     long number = which == Which.HELD ? last.number() : last.arrival().sequence();
+    // The rows of a topic's copies are no moves.
+    if (which == Which.HELD && Tag.isCopy(last.tag())) number = Long.MAX_VALUE;
     return new Call.ListMoves(shard.part(0).shard(), which, last.source(), last.target(), number);
   }
 
@@ -86,9 +96,15 @@ final class MoveLists {
           marked -> taken.accept(!marked.contains(false)));
   }
 
+  private void suspect(long subject) {
+    suspects.add(subject);
+    isSearchDue = true;
+  }
+
   private void noteGaps(int other, List<Reply.TakenMove> listed, Consumer<Boolean> noted) {
     // An earlier leader may have noted them, and not have searched.
-    isSearchDue |= !hasSearched;
+    isSearchDue |= !hasGaps;
+    hasGaps = true;
     var heard = listed.stream().map(each -> gapOf(other, each)).toList();
     if (!hasGapsOfCopies && heard.stream().anyMatch(gap -> MoveId.mayBeOfACopy(gap.message()))) {
       hasGapsOfCopies = true;
@@ -109,11 +125,12 @@ final class MoveLists {
     }
     Consumer<Boolean> searched =
         isWhole -> {
-          hasSearched = true;
           isSearchDue = !isWhole;
           next.run();
         };
     onSearch.run();
-    new StaleSearch(shard, gaps, hasGapsOfCopies, isOver, searched).start();
+    long[] subjects = hasGaps ? shard.views().loadedSubjects() : suspects.toLongArray();
+    LongPredicate readsCopies = subject -> hasGapsOfCopies || suspects.contains(subject);
+    new StaleSearch(shard, gaps, subjects, readsCopies, isOver, searched).start();
   }
 }

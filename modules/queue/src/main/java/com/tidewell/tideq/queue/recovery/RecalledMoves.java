@@ -5,13 +5,16 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.move.MoveMemo;
 import com.tidewell.tideq.queue.store.MessageRecord;
+import com.tidewell.tideq.queue.store.MoveId;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Writes down again that a message has left this shard, when another lists its move. */
 final class RecalledMoves {
@@ -19,7 +22,11 @@ final class RecalledMoves {
   private final Stores stores;
   private final BooleanSupplier isOver;
 
-  RecalledMoves(Shard shard, BooleanSupplier isOver) {
+  /** Has the copies of a subject searched for those that have moved on. */
+  private final LongConsumer searchCopies;
+
+  RecalledMoves(Shard shard, BooleanSupplier isOver, LongConsumer searchCopies) {
+    this.searchCopies = searchCopies;
     this.shard = shard;
     this.isOver = isOver;
     stores = shard.stores();
@@ -48,7 +55,8 @@ final class RecalledMoves {
     long sequence = stream.sequenceOf(subject, move.number());
     if (broughtBy == null
         || stores.entry(subject, sequence) != null
-        || broughtBy.arrivedAs(stream, subject, move.number())) {
+        || (broughtBy.arrivedAs(stream, subject, move.number())
+            && !mayBeInTheTail(broughtBy, subject, sequence))) {
       changeIfLive(subject, sequence, change, marked);
       return;
     }
@@ -57,10 +65,29 @@ final class RecalledMoves {
     // It may have come again while that shard was silent.
     Consumer<Boolean> noted =
         sure -> {
-          if (!sure || isOver.getAsBoolean()) marked.accept(false);
-          else changeIfLive(subject, broughtBy.arrivalIn(stream, subject), change, marked);
+          if (!sure || isOver.getAsBoolean()) {
+            marked.accept(false);
+            return;
+          }
+          if (broughtBy.arrivedAs(stream, subject, move.number())
+              && StrandedLease.awaiting(stores, subject, broughtBy) != null)
+            searchCopies.accept(subject);
+          changeIfLive(subject, broughtBy.arrivalIn(stream, subject), change, marked);
         };
     shard.strandedLeases().movedOn(subject, broughtBy, moved, noted);
+  }
+
+  /**
+   * The survivor may have logged a copy that the lost majority then took under another serial
+   * number. No row says so, but that number lies past all that the survivor had.
+   */
+  private boolean mayBeInTheTail(MoveId arrival, long subject, long sequence) {
+    if (!arrival.isCopy() || arrival.arrivalIn(stores.stream(), subject) != 0) return false;
+    long leap = stores.stream().losses() << StateMachine.LEAP_BITS;
+    var oldest = stores.entryAfter(subject, 0);
+    if (oldest == null || Math.max(oldest.sequence(), sequence) > leap) return false;
+    var next = stores.entryAfter(subject, sequence);
+    return sequence == 0 || next == null || next.sequence() > leap;
   }
 
   private void changeIfLive(

@@ -15,12 +15,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a recovered shard's live messages, which begins the move of each that the {@link
  * MoveGaps} show to be stale. It reads the bodies of those that were moved here, and of topics'
- * copies if one has a gap. Messages that come later are checked by {@link StrandedLeases#expect}.
+ * copies where it is told to. Messages that come later are checked by {@link
+ * StrandedLeases#expect}.
  */
 final class StaleSearch {
   private static final int MESSAGES_PER_TURN = 256;
@@ -28,7 +30,7 @@ final class StaleSearch {
   private final Shard shard;
   private final Stores stores;
   private final MoveGaps gaps;
-  private final boolean readsCopies;
+  private final LongPredicate readsCopies;
   private final BooleanSupplier isOver;
   private final Consumer<Boolean> done;
   private final MoveMemory memory;
@@ -42,7 +44,8 @@ final class StaleSearch {
   StaleSearch(
       Shard shard,
       MoveGaps gaps,
-      boolean readsCopies,
+      long[] subjects,
+      LongPredicate readsCopies,
       BooleanSupplier isOver,
       Consumer<Boolean> done) {
     this.shard = shard;
@@ -53,7 +56,7 @@ final class StaleSearch {
     stores = shard.stores();
     memory = shard.moveMemory();
     hold = memory.newHold();
-    subjects = shard.views().loadedSubjects();
+    this.subjects = subjects;
   }
 
   void start() {
@@ -93,13 +96,13 @@ final class StaleSearch {
       }
       entries.add(entry);
       after = entry.sequence();
-      if (Tag.hasEnvelope(entry.tag()) && mayBeStale(entry)) bytes += entry.bodyBytes();
+      if (Tag.hasEnvelope(entry.tag()) && mayBeStale(subject, entry)) bytes += entry.bodyBytes();
     }
     return entries;
   }
 
   private void identify(long subject, Stores.Entry entry, Consumer<Boolean> checked) {
-    if (!mayBeStale(entry) || !isLive(subject, entry)) checked.accept(true);
+    if (!mayBeStale(subject, entry) || !isLive(subject, entry)) checked.accept(true);
     else if (!Tag.hasEnvelope(entry.tag())) check(subject, entry, null, checked);
     else
       stores.stream()
@@ -113,8 +116,8 @@ final class StaleSearch {
               });
   }
 
-  private boolean mayBeStale(Stores.Entry entry) {
-    return readsCopies || !Tag.isCopy(entry.tag());
+  private boolean mayBeStale(long subject, Stores.Entry entry) {
+    return !Tag.isCopy(entry.tag()) || readsCopies.test(subject);
   }
 
   private boolean isLive(long subject, Stores.Entry entry) {

@@ -42,6 +42,9 @@ final class Cursor implements Encodable {
   /** How much of the queue's log holds what was sent. It is 0 exactly if all that is settled. */
   private long logIndex;
 
+  /** The queue had the copies up to here before a loss, so no hold keeps them from it. */
+  private long undoneThrough;
+
   Cursor(Part queue, long account) {
     this.queue = queue;
     this.account = account;
@@ -69,6 +72,14 @@ final class Cursor implements Encodable {
 
   boolean hasWaiting() {
     return sent < last;
+  }
+
+  long undoneThrough() {
+    return undoneThrough;
+  }
+
+  boolean isRepeating() {
+    return sent < undoneThrough;
   }
 
   boolean isDone() {
@@ -126,6 +137,7 @@ final class Cursor implements Encodable {
   long rewind(long newLosses) {
     long repeated = unsettled;
     losses = newLosses;
+    undoneThrough = Math.max(undoneThrough, sent);
     sent = settled;
     waiting += repeated;
     logIndex = 0;
@@ -140,8 +152,26 @@ final class Cursor implements Encodable {
     unsettled = Math.clamp(unsettled, 0, sent - settled);
   }
 
+  /** What is saved amid a repeat. The next leader hears of the loss anew, and goes back as far. */
+  private Cursor asBeforeTheLoss() {
+    var before = new Cursor(queue, account);
+    before.settled = settled;
+    before.sent = undoneThrough;
+    before.last = last;
+    before.losses = losses - 1;
+    before.waiting = waiting;
+    before.unsettled = unsettled + waiting;
+    before.logIndex = Long.MAX_VALUE;
+    before.tidy();
+    return before;
+  }
+
   @Override
   public void encode(Encoder out) {
+    if (isRepeating()) {
+      asBeforeTheLoss().encode(out);
+      return;
+    }
     out.value(queue).number(account).number(settled).number(sent - settled).number(last - sent);
     out.number(losses).number(waiting).number(unsettled).number(logIndex);
   }

@@ -70,9 +70,6 @@ final class Lane {
   private long awaitedSinceMillis;
   private boolean asking;
 
-  /** The queue had the copies up to here before a loss, so no hold keeps them from it. */
-  private long undoneThrough;
-
   Lane(Topic topic, Way way, Cursor cursor, Junction junction) {
     this.way = way;
     this.junction = junction;
@@ -116,7 +113,7 @@ final class Lane {
     cursor.settle(topic.floor(), 0);
     if (!cursor.hasWaiting()) {
       sending = false;
-    } else if (topic.isOnHold(cursor.queue) && cursor.sent() >= undoneThrough) {
+    } else if (topic.isOnHold(cursor.queue) && !cursor.isRepeating()) {
       pause(Obstacle.FULL);
     } else if (obstacle != Obstacle.NONE || topic.memory().isSilent(cursor.queue.shard())) {
       probe();
@@ -143,7 +140,7 @@ final class Lane {
   private Stretch nextStretch() {
     long marks = Publication.marksOf(way.addressee());
     long last = junction.limitOf(this);
-    if (cursor.sent() < undoneThrough) last = Math.min(last, undoneThrough);
+    if (cursor.isRepeating()) last = Math.min(last, cursor.undoneThrough());
     return new Stretch(topic, cursor.sent(), last, marks, limit.messages());
   }
 
@@ -187,7 +184,10 @@ final class Lane {
     var payload = item.publication().payloadOfCopy(taker, subject, serial);
     if (!stream.replica().version().atLeast(ClusterVersion.V8))
       return new Call.Moved(number, tag, payload);
-    var span = new Inbox.Span(serial - number, stream.isEpochAgreed());
+    long key = item.publication().key();
+    boolean isAgreed = stream.isEpochAgreed();
+    boolean mayBeARetry = key != 0 && !isAgreed && stream.mayRepeatAnEarlierEpoch(subject, number);
+    var span = new Inbox.Span(serial - number, isAgreed, 0, key, mayBeARetry);
     var move =
         MoveId.ofCopy(way.sourceFor(topic.part()), number, way.identityOf(topic.part(), serial));
     return new Call.Moved(
@@ -335,13 +335,12 @@ final class Lane {
   /** Copies that a hold keeps back are not owed, or the queue could not be purged to end it. */
   boolean owesAnyThrough(long last) {
     return cursor.hasWaiting()
-        && cursor.sent() < (topic.isOnHold(cursor.queue) ? undoneThrough : last);
+        && cursor.sent() < (topic.isOnHold(cursor.queue) ? cursor.undoneThrough() : last);
   }
 
   /** The queue's shard has accepted so many losses. */
   void hearOf(long losses) {
     if (losses <= cursor.losses()) return;
-    undoneThrough = Math.max(undoneThrough, cursor.sent());
     awaited = null;
     long repeated = cursor.rewind(losses);
     wake();
