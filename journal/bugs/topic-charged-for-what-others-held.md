@@ -9,8 +9,9 @@
 
 In both, the quota counted every byte that the topic held.
 
-**Fix.** It counts the messages from the oldest that waits for a tenant in good standing or a full one (`Fanout.chargedShare`).
-That is a share by sequence numbers, applied to the bytes held. An exact sum would need a walk of the backlog at every new leader. It errs only while something is excused, if the sizes differ or an accepted loss has made the numbers leap.
+**Fix.** It counts the messages from the oldest that waits for a tenant in good standing or a full one (`Fanout.chargedBytes`).
+`HeldBytes` adds up whichever side of that message has at most 10,000. If neither has, it shares the bytes out by number, since an exact sum would need a walk of the backlog at every new leader.
+At first it always went by number. A second test then had 600 tiny messages charged for 30 MB of excused ones.
 
 **Rejected.** Excusing what waits for a full tenant too: two tenants could then store without limit. The owner can end that wait by unsubscribing the queue. Only an operator can suspend, and a disk that fills still refuses its largest holders first.
 

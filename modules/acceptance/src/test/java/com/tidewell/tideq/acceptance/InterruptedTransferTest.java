@@ -274,6 +274,19 @@ class InterruptedTransferTest {
   }
 
   @Test
+  void aMendedLineMayEqualALaterOne() throws Exception {
+    String url = tenant.createQueue("jobs");
+    Object[] words = {"import", "jobs", "--from", file, "--workers", 1};
+    write(List.of("a", REFUSED, "b", "c"));
+    assertThat(tideq(words).fails()).contains("line 2");
+
+    write(List.of("a", "c", "b", "c"));
+    tideq(words).succeeds();
+
+    assertThat(drain(url)).containsExactlyInAnyOrder("a", "b", "c", "c");
+  }
+
+  @Test
   void aRefusedLineMayBeSplitIntoMoreThanAChunk() throws Exception {
     String url = tenant.createQueue("jobs");
     Object[] words = {"import", "jobs", "--from", file, "--workers", 1};

@@ -116,17 +116,16 @@ public final class Fanout {
   }
 
   /**
-   * The share of its messages that count in its owner's quota: those from the oldest that waits,
+   * The bytes of its messages that count in its owner's quota: those from the oldest that waits,
    * unless for a suspended tenant. A full one's count, or two tenants could store without limit.
    */
-  double chargedShare() {
-    long floor = topic.floor();
+  long chargedBytes() {
     long freeThrough = sorted;
     for (var lane : lanes.values()) {
       if (lane.cursor.hasWaiting() && topic.holdOn(lane.cursor.queue) != Hold.SUSPENDED)
         freeThrough = Math.min(freeThrough, lane.cursor.sent());
     }
-    return freeThrough <= floor ? 1 : (double) (last() - freeThrough) / (last() - floor);
+    return HeldBytes.after(topic, freeThrough);
   }
 
   private long last() {

@@ -83,9 +83,8 @@ public final class Fanouts {
 
   /** What the queue or topic counts for in its owner's quota. */
   public long chargedBytes(long subject) {
-    long heldBytes = stores.stream().heldBytes(subject);
     var fanout = running.get(subject);
-    return fanout == null ? heldBytes : Math.round(heldBytes * fanout.chargedShare());
+    return fanout == null ? stores.stream().heldBytes(subject) : fanout.chargedBytes();
   }
 
   public void list(ShardExchange exchange) {

@@ -86,15 +86,18 @@ class TopicTest {
   @Test
   void whatWaitsForASuspendedTenantIsNotChargedButWhatWaitsForAnotherQueueIs() {
     shards.suspendedQueues.add(near.part.subject());
-    publish(numbered("invoice ", 20), near, far);
+    publish(numbered("invoice ".repeat(100), 20), near, far);
     shards.simulation.runFor(5_000);
     assertThat(topic.call(new Call.Count()).storedBytes()).isZero();
+    long excusedBytes = topic.heldBytes();
 
     shards.silentShards.add(1);
     publish(numbered("invoice ", 20), near, far);
     shards.simulation.runFor(5_000);
 
-    assertThat(topic.call(new Call.Count()).storedBytes()).isEqualTo(topic.heldBytes() / 2);
+    assertThat(topic.call(new Call.Count()).storedBytes())
+        .isEqualTo(topic.heldBytes() - excusedBytes)
+        .isPositive();
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * Sends a file's messages to a queue, a chunk at a time. The messages of one group go to one
@@ -103,6 +104,11 @@ public final class FileImport {
     var refused = new TreeSet<Long>();
     for (var note : progress.notes(each -> each.stage() == Stage.UNSENT))
       refused.add(Long.parseLong(note.name()));
+    var unsent =
+        chunk.stream()
+            .filter(each -> !sent.contains(each.dedupId()))
+            .map(Parcel::message)
+            .collect(Collectors.toSet());
     long lastLine = 0;
     long takenOut = 0;
     for (var parcel : chunk) {
@@ -111,12 +117,16 @@ public final class FileImport {
         found.add(note.at(Stage.STORED, 0));
       } else if (sent.contains(parcel.dedupId())) {
         long line = Long.parseLong(note.name());
+        found.add(note.named(parcel.name()));
+        // A mended line takes the name of a later equal one, which is then sent in its place.
+        if (line > lastLine
+            && !refused.subSet(lastLine, line).isEmpty()
+            && unsent.contains(parcel.message())) continue;
         long movedUp = line - Long.parseLong(parcel.name());
         require(line > lastLine, OTHER_LINES);
         require(movedUp >= takenOut || !refused.subSet(lastLine, line).isEmpty(), OTHER_LINES);
         lastLine = line;
         takenOut = movedUp;
-        found.add(note.named(parcel.name()));
       }
     }
     require(found.size() == sent.size(), OTHER_LINES);
