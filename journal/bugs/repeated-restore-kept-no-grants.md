@@ -15,3 +15,6 @@ A marker among the queue's documents was rejected: 0.3.0 would keep it through a
 **Test.** `RestoredGrantsTest.aRepeatThatKeepsGrantsBringsBackThoseThatTheOwnerHasNotWithdrawnSince`.
 
 **Cost.** Once an owner has changed anything, even a tag, only the owner can grant again. No format changes.
+
+**What the fix broke.** An independent test of it repeated a plain restore into a new cluster while a former partner happened to be suspended. That revived a withdrawn grant on a queue in use, since a repeat went by the rule for a first restore.
+Only `--keep-grants` now adds one. `RestoreScreenTest.aRepeatAddsAGrantOnlyOnTheOperatorsWordThoughThePartnerIsNowSuspended` failed before.

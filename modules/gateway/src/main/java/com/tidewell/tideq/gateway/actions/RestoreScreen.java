@@ -50,6 +50,8 @@ record RestoreScreen(
   @Override
   public Optional<Backups.Screened> readmit(
       Queue saved, QueueSettings restored, Map<Long, Tenant> holders) {
+    // The queue may be in use by now, and a suspension is no word to share it.
+    if (barsActive) return Optional.empty();
     var leftOut = Sharing.partnersOf(saved.account(), saved.settings());
     leftOut.removeAll(Sharing.partnersOf(saved.account(), restored));
     return leftOut.stream().anyMatch(partner -> keeps(partner, saved, holders))

@@ -113,6 +113,23 @@ class RestoreScreenTest {
     assertThat(partnersLetIn(inANewCluster().admit(queue, Map.of(8L, partner)))).isEmpty();
   }
 
+  @Test
+  void aRepeatAddsAGrantOnlyOnTheOperatorsWordThoughThePartnerIsNowSuspended() {
+    var queue =
+        queue(
+            "jobs",
+            "Policy",
+            "{'Statement':{'Effect':'Allow','Action':'*','Principal':{'AWS':'000000000008'}}}");
+    var partner = new Tenant("partner", 8);
+    var plain = inANewCluster();
+    var restored = plain.admit(queue, Map.of(8L, partner)).settings();
+    var holders = Map.of(8L, partner.with(Tenant.State.SUSPENDED));
+
+    assertThat(plain.readmit(queue, restored, holders)).isEmpty();
+    var keeping = new RestoreScreen(plain.version(), plain.hasKey(), plain.formerHolders(), false);
+    assertThat(keeping.readmit(queue, restored, holders)).isPresent();
+  }
+
   private static RestoreScreen inANewCluster() {
     return new RestoreScreen(
         new ClusterVersion(ClusterVersion.V8), _ -> false, Map.of("000000000008", "partner"), true);
