@@ -139,6 +139,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Two structured publishes became one](bugs/structured-publishes-merged.md)
 - [A move task took messages that were hidden at its start, and left others](bugs/task-took-hidden-messages.md)
 - [A move task took what had been in flight, past the first 128](bugs/task-took-what-was-in-flight.md)
+- [A move task ended short while a worker held its messages for a moment](bugs/task-ended-during-a-look.md)
 - [A FIFO move task took hidden messages behind its own](bugs/task-took-a-groups-tail.md)
 - [One FIFO receive after a lowered delay spent its tenant's memory](bugs/lowered-delay-spent-the-memory.md)
 - [Metrics counted a message that its target had deleted](bugs/metrics-counted-a-moved-message.md)

@@ -8,4 +8,5 @@
 | `GetMessage` for an absent ID scans a dead-letter queue | 1.5 million messages | 0.32 s. It takes 50,000 a turn, so it holds nobody up. By that rate the call itself would time out past 45 million, which stays a lead. |
 | With a cut link and a slow third disk, a shard's two leads stayed apart for 90 s | Twelve simulated clusters, with the leader cut from one follower and syncs of 30 ms to 1.5 s on the other | The leads never parted, and all 360 calls were served. By design a shard serves while they are apart. |
 
-No test was kept, since nothing failed.
+The second is a known bug. `RemovalTest.aDeadLetterIsFoundByItsIdAsSoonAtTheEndOfADeepQueueAsAtItsHead` shows that the time grows with the depth: 122 simulated ms behind 200,000 messages, and 20 at the head.
+It does not show a timeout. A fix needs an index by ID in the stream, which is a new stored form, and none was tried.

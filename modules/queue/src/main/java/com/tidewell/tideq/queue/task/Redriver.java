@@ -34,6 +34,12 @@ public final class Redriver {
   private static final long IDLE_MILLIS = 5_000;
 
   /**
+   * How long a task that is short waits for what workers have received since it began. They could
+   * pass a message among themselves for ever.
+   */
+  private static final long WORKER_PATIENCE_MILLIS = 5_000;
+
+  /**
    * What is asked for, and how it is recorded.
    *
    * @param begun how many moves the task has begun on this part
@@ -52,6 +58,10 @@ public final class Redriver {
     final TaskWalk walk;
     final Destinations destinations;
     boolean isBusy;
+
+    /** Since when it has found nothing to pick. */
+    long emptySinceMillis = Long.MAX_VALUE;
+
     Loop.Timer expiry = () -> {};
 
     /** Ends the reservations that keep unreadable messages out of the way of the others. */
@@ -190,12 +200,15 @@ public final class Redriver {
     var awaited = Sets.union(view.shardsAwaitedByRedrive(), destinations.silentShards());
     if (max > 0) job.search.walk.pick(view, awaited, max, picked);
     if (picked.isEmpty()) {
+      job.search.emptySinceMillis =
+          Math.min(job.search.emptySinceMillis, stores.loop().nowMillis());
       var outcome = whyNone(job, max > 0);
       if (outcome == Outcome.UNREADABLE) job.search.releaseUnreadable();
       end(job, outcome);
       return false;
     }
 
+    job.search.emptySinceMillis = Long.MAX_VALUE;
     picked.forEach(view::reserve);
     var candidates = new ArrayList<Candidate>();
     long bytes = 0;
@@ -220,19 +233,27 @@ public final class Redriver {
   }
 
   /** Messages may wait behind one in flight, and a dead letter comes back if its move is undone. */
-  private static Outcome whyNone(Job job, boolean wantsMore) {
+  private Outcome whyNone(Job job, boolean wantsMore) {
     var view = job.view;
     var lack = job.search.walk.lack();
     if (wantsMore && (view.hasMoreToSearch() || lack == TaskWalk.Lack.MORE_TO_READ))
       return Outcome.GOES_ON;
     if (awaitsAShard(job)) return Outcome.HELD_UP;
     if (!job.search.unreadable.isEmpty()) return Outcome.UNREADABLE;
-    boolean mayYetPick = lack == TaskWalk.Lack.SOME_WAIT || job.search.walk.awaitsAMove(view);
+    boolean mayYetPick =
+        lack == TaskWalk.Lack.SOME_WAIT || job.search.walk.awaitsAMove(view) || awaitsAWorker(job);
     return wantsMore && mayYetPick ? Outcome.HELD_UP : Outcome.DRAINED;
   }
 
   private static boolean awaitsAShard(Job job) {
     return job.view.redrivenCount() > 0 || job.search.walk.mayHavePassedSome(job.view);
+  }
+
+  private boolean awaitsAWorker(Job job) {
+    return job.batch.begun < job.step().toMove()
+        && job.view.inFlightCount() > job.view.movingCount()
+        && job.view.nextInFlight(0) <= job.step().through()
+        && stores.loop().nowMillis() - job.search.emptySinceMillis < WORKER_PATIENCE_MILLIS;
   }
 
   private void address(

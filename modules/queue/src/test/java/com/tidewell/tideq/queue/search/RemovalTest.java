@@ -16,6 +16,7 @@ import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.queue.store.Spaces;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -270,6 +271,31 @@ class RemovalTest {
     shards.steer(SimulatedShards.stateGroup(0), 3);
     queue.delete(held);
     assertThat(queue.drain()).containsExactly("next");
+  }
+
+  @Test
+  @KnownBug("Reading a dead letter by its ID may time out in a queue of over 45 million")
+  void aDeadLetterIsFoundByItsIdAsSoonAtTheEndOfADeepQueueAsAtItsHead() {
+    var source = shards.queueOn(0, SimulatedShards.STANDARD);
+    var deep = shards.queueOn(1, SimulatedShards.STANDARD);
+    source.deadLetterTo(deep.part, 1);
+    for (int ahead : List.of(0, 200_000)) {
+      deep.send(TestQueue.numbered("", ahead));
+      source.send("letter");
+      for (int i = 0; i < 2; i++) source.receive(1, 0);
+    }
+    for (int from : shards.nodes.ids())
+      for (int to : shards.nodes.ids()) shards.nodes.network().delay(from, to, 10);
+
+    long[] millis = new long[2];
+    for (int i = 0; i < 2; i++) {
+      long beganMillis = shards.simulation.nowMillis();
+      var _ =
+          deep.call(new Call.FindDeadLetter(source.part.subject(), i + 1L)).messages().getFirst();
+      millis[i] = shards.simulation.nowMillis() - beganMillis;
+    }
+
+    assertThat(millis[1]).isLessThan(2 * millis[0]);
   }
 
   @Test

@@ -142,6 +142,22 @@ class RedriveScopeTest {
   }
 
   @Test
+  void aTaskOutwaitsAWorkerThatHoldsItsMessagesForAMomentButNotOneThatKeepsThem() {
+    var dead = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(1, STANDARD);
+    dead.send(numbered("m", 10));
+    dead.call(new Call.StartTask(7, jobs.part, 2));
+
+    var held = dead.receiveAll(600);
+    shards.simulation.runFor(2_000);
+    held.subList(0, held.size() - 1).forEach(message -> dead.changeVisibility(message, 0));
+    shards.simulation.runFor(15_000);
+
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+    assertThat(jobs.drain()).isEqualTo(numbered("m", 9));
+  }
+
+  @Test
   void whatIsLookedAtBetweenTwoInFlightMovesAllTheSame() {
     var dead = shards.queueOn(0, STANDARD);
     var jobs = shards.queueOn(1, STANDARD);
