@@ -25,6 +25,7 @@ A client's change also has every part answer first, so that it is seldom left pe
 
 - Giving the route with no gates would do for a tag. After a widening, a part that came back could answer a look-up and then take the same key under the narrow route.
 - A part that was added lately also waits for the first part. A node with the narrow route asks only that one before it calls a receipt invalid.
+  At first that held for as long as there were former widths, and an independent tester stopped 3 of 6 queues by a tag. From version 8 a pending entry says whether its width had been settled, and then no part waits for another.
 - Serving under the *former* settings until all have the new ones only moves the problem to the switch, which again cannot be made at one instant without every part.
   So until the change is answered a call may go by either, and `GetQueueAttributes` waits for all parts, so that nobody is shown a setting that is not in force.
 - With the first part down, the look-ups of a queue that had been narrow failed every send for the whole outage. They now end on time. That needs version 8, as a node of 0.3.0 would stop the queue.

@@ -17,6 +17,7 @@ That copy may be in the silent part, so the two histories are the same again.
 
 **Sends with no ID.** Their key is the gateway's own, and no other request can have it. So it is moved on until it picks a part that answers.
 The silent parts are noted once for each request: a second run under a newer route must make the same key, as the first may have stored it. `WideQueueTest.sendsThatNoRetryCanRepeatKeepAwayFromASilentPart` failed before.
+An independent test of that fix found them still failing after a recent widening, since they were looked up in former parts. They now are only if the width has changed under their own request.
 
 **Bursts.** To shorten a cold start, the wait before a widening had been cut from 30 s to three sightings, and the test's bursts from 20 s to 4. So 5 s of load widened a queue for good.
 It is 30 s again, and `burstsAndLoadsThatOneNodeCarriesLeaveItNarrow` has its bursts of 20 s back, with which it failed. A queue that really outgrows its leader is now slow for about 25 s longer, unless its `Width` is set beforehand.

@@ -43,9 +43,11 @@ class WideQueueTest {
     }
   }
 
-  @Test
-  void sendsThatNoRetryCanRepeatKeepAwayFromASilentPart() {
-    var silent = node.shards.partsSentTo().iterator().next();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsThatNoRetryCanRepeatKeepAwayFromASilentPart(boolean wasWidened) {
+    if (wasWidened) node.catalog.setFormerWidths("wide", List.of(1));
+    var silent = node.catalog.queue(FakeCatalog.TENANT.account(), "wide").join().parts().getFirst();
     node.shards.down.add(silent);
     node.calls.silent.add(silent);
 

@@ -9,14 +9,19 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A queue, and how far its latest change has come.
  *
  * <p>The revision of the write that begins a change becomes the queue's version, and the subject of
  * a new part. Revisions never repeat, so neither do those, and no counter is contended for.
+ *
+ * @param followsWidening whether a queue with former widths was settled at its present width before
+ *     this change. It is a last byte, from version 8.
  */
-public record QueueEntry(Phase phase, Queue queue) implements Encodable, Table.Sharing<QueueEntry> {
+public record QueueEntry(Phase phase, Queue queue, boolean followsWidening)
+    implements Encodable, Table.Sharing<QueueEntry> {
   /** Written for a version or a subject that is to be the revision of the write. */
   public static final long THIS_REVISION = 0;
 
@@ -34,6 +39,27 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable, Table.S
     HELD
   }
 
+  public QueueEntry(Phase phase, Queue queue) {
+    this(phase, queue, false);
+  }
+
+  /** This pending entry, as it is written over that one. */
+  public QueueEntry over(@Nullable QueueEntry former, ClusterVersion version) {
+    return new QueueEntry(
+        phase,
+        queue,
+        version.atLeast(ClusterVersion.V8)
+            && !queue.formerWidths().isEmpty()
+            && former != null
+            && former.isWidthInForce()
+            && former.queue.parts().equals(queue.parts()));
+  }
+
+  /** Whether every part is known to refuse the routes of its former widths. */
+  public boolean isWidthInForce() {
+    return phase == Phase.SETTLED || followsWidening;
+  }
+
   /** The entry that begins a change. */
   public static QueueEntry begin(Phase phase, Queue queue) {
     return new QueueEntry(phase, queue.withVersion(THIS_REVISION));
@@ -47,12 +73,16 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable, Table.S
   @Override
   public void encode(Encoder out) {
     out.choice(phase).value(queue);
+    if (followsWidening) out.bool(true);
   }
 
   static QueueEntry decode(Decoder in, long revision) {
     var phase = in.choice(Phase.values());
     var queue = Queue.decode(in);
-    return new QueueEntry(phase, queue.version() == THIS_REVISION ? at(revision, queue) : queue);
+    return new QueueEntry(
+        phase,
+        queue.version() == THIS_REVISION ? at(revision, queue) : queue,
+        in.remaining() > 0 && in.bool());
   }
 
   /** Calls that wait keep older versions alive, and no budget counts those. */
@@ -67,7 +97,8 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable, Table.S
                 known.forEach((name, text) -> {
                   if (draft.documents.remove(name, text)) draft.documents.put(name, text);
                 }));
-    return new QueueEntry(phase, queue.withSettings(shared, queue.modifiedSeconds()));
+    return new QueueEntry(
+        phase, queue.withSettings(shared, queue.modifiedSeconds()), followsWidening);
   }
 
   /** What the queue becomes when a change to it begins at that revision. */

@@ -162,7 +162,10 @@ public final class ChangeSteps {
       ChangeAttempt attempt,
       LongConsumer next) {
     var name = QueueName.of(queue);
-    var edits = List.of(queues.put(name, QueueEntry.begin(phase, queue)));
+    var edits =
+        List.of(
+            queues.put(
+                name, QueueEntry.begin(phase, queue).over(queues.get(name), catalog.version())));
     if (phase == QueueEntry.Phase.DELETING) {
       routes.summarizePurges(
           job, queue, purges -> attempt.write(job, asOf, edits, queue, purges, next));

@@ -49,7 +49,8 @@ final class Holds {
       steps.stepAsideSoon(job);
       routes.enact(job, entry, write, again);
     } else {
-      var held = QueueEntry.begin(QueueEntry.Phase.HELD, entry.queue());
+      var held =
+          QueueEntry.begin(QueueEntry.Phase.HELD, entry.queue()).over(entry, catalog.version());
       attempt.prepare(job, asOf, queues.put(name, held), again);
     }
   }

@@ -151,7 +151,7 @@ final class Housekeeping {
         .map(entry ->
             new PeriodicTask.Task<>(
                 entry.queue().parts(),
-                entry.phase() == QueueEntry.Phase.SETTLED,
+                entry.isWidthInForce() && entry.phase() != QueueEntry.Phase.HELD,
                 job -> forgetFormerWidths(job, entry.queue())));
   }
 
@@ -161,12 +161,15 @@ final class Housekeeping {
    * sends.
    */
   private void forgetFormerWidths(Job<Queue> job, Queue queue) {
+    if (mayGoOnWithout(queue.parts().getFirst())) {
+      changes.forgetFormerWidths(job, queue);
+      return;
+    }
     var _ =
         WideCalls.onEveryPart(calls, queue, new Call.Check())
             .whenComplete((_, failure) ->
                 job.resume(() -> {
-                  if (failure == null || mayGoOnWithout(queue.parts().getFirst()))
-                    changes.forgetFormerWidths(job, queue);
+                  if (failure == null) changes.forgetFormerWidths(job, queue);
                   else job.succeed(queue);
                 }));
   }

@@ -49,14 +49,17 @@ final class PartGates implements Calls {
   }
 
   /**
-   * Holds back the calls for each part until it has the pending change. A part that was added
-   * lately waits for the first one too, which would otherwise confirm to a node with the narrower
-   * route that the new part's receipts are of no queue.
+   * Holds back the calls for each part until it has the pending change. A part whose widening is
+   * not yet in force waits for the first one too, which would otherwise confirm to a node with the
+   * narrower route that the new part's receipts are of no queue.
    */
   void shutUntilTold(QueueEntry entry) {
     var queue = entry.queue();
     var parts = queue.parts();
-    int old = queue.formerWidths().isEmpty() ? parts.size() : Collections.min(queue.formerWidths());
+    int old =
+        queue.formerWidths().isEmpty() || entry.isWidthInForce()
+            ? parts.size()
+            : Collections.min(queue.formerWidths());
     for (int index = 0; index < parts.size(); index++) {
       var part = parts.get(index);
       var earlier = shut.get(part);

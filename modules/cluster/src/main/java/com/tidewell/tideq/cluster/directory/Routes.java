@@ -93,7 +93,9 @@ final class Routes {
   void summarizePurges(Job<?> job, Queue queue, Consumer<PurgeSummary> next) {
     var entry = queues.get(QueueName.of(queue));
     boolean isHeld =
-        new QueueEntry(QueueEntry.Phase.HELD, queue).equals(entry)
+        entry != null
+            && entry.phase() == QueueEntry.Phase.HELD
+            && entry.queue().version() == queue.version()
             && enacted.contains(queue.version());
     if (!isHeld || queue.id() <= Queue.NO_ID || !catalog.version().atLeast(ClusterVersion.V8)) {
       next.accept(PurgeSummary.FULL);

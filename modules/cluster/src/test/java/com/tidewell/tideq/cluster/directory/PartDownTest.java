@@ -129,6 +129,35 @@ class PartDownTest {
   }
 
   @Test
+  void addedPartsServeIfTheFirstFailsAmidALaterChangeAndItsLookUpsEndOnTime() {
+    var first = wide.parts().getFirst();
+    int id = awayFrom(first);
+    var wider = cluster.finish(change(id, old -> old.withWidth(4)));
+    stopAmid(first, PartDownTest::tag);
+
+    assertThat(cluster.finish(countLastPart(id)).visible()).isZero();
+
+    cluster.simulation.runFor(360_000);
+    assertThat(acknowledged(id, cluster.lookUp(id, "jobs")))
+        .isEqualTo(
+            messages.stream().filter(each -> !wider.partFor(each.key()).equals(first)).toList());
+  }
+
+  @Test
+  void addedPartsWaitWhileTheFirstMayStillConfirmTheNarrowRoute() {
+    int id = awayFrom(wide.parts().getFirst());
+    stopAmid(wide.parts().getFirst(), old -> old.withWidth(4));
+
+    assertThat(cluster.refusal(countLastPart(id))).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  private CompletableFuture<Reply.Counts> countLastPart(int id) {
+    var route = cluster.lookUp(id, "jobs");
+    return cluster.begin(
+        id, node -> node.queues().call(route, route.parts().getLast(), new Call.Count()));
+  }
+
+  @Test
   void sendsStopLookingInAFirstPartThatIsDownOnceItCanHoldNoneOfTheirKeys() {
     var first = wide.parts().getFirst();
     int id = awayFrom(first);

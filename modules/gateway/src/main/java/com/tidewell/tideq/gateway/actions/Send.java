@@ -113,8 +113,8 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
             && exchange.invocation().needsLookUpFirst(exchange.backend().version());
     if (payload.dedupId.isEmpty()) setUnnamedKey(entry, route.subject(0));
     else keys.namedSend(route.subject(0), payload, dedupsPerGroup(route), draft.key);
-    if (!exchange.invocation().hasId() && payload.dedupId.isEmpty())
-      avoidSilentParts(draft.key, route);
+    entry.hasOwnKey = !exchange.invocation().hasId() && payload.dedupId.isEmpty();
+    if (entry.hasOwnKey) avoidSilentParts(draft.key, route);
     return route.partFor(draft.key.low());
   }
 
@@ -361,13 +361,19 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
                 messages,
                 carried.stream().map(each -> Invariant.present(each.otherKey(), "a key")).toList(),
                 otherKeyGoesFirst())
-            : WideCalls.send(exchange().shards(), queue, part, messages);
+            : mayLieInOtherParts(some)
+                ? WideCalls.send(exchange().shards(), queue, part, messages)
+                : exchange().shards().call(queue, part, new Call.Send(messages));
     return sent.thenAccept(places -> {
       for (int i = 0; i < some.size(); i++) {
         some.get(i).subject = places.part(i, part).subject();
         some.get(i).serial = places.sequence(i);
       }
     });
+  }
+
+  private boolean mayLieInOtherParts(List<SendEntry> some) {
+    return route().width() != firstWidth || !some.stream().allMatch(entry -> entry.hasOwnKey);
   }
 
   /** A duplicate gets its original's ID but this request's digests, which SDKs check. */

@@ -23,6 +23,9 @@ final class SendEntry extends RequestEntry {
   /** Whether an earlier request may have stored it. */
   boolean mayBeResent;
 
+  /** Whether no other request can have its key. */
+  boolean hasOwnKey;
+
   /** Whether its shard would have to guess at that. */
   boolean needsLookUpFirst;
 
