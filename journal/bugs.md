@@ -384,6 +384,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Filters with many dotted keys let a publish end a node](bugs/dotted-keys-ended-nodes.md)
 - [A topic's owner was charged for what the cluster chose to keep](bugs/topic-charged-for-what-others-held.md)
 - [Metrics took long-delayed messages for old](bugs/long-delays-counted-as-old.md)
+- [`shard verify` failed on a sound shard](bugs/verify-failed-at-a-handover.md)
 
 ## Not bugs
 

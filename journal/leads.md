@@ -18,7 +18,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - With syncs of 1.5 s on all disks, a heartbeat once took over 10 s.
 - With syncs of 1.5 s, a wide purge got its 503 after 13 s. A retried `SetQueueAttributes` got one after 0.2 s, 8 s after a full restart.
 - An unready node that was cut from the catalog and its neighbours took up to 22 s to learn of a resume.
-- `shard verify` failed once after a run with many faults, and its output was not kept. In 1,100 more it showed no difference, and once `UNCHECKED` during a move.
 - On a quiet node a dead part may take long to count as down, and two short stalls with no call between them count as one.
 - A node that is short of room may copy segments round and round under a very small `maxDiskMb`.
 - The notes of retried calls can take three times the room that they did, which nobody has measured on a node of 256 MB.

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What operators can ask, for one loop. */
 public final class LaneAdmin implements Admin {
+  private static final int COMPARISONS = 3;
+  private static final long COMPARISON_PAUSE_MILLIS = 2_000;
+
   private final Loop loop;
   private final Catalog catalog;
   private final Tables tables;
@@ -232,7 +235,23 @@ public final class LaneAdmin implements Admin {
     return Job.start(
         loop,
         Admin.VERIFY_MILLIS + Job.PATIENCE_MILLIS,
-        job -> surveyShard(job, shard, survey -> repairs.verify(job, shard, survey)));
+        job -> verify(job, shard, COMPARISONS));
+  }
+
+  /** A lead or a replica that moves cuts a comparison short, so it is then begun again. */
+  private void verify(Job<List<Comparison>> job, int shard, int tries) {
+    surveyShard(job, shard, survey -> {
+      var hosts = topology.placement(shard).hosts();
+      Consumer<List<Comparison>> judge = found -> {
+        boolean wasCutShort =
+            found.stream().anyMatch(each -> each.index() == 0)
+                || !hosts.equals(topology.placement(shard).hosts());
+        if (tries > 1 && wasCutShort && found.stream().allMatch(each -> each.different().isEmpty()))
+          loop.schedule(COMPARISON_PAUSE_MILLIS, () -> job.resume(() -> verify(job, shard, tries - 1)));
+        else job.succeed(found);
+      };
+      repairs.verify(job.part(judge, job::fail), shard, survey);
+    });
   }
 
   @Override
