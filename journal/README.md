@@ -211,7 +211,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Measuring
 
-- [What the fixes after 0.3.0 cost](what-the-fixes-cost.md)
+- [What the fixes after 0.3.0 cost](what-the-fixes-after-0.3.0-cost.md)
+- [Counting a large backlog across trades](counting-across-trades.md)
 - [What recovery in place, the version gate and encryption cost the main job](what-0.3.0-costs.md)
 - [Rebuilding the data path](rebuilding-the-data-path.md)
 - [The peak on 27 nodes](the-peak-on-27-nodes.md)

@@ -1,23 +1,17 @@
-# What the fixes after 0.3.0 cost
+# What the fixes of 0.2.0 cost the main job
 
-Under steady load we measured no cost. Saturated, the median fell by 9%, which these runs cannot tell from their host's noise.
+**Result.** Nothing that three pairs of runs can show. Each [bug's file](bugs.md) has its own cost in waits and refusals.
 
-0.3.0 and `cfd96a4f` took turns on one machine of 32 cores, three times each. Every message passed its checks.
+`benchmarks/headline.sh --warmup 25s --duration 10s`, alternately, on an otherwise idle 32-core AMD EPYC virtual machine. Every check passed, and no attempt failed.
 
-```sh
-BENCH_ARGS="--warmup 18s --duration 12s" benchmarks/cost.sh real saturated
-benchmarks/topics.sh topic -- --warmup 15s --duration 10s
-```
+| Series | Build | Messages/s, in order | Server CPU a message, µs | Send p99, ms |
+|---|---|---|---|---|
+| First | `b58331c9` | 48,687; 57,730; 73,976 | 270; 259; 230 | 45; 36; 31 |
+| | `3dc069ce` | 54,384; 62,228; 83,513 | 266; 254; 216 | 39; 33; 30 |
+| Second | `b58331c9` | 98,336; 94,989; 99,778 | 197; 201; 192 | 23; 24; 23 |
+| | `edd25d3b` | 98,634; 95,433; 98,491 | 197; 202; 196 | 24; 24; 24 |
+| Third | `b58331c9` | 77,081; 81,943; 102,078 | 227; 217; 187 | 32; 30; 23 |
+| | `d6e3ec8a` | 83,386; 94,755; 87,414 | 218; 200; 212 | 31; 27; 28 |
 
-| Figure | 0.3.0 | `cfd96a4f` |
-|---|---|---|
-| CPU a message at 17,000 a second, µs | 297; 256; 260 | 273; 257; 260 |
-| Its send p99, ms | 64; 16; 14 | 23; 18; 19 |
-| Saturated, thousand messages a second | 67.4; 72.7; 77.2 | 76.6; 65.4; 66.3 |
-| CPU a topic's copy at 15,000 a second, µs | 218; 230; 247 | 230; 217; 236 |
-| Median from publish to receive, ms | 14.4; 16.8; 17.0 | 18.7; 16.8; 18.4 |
-| Seconds that the run's cores waited for their host | 18; 8; 2 | 2; 39; 24 |
-
-The saturated rate follows the last row. The two runs that hardly waited gave 77.2 and 76.6.
-
-A copy takes about 1.6 ms longer. Each batch now makes one more write, which may be why. Fixes after `cfd96a4f` were not timed: among them, receives compare a payload's account, and publishes carry their fallbacks' names.
+The host was shared. In the first series it grew quicker with every run, and the newer build always ran second, so its lead is no gain. In the second it was steady, and the medians differ by 0.2%. In the third it was unsteady again, and the runs of each build differ by more than the builds do.
+Runs so short retire no records, so the sweeper's [extra reads](bugs/retired-late.md) are not measured. The job changes no visibility and retries nothing, so neither are those paths.
