@@ -233,25 +233,31 @@ public final class LaneAdmin implements Admin {
   @Override
   public CompletableFuture<List<Comparison>> verify(int shard) {
     return Job.start(
-        loop,
-        Admin.VERIFY_MILLIS + Job.PATIENCE_MILLIS,
-        job -> verify(job, shard, COMPARISONS));
+        loop, Admin.VERIFY_MILLIS + Job.PATIENCE_MILLIS, job -> verify(job, shard, COMPARISONS));
   }
 
   /** A lead or a replica that moves cuts a comparison short, so it is then begun again. */
   private void verify(Job<List<Comparison>> job, int shard, int tries) {
-    surveyShard(job, shard, survey -> {
-      var hosts = topology.placement(shard).hosts();
-      Consumer<List<Comparison>> judge = found -> {
-        boolean wasCutShort =
-            found.stream().anyMatch(each -> each.index() == 0)
-                || !hosts.equals(topology.placement(shard).hosts());
-        if (tries > 1 && wasCutShort && found.stream().allMatch(each -> each.different().isEmpty()))
-          loop.schedule(COMPARISON_PAUSE_MILLIS, () -> job.resume(() -> verify(job, shard, tries - 1)));
-        else job.succeed(found);
-      };
-      repairs.verify(job.part(judge, job::fail), shard, survey);
-    });
+    surveyShard(
+        job,
+        shard,
+        survey -> {
+          var hosts = topology.placement(shard).hosts();
+          Consumer<List<Comparison>> judge =
+              found -> {
+                boolean wasCutShort =
+                    found.stream().anyMatch(each -> each.index() == 0)
+                        || !hosts.equals(topology.placement(shard).hosts());
+                if (tries > 1
+                    && wasCutShort
+                    && found.stream().allMatch(each -> each.different().isEmpty()))
+                  loop.schedule(
+                      COMPARISON_PAUSE_MILLIS,
+                      () -> job.resume(() -> verify(job, shard, tries - 1)));
+                else job.succeed(found);
+              };
+          repairs.verify(job.part(judge, job::fail), shard, survey);
+        });
   }
 
   @Override

@@ -17,7 +17,8 @@ class InterruptedVerifyTest {
     int leader = cluster.leader(Groups.CATALOG_SHARD);
     var replica = cluster.node(leader).replicas().get(Groups.CATALOG);
     var loop = cluster.node(leader).backend(0).loop();
-    loop.execute(() -> loop.schedule(afterMillis, () -> replica.transferLeadership(leader % 3 + 1)));
+    loop.execute(
+        () -> loop.schedule(afterMillis, () -> replica.transferLeadership(leader % 3 + 1)));
 
     List<Admin.Comparison> found = cluster.on(leader, node -> node.admin().verify(Admin.CATALOG));
 
