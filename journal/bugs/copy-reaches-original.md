@@ -60,3 +60,7 @@ This is the option "addresses in the data directory" that was turned down above,
 **Tests.** The third case of `CopiedClusterTest.aNodeThatHasTheFirstFounderElsewhereGetsNoLinkWithAThird`, `SiteTest` and `FounderAddressesTest`.
 
 **Cost.** A proxy that is added later needs that file deleted. A removed node that missed a founder's move is now refused, and [so not told](founders-compared-too-strictly.md), even if only `peer` changed.
+
+## A copy's node with its original's settings
+
+No fix is possible without a word from the operator. Stop node 3, copy its directory, and start the copy at the same address with the same settings. That is how a node's disk is replaced or restored, and it must rejoin. It is also, byte for byte, a node of a copied cluster that was started too early. `StrangerTest.copyOfAStoppedNodeWithItsSettingsGetsNoMessage` is expected to fail. A command that gives a copy a new identity would help only those who run it, and editing the addresses already does that.

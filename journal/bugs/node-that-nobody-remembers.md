@@ -8,4 +8,4 @@
 
 **Fix.** `accept-loss catalog` asks how many nodes the cluster has, or takes `--node-count`, and refuses if the catalog's copy has another number. To demand it beside `--yes` would break every script written for 0.3.0.
 
-**Test.** `GrownClusterTest.catalogIsNotRestoredFromACopyThatLacksANodeOfTheClusterFile` gives a wrong count and the right one.
+**Test.** `GrownClusterTest.catalogIsNotRestoredFromACopyThatLacksANodeOfTheClusterFile` gives a wrong count and the right one. The next test there gives none, and is expected to fail.

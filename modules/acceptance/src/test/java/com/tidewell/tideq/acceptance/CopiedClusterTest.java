@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -131,7 +130,6 @@ class CopiedClusterTest {
   }
 
   @Test
-  @KnownBug("A removed node that returns after a founder has moved does not exit")
   void aRemovedNodeIsToldSoThoughAFounderHasMovedSince() throws Exception {
     try (var cluster = DevCluster.start(3, "--shards", "1")) {
       int removed = cluster.join(newDir);

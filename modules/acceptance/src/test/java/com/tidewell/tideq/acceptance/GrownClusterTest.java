@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.simkit.KnownBug;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,25 @@ class GrownClusterTest {
       cluster
           .run("shard", "accept-loss", "catalog", "--gone=1,2,4", "--node-count=4", "--yes")
           .succeeds();
+    }
+  }
+
+  @Test
+  @KnownBug("A script can accept the catalog's loss without a node that nobody remembers")
+  void catalogIsNotRestoredUnaskedWithoutANodeThatNobodyRemembers() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "1")) {
+      String oldFile = Files.readString(cluster.clusterFile());
+      cluster.stop(3);
+      List.of(cluster.join(newDir.resolve("a")), 1, 2).forEach(cluster::kill);
+      Files.writeString(cluster.clusterFile(), oldFile);
+      cluster.restart(3);
+      var loss = Map.of("shard", "catalog", "goneNodes", List.of(1, 2));
+      DevCluster.await(
+          "the survivor runs",
+          () -> catchThrowable(() -> cluster.admin("PreviewLoss", loss)) == null);
+
+      assertThat(cluster.run("shard", "accept-loss", "catalog", "--gone=1,2", "--yes").fails())
+          .contains("--node-count");
     }
   }
 

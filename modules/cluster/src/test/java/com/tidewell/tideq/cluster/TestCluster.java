@@ -74,6 +74,9 @@ public final class TestCluster {
   /** Likewise. */
   public ViewCaps viewCaps = ViewCaps.DEFAULT;
 
+  /** Whether a node can answer one whose address it lacks, as over that one's own connection. */
+  public boolean sharesConnections;
+
   public final Simulation simulation;
   public final SimNetwork network;
   public final HeldOrders orders = new HeldOrders();
@@ -300,7 +303,8 @@ public final class TestCluster {
 
   /** As on a real network, a node can send only to those whose address it knows. */
   private boolean dial(Machine machine, int from, int to) {
-    if (machine.node.peerAddress(to) == null) return false;
+    boolean hasWayBack = sharesConnections && messages.contains(List.of(to, from));
+    if (machine.node.peerAddress(to) == null && !hasWayBack) return false;
     messages.add(List.of(from, to));
     return true;
   }

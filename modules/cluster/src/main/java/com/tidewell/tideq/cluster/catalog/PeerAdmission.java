@@ -62,10 +62,22 @@ public final class PeerAdmission implements Greeter {
 
   @Override
   public @Nullable String objection(int peer, Bytes greeting) {
-    return sharesSite(peer, Greeting.decode(greeting).site)
+    var theirs = Greeting.decode(greeting);
+    return sharesSite(peer, theirs.site) || onlyTellsOfRemoval(peer, theirs)
         ? null
         : "node %d has a founder at another address than this node has, so one of the two may belong to a copy of the cluster. If nodes have moved, make 'founders' the same in every node.yaml. For a new proxy, see 'New addresses' in docs/operations/cluster.md"
             .formatted(peer);
+  }
+
+  /**
+   * Nobody tells a removed node of moves, and no message passes on its link. Most founders must
+   * still agree, or a copy of the cluster could stop a node of the original.
+   */
+  private boolean onlyTellsOfRemoval(int peer, Greeting theirs) {
+    var known = topology;
+    boolean isCalledBack = known != null && known.peerAddress(peer) != null;
+    return (isRemoved(peer) || (theirs.youAreRemoved && isCalledBack))
+        && site().mostlyAgreesWith(theirs.site, this::isRemoved);
   }
 
   /** A node whose address is known is also called back there. Any other has only its word. */

@@ -123,6 +123,11 @@ public final class Revocations {
     return forgotten.isDone();
   }
 
+  /** Whether the copy has never listed that node. A new one is listed within moments. */
+  public boolean isStranger(int node) {
+    return node != self && topology.member(node) == null;
+  }
+
   public boolean isRemoved(int node) {
     return node == self ? selfRemoved : isListedAsRemoved(node);
   }

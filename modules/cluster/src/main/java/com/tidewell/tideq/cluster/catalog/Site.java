@@ -59,6 +59,12 @@ record Site(SortedMap<Integer, Place> founders) implements Encodable {
     return views(told, isRemoved).allMatch(Views::agreeOnPeer);
   }
 
+  /** Whether both dial over half of the founders at the same addresses. */
+  boolean mostlyAgreesWith(Site told, IntPredicate isRemoved) {
+    return 2 * views(told, isRemoved).filter(Views::agreeOnPeer).count()
+        > views(told, isRemoved).count();
+  }
+
   /** Whether both dial some founder at the same address. */
   boolean overlaps(Site told, IntPredicate isRemoved) {
     return views(told, isRemoved).anyMatch(Views::agreeOnPeer);

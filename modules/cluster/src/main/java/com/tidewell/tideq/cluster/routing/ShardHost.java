@@ -13,6 +13,7 @@ import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public final class ShardHost {
 
   /** For each node, how often its polls were ended with a link. */
   private final Int2IntOpenHashMap dismissals = new Int2IntOpenHashMap();
+
+  /** The callers that the catalog has been found to list. */
+  private final IntOpenHashSet members = new IntOpenHashSet();
 
   private final Repeats repeats = new Repeats();
 
@@ -125,6 +129,10 @@ public final class ShardHost {
     ask.read(message);
     head.peek(ask.call);
     var attempt = ask.attempt;
+    if (!isMember(attempt.node)) {
+      answer(attempt, retry());
+      return;
+    }
     if (refusesKey(attempt, revocations.objection(ask.key))) return;
     boolean leads = state.isLeader();
     if (leads) work.count(head);
@@ -142,6 +150,12 @@ public final class ShardHost {
     } else {
       calls.begin(ask, head);
     }
+  }
+
+  /** A node of a copy of the cluster has the same secret, and knows the same queues. */
+  private boolean isMember(int node) {
+    if (members.contains(node)) return true;
+    return !revocations.isStranger(node) && members.add(node);
   }
 
   /**

@@ -27,6 +27,12 @@ class SiteTest {
   }
 
   @Test
+  void copyCannotTellOfARemovalButAClusterWithOneMovedFounderCan() {
+    assertThat(original.mostlyAgreesWith(at("new1", "new2", "old3"), _ -> false)).isFalse();
+    assertThat(original.mostlyAgreesWith(at("moved", "old2", "old3"), _ -> false)).isTrue();
+  }
+
+  @Test
   void proxiesBetweenFoundersMakeNoCopy() {
     assertThat(original.agreesButForProxies(at("old1", "proxy2", "proxy3"), _ -> false, _ -> true))
         .isTrue();
