@@ -1,0 +1,91 @@
+package com.tidewell.tideq.raft.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.raft.Trio;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No rule against old disks may keep a group closed once two sound replicas are back. */
+class OrdinaryReturnsTest {
+  private static final long NEVER_MILLIS = 120_000;
+
+  enum Fault {
+    ONE_RESTARTS,
+    ALL_RESTART,
+    FOLLOWER_RESTARTS_BESIDE_A_DEAD_NODE,
+    LEADER_RESTARTS_BESIDE_A_DEAD_NODE,
+    ONE_RESTARTS_BESIDE_A_SILENT_NODE,
+    ONE_WAKES_BESIDE_A_DEAD_NODE,
+    LEADER_DIES_WHILE_ONE_IS_DOWN,
+    TWO_OF_THREE_RETURN_FROM_A_POWER_CUT
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void groupServesSoonAfter(Fault fault) {
+    var waits = LongStream.range(0, 10).map(seed -> waitMillis(fault, seed)).summaryStatistics();
+
+    assertThat(waits.getMax())
+        .as("%s: %s", fault, waits)
+        .isLessThan(RollCall.PATIENCE_MILLIS + 2_000);
+  }
+
+  private static long waitMillis(Fault fault, long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    trio.simulation.runFor(1_000);
+    inflict(fault, trio);
+    long start = trio.simulation.nowMillis();
+    while (trio.simulation.nowMillis() - start < NEVER_MILLIS
+        && !(trio.hasLeader() && trio.barrier(trio.leader()))) trio.simulation.runFor(10);
+    return trio.simulation.nowMillis() - start;
+  }
+
+  private static void inflict(Fault fault, Trio trio) {
+    var nodes = trio.nodes;
+    int leader = trio.leader();
+    int follower = trio.follower(0);
+    int third = trio.follower(1);
+    switch (fault) {
+      case ONE_RESTARTS -> restartSlowly(trio, leader);
+      case ALL_RESTART -> restartSlowly(trio, leader, follower, third);
+      case FOLLOWER_RESTARTS_BESIDE_A_DEAD_NODE -> {
+        nodes.crash(third);
+        restartSlowly(trio, follower);
+      }
+      case LEADER_RESTARTS_BESIDE_A_DEAD_NODE -> {
+        nodes.crash(third);
+        restartSlowly(trio, leader);
+      }
+      case ONE_RESTARTS_BESIDE_A_SILENT_NODE -> {
+        nodes.isolate(third);
+        restartSlowly(trio, leader);
+      }
+      case ONE_WAKES_BESIDE_A_DEAD_NODE -> {
+        nodes.crash(third);
+        nodes.process(leader).suspend();
+        trio.simulation.runFor(30_000);
+        nodes.resume(leader);
+      }
+      case LEADER_DIES_WHILE_ONE_IS_DOWN -> {
+        nodes.crash(follower);
+        trio.write(6, 10);
+        nodes.crash(leader);
+        restartSlowly(trio, follower);
+      }
+      case TWO_OF_THREE_RETURN_FROM_A_POWER_CUT -> {
+        Trio.FOUNDERS.forEach(nodes::powerCut);
+        nodes.restart(leader);
+        nodes.restart(follower);
+      }
+    }
+  }
+
+  private static void restartSlowly(Trio trio, int... nodes) {
+    for (int node : nodes) trio.nodes.crash(node);
+    trio.simulation.runFor(3_000);
+    for (int node : nodes) trio.nodes.restart(node);
+  }
+}
