@@ -131,6 +131,13 @@ groups:
         annotations:
           summary: "No replica has the bodies of {{ $value }} messages of shard {{ $labels.shard }}"
           runbook: docs/operations/alerts.md#tideqbodiesarelost
+      - alert: TideqReplicaHasDiverged
+        expr: tideq_diverged_replicas > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds acknowledged changes that its shards have lost"
+          runbook: docs/operations/alerts.md#tideqreplicahasdiverged
       - alert: TideqLogIsDamaged
         expr: tideq_log_damaged_segments > 0
         for: 10m

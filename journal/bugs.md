@@ -4,6 +4,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [Amid a change of a queue's policy, two nodes judged a publish differently](bugs/two-nodes-two-policies.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
@@ -367,6 +368,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [An unnumbered repeat of a purge emptied the name's next queue](bugs/unnumbered-purge-hit-next-queue.md)
 - [A directory that could not be read was taken for missing](bugs/unreadable-directory-taken-for-missing.md)
 - [Shards stayed closed after their volumes came back](bugs/volumes-brought-back.md)
+- [A shard answered a node that was no member](bugs/shard-answered-a-stranger.md)
 - [A rolled-back replica voted before its witness was heard](bugs/vote-before-the-witness.md)
 - [A wide move task began with a burst](bugs/wide-move-task-burst.md)
 - [A wide move task ran on its first part only, and showed COMPLETED](bugs/wide-move-task-half-started.md)

@@ -295,6 +295,15 @@ public final class Node {
     return hosting.shards();
   }
 
+  /** Those, the catalog among them, of which this node keeps what the other replicas have lost. */
+  public List<Integer> divergedShards() {
+    return replicas().entrySet().stream()
+        .filter(each -> each.getValue().hasDiverged())
+        .map(each -> Groups.shardOf(each.getKey()))
+        .distinct()
+        .toList();
+  }
+
   /** This node's member of each Raft group, by the numbers of {@code Groups}. */
   public Map<Integer, Replica<?>> replicas() {
     return hosting.replicas();

@@ -127,6 +127,15 @@ public interface Replica<W extends Waiter> {
   void learnOfEra(long era);
 
   /**
+   * Whether it or its twin holds committed entries that a leader lacked. It then keeps what it has,
+   * and takes no part in its group. Safe for any thread.
+   */
+  boolean hasDiverged();
+
+  /** Ties it to a replica on the same loop, without whose state its own cannot be read. */
+  void pairWith(Replica<?> twin);
+
+  /**
    * Has every member hash its pages at one entry, and compares them. Only the leader can. It takes
    * as long as the hashing, which is paced.
    */

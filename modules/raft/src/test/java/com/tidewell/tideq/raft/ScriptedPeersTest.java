@@ -4,7 +4,6 @@ import static com.tidewell.tideq.raft.Puppets.REAL;
 import static com.tidewell.tideq.raft.Puppets.append;
 import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.raft.message.Ack;
 import com.tidewell.tideq.raft.message.Message.Heartbeat;
@@ -129,8 +128,12 @@ class ScriptedPeersTest {
     puppets.say(2, append(1, 0, 0, 0, 10, 11, 12));
     puppets.say(2, new Heartbeat(1, 1, 3, 3, 0, Long.MAX_VALUE, Trouble.NONE, List.of()));
 
-    assertThatThrownBy(() -> puppets.say(3, append(2, 1, 1, 0, 20)))
-        .hasStackTraceContaining("entry 2 of group 0 would be replaced");
+    puppets.say(3, append(2, 1, 1, 0, 20));
+    puppets.say(3, append(2, 1, 1, 0));
+
+    assertThat(puppets.ledger.replica.hasDiverged()).isTrue();
+    assertThat(puppets.ledger.values).containsExactly(10L, 11L, 12L);
+    assertThat(puppets.heard(3, Ack.class)).isEmpty();
   }
 
   /** Figure 8 of the Raft paper. */

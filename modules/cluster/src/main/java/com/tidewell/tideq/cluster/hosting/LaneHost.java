@@ -17,6 +17,7 @@ import com.tidewell.tideq.cluster.routing.ShardTransport;
 import com.tidewell.tideq.queue.QueueEngine;
 import com.tidewell.tideq.queue.Workspace;
 import com.tidewell.tideq.raft.RaftNode;
+import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.ReplicatedStateStore;
 import com.tidewell.tideq.stream.ReplicatedStream;
 import java.util.List;
@@ -125,6 +126,7 @@ public final class LaneHost {
 
   /** The founders are empty for a replica that joins groups which exist already. */
   void start(int shard, List<Integer> founders) {
+    if (hasDiverged(shard)) return;
     hosted.put(
         shard,
         shard == Groups.CATALOG_SHARD ? startCatalog(founders) : startShard(shard, founders));
@@ -134,7 +136,14 @@ public final class LaneHost {
   /** Also for data that an earlier run left behind. */
   void drop(int shard) {
     if (!hosted.containsKey(shard)) start(shard, List.of());
+    if (hasDiverged(shard)) return;
     Invariant.present(hosted.remove(shard), "the replica").stopAndDrop();
+  }
+
+  /** Such replicas stay wherever the shard goes, since they may have the last copy of something. */
+  private boolean hasDiverged(int shard) {
+    var found = hosted.get(shard);
+    return found != null && found.replicas.values().stream().anyMatch(Replica::hasDiverged);
   }
 
   private Hosted startCatalog(List<Integer> founders) {
@@ -162,6 +171,7 @@ public final class LaneHost {
             streamHost, sizes.stream(), () -> catalog.topology().placement(shard).hosts());
     stream.requireTwoVotersWhile(() -> catalog.topology().needsTwoDisks(shard));
     var state = new ReplicatedStateStore(stateHost, sizes.statePages());
+    stream.replica().pairWith(state.replica());
     var engine =
         new QueueEngine(
             shard,

@@ -132,6 +132,11 @@ final class Diagnosis {
     boolean allServe = List.of(catalog.name).containsAll(shardsThat(shard -> !serves(shard)));
     return Stream.of(
             problem(
+                "Acknowledged changes were lost, and only replicas that have diverged keep them",
+                "node",
+                nodesWith("divergedReplicas", 1),
+                "Those take no part, and the node's log names them. Keep its data/, and before any other remedy read 'A replica has diverged' in docs/operations/recovery.md."),
+            problem(
                 "No leader, so calls fail",
                 "shard",
                 shardsThatAre(Condition.LEADERLESS),

@@ -121,6 +121,12 @@ public final class RaftLog {
     return true;
   }
 
+  /** Whether another entry than that one is known to have been applied at its index. */
+  public boolean contradicts(long index, long term) {
+    if (index > appliedIndex) return false;
+    return index >= baseIndex() ? window.term(index) != term : term > window.term(baseIndex());
+  }
+
   /** Writes the entry, in place of any that this log has from its index on. It keeps the array. */
   public void append(LogEntry entry) {
     add(entry, entry.appendTo(group.storage), entry.recordBytes());

@@ -8,6 +8,7 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.health.Delays;
+import com.tidewell.tideq.raft.log.Lineage;
 import com.tidewell.tideq.raft.log.LogClock;
 import com.tidewell.tideq.raft.log.SnapshotPoint;
 import com.tidewell.tideq.raft.recovery.Newcomer;
@@ -45,8 +46,10 @@ public sealed interface Message extends Encodable {
   /**
    * Gives a former leader back entries that it sent in that term, each encoded as an {@code
    * LogEntry}.
+   *
+   * @param mark that of the sender's {@link Lineage.Reign} of the term; left out if it is 0
    */
-  record Tail(long term, long previousIndex, List<Bytes> entries) implements Message {}
+  record Tail(long term, long previousIndex, List<Bytes> entries, long mark) implements Message {}
 
   record Present(long term, long lastTerm, long lastIndex, Trust trust, LogClock.Reading time)
       implements Message {}
@@ -106,6 +109,9 @@ public sealed interface Message extends Encodable {
   record Chunk(long term, long snapshotId, SnapshotPoint point, PageBatch batch)
       implements FromLeader {}
 
+  /** The past of the leader's log, up to what it has applied. It needs version 8. */
+  record Ancestry(long term, long appliedIndex, Lineage lineage) implements Message {}
+
   record DigestRequest(long term, long index) implements Message {}
 
   /** The hash is empty while it is being computed. */
@@ -148,7 +154,11 @@ public sealed interface Message extends Encodable {
       case Digest m -> begin(out, 19).number(m.index).bytes(m.hash);
       case Vitals m -> begin(out, 20).bool(m.declines).value(m.delays);
       case Hail m -> begin(out, 21).bool(m.led).number(m.lastTerm).number(m.lastIndex);
-      case Tail m -> begin(out, 23).number(m.previousIndex).list(m.entries, Encoder::bytes);
+      case Tail m -> {
+        begin(out, 23).number(m.previousIndex).list(m.entries, Encoder::bytes);
+        if (m.mark != 0) out.fixed64(m.mark);
+      }
+      case Ancestry m -> begin(out, 24).number(m.appliedIndex).value(m.lineage);
       case Present m ->
           begin(out, 22).number(m.lastTerm).number(m.lastIndex).choice(m.trust).value(m.time);
     }
@@ -191,10 +201,13 @@ public sealed interface Message extends Encodable {
       case 19 -> new Digest(term, in.number(), in.bytes());
       case 20 -> new Vitals(term, in.bool(), Delays.decode(in));
       case 21 -> new Hail(term, in.bool(), in.number(), in.number());
-      case 23 -> new Tail(term, in.number(), in.list(Decoder::bytes));
+      case 23 ->
+          new Tail(
+              term, in.number(), in.list(Decoder::bytes), in.remaining() > 0 ? in.fixed64() : 0);
       case 22 ->
           new Present(
               term, in.number(), in.number(), Trust.decode(in), LogClock.Reading.decode(in));
+      case 24 -> new Ancestry(term, in.number(), Lineage.decode(in));
       default -> throw new MalformedException("unknown Raft message " + kind);
     };
   }

@@ -46,6 +46,7 @@ public final class RollCall {
   private long ledTerm;
   private int ticksLeft;
   private boolean open;
+  private boolean metOtherTerm;
   private int clockBreaks;
 
   /** Lost links count once no more ticks than this are left. */
@@ -63,6 +64,7 @@ public final class RollCall {
     if (core.hardStateLog.state().vote() == group.self) ledTerm = core.term();
     if (core.suspicion.isSuspect()) return;
     open = true;
+    metOtherTerm = false;
     ticksLeft = group.ticks(PATIENCE_MILLIS);
     group.after(0, this::hail);
   }
@@ -92,6 +94,11 @@ public final class RollCall {
     return open;
   }
 
+  /** Whether a voter has just shown a log that ends in another term than this replica's. */
+  boolean hasJustMetOtherTerm() {
+    return metOtherTerm && ticksLeft > 0;
+  }
+
   /** Whether a log lacks entries that this replica may have committed, and a live voter holds. */
   public boolean knowsBetterThan(long lastTerm, long lastIndex) {
     return lastTerm <= ledTerm
@@ -102,6 +109,8 @@ public final class RollCall {
   public void onHail(int node, Hail hail) {
     var log = core.log;
     var trust = core.suspicion.trust();
+    var ancestry = core.divergence.ancestry();
+    if (ancestry != null) group.sendUrgent(node, ancestry);
     group.sendUrgent(
         node,
         new Present(core.term(), log.lastTerm(), log.lastIndex(), trust, core.clock.reading()));
@@ -123,7 +132,8 @@ public final class RollCall {
           batch.stream()
               .map(each -> Bytes.wrap(each).slice(0, LogEntry.size(each)).compact())
               .toList();
-      group.send(node, new Tail(hail.term(), previous, entries));
+      group.send(
+          node, new Tail(hail.term(), previous, entries, core.divergence.markOf(hail.term())));
       reader.release(previous + 1, batch);
       previous += entries.size();
     }
@@ -134,6 +144,8 @@ public final class RollCall {
     var log = core.log;
     if (tail.term() != ledTerm || core.leader() != 0 || core.suspicion.isSuspect()) return;
     if (core.puller.isInstalling() || tail.previousIndex() > log.lastIndex()) return;
+    long mark = core.divergence.markOf(ledTerm);
+    if (mark != 0 && tail.mark() != 0 && mark != tail.mark()) return;
     for (var encoded : tail.entries()) {
       byte[] array = group.scratch.entryArrays.take(encoded.length());
       encoded.asBuffer().get(array, 0, encoded.length());
@@ -145,6 +157,7 @@ public final class RollCall {
 
   public void onPresent(int node, Present present) {
     if (!open) return;
+    metOtherTerm |= present.lastTerm() != core.log.lastTerm();
     // The time that this replica saved may be a minute old, and it may be the next to lead.
     core.clock.heard(present.time().term(), present.time().millis(), core.log);
     if (ledTerm != 0 && present.lastTerm() >= ledTerm && present.trust() != Trust.LOST)

@@ -37,7 +37,7 @@ public final class Suspicion {
   }
 
   public Trust trust() {
-    if (isOfEarlierEra()) return Trust.LOST;
+    if (isOfEarlierEra() || core.divergence.hasDiverged()) return Trust.LOST;
     var trust = doubts.trustOf(core.hardStateLog.cleared());
     return trust == Trust.TRUSTED ? untilSynced : trust;
   }

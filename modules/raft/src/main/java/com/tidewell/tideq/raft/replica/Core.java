@@ -16,6 +16,7 @@ import com.tidewell.tideq.raft.log.LogEntry;
 import com.tidewell.tideq.raft.log.RaftLog;
 import com.tidewell.tideq.raft.log.SnapshotPoint;
 import com.tidewell.tideq.raft.membership.Membership;
+import com.tidewell.tideq.raft.recovery.Divergence;
 import com.tidewell.tideq.raft.recovery.Doubts;
 import com.tidewell.tideq.raft.recovery.RollCall;
 import com.tidewell.tideq.raft.recovery.Suspicion;
@@ -51,6 +52,7 @@ public final class Core<W extends Waiter> {
   public final RaftLog log;
   public final Suspicion suspicion;
   public final RollCall rollCall;
+  public final Divergence divergence;
   public final Election election;
   public final Succession succession;
   public final Following following;
@@ -94,6 +96,7 @@ public final class Core<W extends Waiter> {
     log = new RaftLog(group, Membership.ofVoters(founders), this::synced);
     suspicion = new Suspicion(this);
     rollCall = new RollCall(this);
+    divergence = new Divergence(this);
     election = new Election(this);
     succession = new Succession(this);
     following = new Following(this);
@@ -187,7 +190,10 @@ public final class Core<W extends Waiter> {
   public void prefetch() {
     long sum =
         hardStateLog.term() + suspicion.incarnation() + log.prefetch() + proposals.prefetch();
-    sum += Prefetchable.start(group.storage) + Prefetchable.start(barriers);
+    sum +=
+        Prefetchable.start(group.storage)
+            + Prefetchable.start(barriers)
+            + Prefetchable.start(divergence);
     if (leadership != null) {
       sum += leadership.prefetch() + Prefetchable.start(clock) + Prefetchable.start(machine);
     } else {
@@ -212,6 +218,7 @@ public final class Core<W extends Waiter> {
   public void loadSnapshot(SnapshotPoint point) {
     tables.flip();
     log.reset(point);
+    divergence.loaded(point);
     machine.load(tables.live());
     tables.spare().clear();
     proposals.abandonAll();
@@ -234,11 +241,13 @@ public final class Core<W extends Waiter> {
     log.takeNextToApply(entry);
     switch (entry.kind) {
       case COMMAND -> {
+        divergence.appliedCommand(entry);
         W waiter = proposals.applying(entry.ticket);
         machine.apply(entry.index, entry.timeMillis, entry.command(), address, length, waiter);
       }
       case MEMBERSHIP -> {
         var epoch = entry.epoch();
+        divergence.appliedMembership(entry, epoch);
         if (epoch != null) machine.begin(epoch);
         machine.leap(Terms.lossesInPlace(entry.term));
         proposals.reached(entry.term);

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.raft.log.IdleTime;
 import com.tidewell.tideq.raft.message.Append;
 import com.tidewell.tideq.raft.message.Message;
+import com.tidewell.tideq.raft.message.Message.Ancestry;
 import com.tidewell.tideq.raft.message.Message.Chunk;
 import com.tidewell.tideq.raft.message.Message.Commit;
 import com.tidewell.tideq.raft.message.Message.Digest;
@@ -46,6 +47,7 @@ final class Inbox {
 
   void receive(int node, Decoder in) {
     core.prefetch();
+    if (core.divergence.hasDiverged()) return;
     Message message;
     try {
       message = Message.decode(in, group.scratch);
@@ -65,6 +67,7 @@ final class Inbox {
   }
 
   void linkLost(int node) {
+    if (core.divergence.hasDiverged()) return;
     core.rollCall.linkLost(node);
     var leadership = core.leadership();
     if (leadership != null) {
@@ -76,6 +79,10 @@ final class Inbox {
   }
 
   void tick() {
+    if (core.divergence.hasDiverged()) {
+      core.withdraw();
+      return;
+    }
     core.suspicion.refresh();
     core.rollCall.beginAgainAfterBreak();
     core.rollCall.tick();
@@ -85,6 +92,7 @@ final class Inbox {
     core.verifier.tick();
     core.log.boundWindow();
     idleTime.tick();
+    core.divergence.tick();
     var leadership = core.leadership();
     if (leadership != null) {
       leadership.tick();
@@ -111,6 +119,7 @@ final class Inbox {
       case Hail hail -> core.rollCall.onHail(node, hail);
       case Tail tail -> core.rollCall.onTail(tail);
       case Present present -> core.rollCall.onPresent(node, present);
+      case Ancestry ancestry -> core.divergence.onAncestry(ancestry);
       case NewerTerm _ -> {}
     }
   }

@@ -190,6 +190,7 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
         group.id,
         core.log.lastIndex());
     core.withdraw();
+    core.divergence.prevail();
     core.suspicion.refresh();
     core.enterTerm(Terms.firstOfEra(losses, group.self), group.self);
     core.suspicion.clear(group.self);
@@ -213,7 +214,17 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
 
   @Override
   public void learnOfEra(long era) {
-    if (!group.isClosed() && era > core.term()) core.enterTerm(era, 0);
+    if (!group.isClosed() && !hasDiverged() && era > core.term()) core.enterTerm(era, 0);
+  }
+
+  @Override
+  public boolean hasDiverged() {
+    return core.divergence.hasDiverged();
+  }
+
+  @Override
+  public void pairWith(Replica<?> twin) {
+    core.divergence.pairWith(((RaftReplica<?>) twin).core.divergence);
   }
 
   @Override

@@ -85,13 +85,17 @@ public final class Following {
 
   public void onAppend(int leader, Append append) {
     if (core.puller.isInstalling()) return;
+    if (!core.suspicion.isOfEarlierEra()
+        && !core.divergence.admits(append.previousIndex, append.previousTerm)) return;
     if (core.suspicion.isOfEarlierEra() || !holds(append.previousIndex, append.previousTerm)) {
       group.send(leader, reject(append));
       return;
     }
+    if (core.divergence.awaitsTwin()) return;
     boolean wrote = false;
     for (int i = 0; i < append.entries.size(); i++) {
       var entry = group.scratch.entry.read(append.entries.get(i));
+      if (!core.divergence.admits(entry.index, entry.term)) return;
       if (holds(entry.index, entry.term)) {
         group.scratch.entryArrays.giveBack(entry.encoded());
       } else {

@@ -135,7 +135,10 @@ public final class Leadership {
       case Ack ack -> onAck(follower, ack);
       case Reject reject -> replication.onReject(follower, reject);
       case Submit submit -> onSubmit(follower, submit);
-      case Pull pull -> donor.onPull(follower, pull);
+      case Pull pull -> {
+        core.divergence.tell(node);
+        donor.onPull(follower, pull);
+      }
       case ReadRequest request -> rounds.confirm(node, request.id());
     }
   }

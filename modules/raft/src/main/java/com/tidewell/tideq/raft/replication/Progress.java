@@ -63,6 +63,7 @@ public final class Progress {
   long awaitedIndex;
 
   long toldCommit;
+  boolean toldAncestry;
 
   /** The first round begun after it was found suspect, or 0. */
   public long doubtRound;

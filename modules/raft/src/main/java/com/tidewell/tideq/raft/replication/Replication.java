@@ -1,11 +1,13 @@
 package com.tidewell.tideq.raft.replication;
 
 import com.tidewell.tideq.raft.StateMachine;
+import com.tidewell.tideq.raft.Terms;
 import com.tidewell.tideq.raft.election.Succession;
 import com.tidewell.tideq.raft.log.RaftLog;
 import com.tidewell.tideq.raft.message.Message.Commit;
 import com.tidewell.tideq.raft.message.Message.Offer;
 import com.tidewell.tideq.raft.message.Message.Reject;
+import com.tidewell.tideq.raft.recovery.Divergence;
 import com.tidewell.tideq.raft.replica.Core;
 import com.tidewell.tideq.raft.replica.Group;
 import com.tidewell.tideq.raft.replication.Progress.Mode;
@@ -43,6 +45,7 @@ final class Replication {
   private final StateMachine<?> machine;
   private final boolean retainsCommands;
   private final Succession succession;
+  private final Divergence divergence;
   private final RaftLog log;
   private final Followers followers;
   private final long term;
@@ -57,6 +60,7 @@ final class Replication {
     log = core.log;
     machine = core.machine;
     succession = core.succession;
+    divergence = core.divergence;
     retainsCommands = core.machine.retainsCommands();
     term = core.term();
     this.followers = followers;
@@ -280,6 +284,8 @@ final class Replication {
 
   /** Sends the entries that have been gathered, if any. */
   private void send(Progress follower) {
+    if (!follower.toldAncestry || follower.mode == Mode.PROBING) divergence.tell(follower.node);
+    follower.toldAncestry = true;
     long previous = follower.nextIndex - 1;
     follower.toldCommit = log.appliedIndex();
     var append = group.scratch.appendOut;
@@ -294,6 +300,7 @@ final class Replication {
     follower.neededIndex = neededIndex;
     // A refusal can come before the first acknowledgement, and says nothing of the follower's disk.
     boolean urgent = follower.incarnation != 0 && isUrgent() && canBecomeLevel(follower);
+    if (Terms.lossesAccepted(term) > 0) divergence.tell(follower.node);
     group.send(follower.node, new Offer(term, neededIndex, urgent));
   }
 }

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.raft.log.CommitMark;
 import com.tidewell.tideq.raft.log.HardState;
 import com.tidewell.tideq.raft.log.LogEntry;
 import com.tidewell.tideq.raft.log.RaftLog;
@@ -79,6 +80,7 @@ public final class Checkpointer {
       unapplied.add(location);
     }
     core.puller.saveProgress(out);
+    out.value(core.divergence);
     var page = out.toBytes();
     if (page.equals(saved)) return;
     pages.put(KEY, page);
@@ -108,14 +110,19 @@ public final class Checkpointer {
       retained.add(location);
     }
     core.puller.restoreProgress(in);
+    core.divergence.restore(in);
   }
 
-  /** A record of neither kind is the machine's. */
+  /** A record of any other kind is the machine's. */
   private void replay(Location location, LogRecord record) {
     byte[] encoded = LogEntry.from(record, core.group.scratch.newEntryArray);
     if (encoded == null) {
       var state = HardState.from(record);
       if (state != null) core.hardStateLog.restore(state);
+      var mark = CommitMark.from(record);
+      if (mark != null
+          && mark.index() > log.appliedIndex()
+          && log.contains(mark.index(), mark.term())) core.applyUpTo(mark.index());
       return;
     }
     var entry = new LogEntry().read(encoded);

@@ -85,7 +85,7 @@ public final class SnapshotPuller {
   }
 
   public void onOffer(Offer offer) {
-    if (core.following.agreedIndex() >= offer.neededIndex()) return;
+    if (core.following.agreedIndex() >= offer.neededIndex() || core.divergence.awaitsTwin()) return;
     ticksSinceOffer = 0;
     urgent = offer.urgent();
     if (stage != Stage.IDLE || restTicks > 0 || !group.node.snapshotSlots().tryAcquire()) return;
@@ -170,8 +170,9 @@ public final class SnapshotPuller {
 
   /** A log that reaches the snapshot must be kept: its later entries may have been promised. */
   private boolean isNeedless(SnapshotPoint point) {
-    if (core.suspicion.isOfEarlierEra() || !core.log.contains(point.index(), point.term()))
-      return false;
+    if (core.suspicion.isOfEarlierEra()) return false;
+    if (!core.divergence.admits(point.index(), point.term())) return true;
+    if (!core.log.contains(point.index(), point.term())) return false;
     discard();
     core.following.agree(point.index());
     return true;

@@ -83,6 +83,7 @@ public final class Monitor implements Pages {
                 node.backend(0).admin(),
                 shardCount,
                 node::replicasPerShard,
+                () -> node.divergedShards().size(),
                 storage,
                 loops,
                 node.dedupBudget(),

@@ -37,6 +37,7 @@ final class NodeMetrics {
   private final Admin admin;
   private final int shardCount;
   private final IntSupplier replicasPerShard;
+  private final IntSupplier divergedReplicas;
   private final NodeStorage storage;
   private final LoopGroup loops;
   private final DedupBudget dedup;
@@ -50,6 +51,7 @@ final class NodeMetrics {
       Admin admin,
       int shardCount,
       IntSupplier replicasPerShard,
+      IntSupplier divergedReplicas,
       NodeStorage storage,
       LoopGroup loops,
       DedupBudget dedup,
@@ -64,6 +66,7 @@ final class NodeMetrics {
     this.admin = admin;
     this.shardCount = shardCount;
     this.replicasPerShard = replicasPerShard;
+    this.divergedReplicas = divergedReplicas;
     this.storage = storage;
     this.loops = loops;
     this.traffic = traffic;
@@ -83,6 +86,10 @@ final class NodeMetrics {
     out.gauge("tideq_build_version", "The newest that its build knows.", ClusterVersion.CURRENT);
     out.gauge("tideq_threads_active", "Threads that run loops now.", loops.activeThreads());
     out.gauge("tideq_threads_limit", "The most that can.", loops.loops().size());
+    out.gauge(
+        "tideq_diverged_replicas",
+        "Those that keep acknowledged changes which their shard has lost.",
+        divergedReplicas.getAsInt());
     latencies(out);
     errors(out);
     FlowMetrics.write(out, flow.get(), loops.loops().getFirst().load());

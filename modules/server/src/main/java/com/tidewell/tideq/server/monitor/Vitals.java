@@ -30,6 +30,7 @@ final class Vitals {
     vitals.put("diskFull", disk.full() ? 1L : 0L);
     vitals.put("diskStalledMillis", disk.stalledMillis());
     vitals.put("damagedSegments", (long) disk.damagedSegments());
+    vitals.put("divergedReplicas", (long) node.divergedShards().size());
     vitals.put("notReady", node.backend(0).admin().isReady() ? 0L : 1L);
     var dedup = node.dedupBudget();
     vitals.put("dedupPercent", percent(dedup.usedBytes(), dedup.limitBytes()));

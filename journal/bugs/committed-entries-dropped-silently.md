@@ -1,0 +1,38 @@
+# A replica silently gave up committed entries that its leader lacked
+
+**Fixed, but for the cases under "What is left".** The loss itself [cannot be prevented](../strict-roll-call.md) at a price that the promises allow.
+
+**Found by** reading, and one form by this fix's own test. It needs a majority that has forgotten: a disk put back while its witness is down, or two nodes that serve after they were named as gone.
+
+| When the holder returned | It | Now |
+|---|---|---|
+| The leader's log reached back to the fork | Stopped its whole node at every start | Diverges, and the node serves on |
+| The leader offered a snapshot | Installed it unchecked | Compares `Lineage`s first |
+| Its last entries were committed, but no later entry said so | Replaced them as uncommitted | Has written a `CommitMark` |
+| Both sides had elected a leader in the same term | Took the other's entries as its own `Tail`, and held 1 to 20 and then 121 to 150 | Tells the two by their first entries |
+| It had been named as gone, and had served since | Was overwritten | Diverges if a command is later than the acceptance |
+
+**Fix.** A replica that has diverged stays as it is, with its shard's other replica on that node, wherever the shard moves. The log, `status`, a metric and an alert say so. `accept-loss` on an isolated copy, `export` and `import` bring the messages back. On three real processes that recovered all five lost sends, after a rollback and after `--gone`.
+
+| Not taken | Why |
+|---|---|
+| Stopping the node | It takes sound shards' replicas along, and a stopped node reports nothing. |
+| Moving the data to `damaged/` | That holds whole directories, and is deleted when room is short. |
+| Writing the lacking messages to a file, and rejoining | The fork may lie before every kept entry, so all bodies would be copied. It needs a new reader that decrypts. |
+| Keeping every replaced tail | Each ordinary failover has one. |
+| Keeping all that an accepted loss gave up | Such nodes would never rejoin, though the operator had chosen that loss. |
+
+**A wrong guess.** We took an index and a term to name one entry across a fork. A rolled-back voter votes again in a term that it has forgotten, and four of ten seeds mixed the two logs. We also took the roll call to be long enough for a shard's two replicas to learn of it together. After an accepted loss the state store could rejoin first, lose its old state, and then close its group by diverging as a voter. And on real processes the witness's greeting deposed the stream's rolled-back leader, the state store caught up meanwhile, and the kept messages then counted as deleted. Each now waits for its twin.
+
+**What is left.** These stay silent on the holder. A rolled-back node still logs that a peer has seen more on its disk.
+
+- Every lacking entry was committed in about the last 0.3 s before the holder died. To close that, each commit would wait for a second sync. `witnessKeepsAnEntryThatWasCommittedAsItDied` is expected to fail.
+- The holder needs a snapshot, and the upgrade is not finalized, or the leader is over 128 terms on.
+- The clocks of nodes named as gone put their writes before the acceptance.
+- A leader that was restored with its memory goes on in the same term.
+
+If the stream finds no leader for 5 s, the state store goes on without it. The loss is then reported and the bodies are kept, but an export may leave them out.
+
+**Cost.** A peer message and a field of `Tail`, from version 8. A record, and an end of the replica's page, that earlier releases skip. While a member lags, one more small write when a group falls idle. Two stores for each applied command, and a comparison for each entry received. A shard may stay closed until the operator acts, as it did when the node stopped.
+
+**Tests.** `DivergenceTest` and `DivergedShardTest`. `ScriptedPeersTest.replicaWhoseAppliedEntriesTheOthersForgotStopsAndAgreesToNothing` demanded the node's stop, and now demands that the replica keeps its values and acknowledges nothing.

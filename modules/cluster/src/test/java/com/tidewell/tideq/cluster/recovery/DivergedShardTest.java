@@ -1,0 +1,80 @@
+package com.tidewell.tideq.cluster.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** On five nodes, the catalog is on 1, 2 and 3, and shard 1 is on 1, 4 and 5. */
+class DivergedShardTest {
+  private static final int SHARD = 1;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void stateStoreStaysAsItWasThoughTheWitnessDeposesTheStreamsLeader(long seed) {
+    var cluster = new TestCluster(seed, 3, 1);
+    var queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(2_000);
+    cluster.kill(3);
+    var image = cluster.disk(2).image();
+    cluster.send(1, queue, "only on 1");
+    cluster.simulation.runFor(2_000);
+    long applied = cluster.node(1).replicas().get(Groups.state(0)).appliedIndex();
+    cluster.kill(1, 2);
+    cluster.disk(2).rollBack(image);
+    cluster.start(2, 3);
+    cluster.simulation.runFor(3_000);
+    for (int i = 0; i < 10; i++) {
+      cluster.send(2, queue, "other");
+      assertThat(cluster.drain(2, queue)).hasSize(1);
+    }
+
+    // The stream's next leader is slow to be heard.
+    cluster.starve(1, Groups.stream(0));
+    if (cluster.leader(0) != 2) cluster.passLead(0, 2);
+    cluster.start(1);
+    cluster.simulation.runFor(3_000);
+    cluster.feedAll();
+    cluster.simulation.runFor(10_000);
+
+    assertThat(cluster.node(1).divergedShards()).contains(0);
+    assertThat(cluster.node(1).replicas().get(Groups.state(0)).appliedIndex())
+        .isLessThanOrEqualTo(applied);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void bothItsReplicasAreKeptThoughTheShardMovesAway(long seed) {
+    var cluster = new TestCluster(seed, 5, 2);
+    var queue = cluster.queueOnEachShard(1).get(SHARD);
+    cluster.simulation.runFor(500);
+    cluster.kill(4, 5);
+    cluster.simulation.runFor(3_000);
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of(4, 5)));
+    cluster.kill(1, 2, 3);
+    cluster.start(4, 5);
+    cluster.simulation.runFor(5_000);
+    cluster.send(4, queue, "only on 4 and 5");
+    cluster.simulation.runFor(500);
+
+    cluster.start(1, 2, 3);
+    cluster.simulation.runFor(10_000);
+    assertThat(cluster.node(4).divergedShards()).containsExactly(SHARD);
+    for (int id : List.of(4, 5)) cluster.on(2, node -> node.admin().setDraining(id, true));
+    cluster.eventually(
+        180_000, () -> List.of(1, 2, 3).containsAll(cluster.node(4).placement(SHARD).hosts()));
+    cluster.simulation.runFor(10_000);
+    cluster.start(4);
+    cluster.simulation.runFor(10_000);
+
+    assertThat(cluster.node(4).divergedShards()).containsExactly(SHARD);
+    for (int group : Groups.of(SHARD))
+      assertThat(cluster.node(4).replicas().get(group).hasDiverged()).isTrue();
+    cluster.send(4, queue, "later");
+    assertThat(cluster.drain(4, queue)).containsExactly("later");
+  }
+}

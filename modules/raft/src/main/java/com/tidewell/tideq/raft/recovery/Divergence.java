@@ -1,0 +1,197 @@
+package com.tidewell.tideq.raft.recovery;
+
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.raft.Epoch;
+import com.tidewell.tideq.raft.Terms;
+import com.tidewell.tideq.raft.log.CommitMark;
+import com.tidewell.tideq.raft.log.Lineage;
+import com.tidewell.tideq.raft.log.LogEntry;
+import com.tidewell.tideq.raft.log.RaftLog;
+import com.tidewell.tideq.raft.log.SnapshotPoint;
+import com.tidewell.tideq.raft.message.Message.Ancestry;
+import com.tidewell.tideq.raft.replica.Core;
+import com.tidewell.tideq.raft.replica.Group;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out whether this replica holds committed entries that its leader lacks. That takes a
+ * majority which forgot them, or which an operator gave up while it could still serve.
+ *
+ * <p>Invariant: <b>a replica that has diverged changes no more,</b> unless an operator makes its
+ * log the truth. It may have the last copy of acknowledged sends.
+ */
+public final class Divergence implements Encodable {
+  private static final Logger LOG = LoggerFactory.getLogger(Divergence.class);
+
+  private final Core<?> core;
+  private final Group group;
+  private final RaftLog log;
+  private Lineage lineage;
+  private long commandIndex;
+  private long commandMillis;
+  private volatile boolean diverged;
+  private @Nullable Divergence twin;
+  private @Nullable Ancestry heard;
+  private long commandIndexAtTick;
+  private long markedIndex;
+
+  public Divergence(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    log = core.log;
+    lineage = Lineage.from(log.appliedPoint());
+  }
+
+  public boolean hasDiverged() {
+    return diverged;
+  }
+
+  /** An operator has made this log the truth. */
+  public void prevail() {
+    diverged = false;
+  }
+
+  /** See {@code Replica.pairWith}. */
+  public void pairWith(Divergence other) {
+    twin = other;
+    other.twin = this;
+  }
+
+  /** Whether the twin may be about to learn that both must stay as they are. */
+  public boolean awaitsTwin() {
+    if (twin == null || twin.diverged || twin.log.appliedIndex() == 0) return false;
+    return twin.core.rollCall.isOpen() || twin.awaitsLeader() || twin.awaitsEra();
+  }
+
+  /** A witness's greeting deposes a leader that was rolled back, so the roll call finds none. */
+  private boolean awaitsLeader() {
+    return core.rollCall.hasJustMetOtherTerm()
+        && isTellable()
+        && core.leadership() == null
+        && (heard == null || heard.term() != core.term());
+  }
+
+  private boolean awaitsEra() {
+    return core.suspicion.isOfEarlierEra()
+        && commandIndex > 0
+        && isTellable()
+        && (heard == null || !Terms.sameEra(heard.lineage().lastTerm(), core.term()));
+  }
+
+  public void appliedCommand(LogEntry entry) {
+    commandIndex = entry.index;
+    commandMillis = entry.timeMillis;
+  }
+
+  /** Each term begins with such an entry. */
+  public void appliedMembership(LogEntry entry, @Nullable Epoch epoch) {
+    if (entry.term == lineage.lastTerm()) return;
+    // In a replay, the checkpoint may be from before the operator's word.
+    if (!Terms.sameEra(entry.term, lineage.lastTerm())) prevail();
+    lineage = lineage.then(entry, epoch);
+  }
+
+  /** What a leader tells a replica that may have been away, or null if it cannot be told. */
+  public @Nullable Ancestry ancestry() {
+    if (core.leadership() == null || !isTellable()) return null;
+    return new Ancestry(core.term(), log.appliedIndex(), lineage);
+  }
+
+  /** What tells that term's leader from another of the same term, or 0 if that cannot be told. */
+  long markOf(long term) {
+    return isTellable() && lineage.lastTerm() == term ? lineage.reigns().getLast().mark() : 0;
+  }
+
+  private boolean isTellable() {
+    return group.node.version().atLeast(ClusterVersion.V8);
+  }
+
+  /** It arrives before the entries or pages that are sent next. */
+  public void tell(int node) {
+    var ancestry = ancestry();
+    if (ancestry != null) group.send(node, ancestry);
+  }
+
+  public void onAncestry(Ancestry ancestry) {
+    heard = ancestry;
+    if (lacksOwnEntries(ancestry.lineage(), ancestry.appliedIndex())) diverge();
+  }
+
+  /** Whether this replica can follow a leader of its era with that entry. If not, it diverges. */
+  public boolean admits(long index, long term) {
+    if (log.contradicts(index, term)) diverge();
+    return !diverged;
+  }
+
+  public void loaded(SnapshotPoint point) {
+    lineage =
+        heard != null && heard.term() == core.term()
+            ? heard.lineage().upTo(point)
+            : Lineage.from(point);
+    commandIndex = 0;
+    commandMillis = 0;
+  }
+
+  /**
+   * After a restart, the last commands would look uncommitted, and be replaced without a word. That
+   * can befall only those which some member lacks.
+   */
+  public void tick() {
+    if (commandIndex == commandIndexAtTick
+        && commandIndex > core.heldByAll
+        && commandIndex != markedIndex) {
+      markedIndex = commandIndex;
+      new CommitMark(log.appliedIndex(), log.appliedTerm()).appendTo(group.storage);
+    }
+    commandIndexAtTick = commandIndex;
+  }
+
+  private boolean lacksOwnEntries(Lineage leaders, long leadersIndex) {
+    if (Terms.sameEra(log.appliedTerm(), core.term()))
+      return lineage.differsAt(Math.min(log.appliedIndex(), leadersIndex), leaders);
+    // The operator gave up what there was then, and not what has been acknowledged since.
+    return lineage.wallMillisAt(commandIndex, commandMillis)
+            > leaders.endOfEraMillis(log.appliedTerm())
+        && lineage.differsAt(Math.min(commandIndex, leadersIndex), leaders);
+  }
+
+  private void diverge() {
+    if (diverged || group.isClosed()) return;
+    diverged = true;
+    report();
+    core.withdraw();
+    core.puller.discard();
+    group.storage.checkpoint(() -> {});
+    if (twin != null) twin.diverge();
+  }
+
+  private void report() {
+    LOG.error(
+        "Node {} has diverged in group {}, at entry {}: its shard's other replicas have lost acknowledged changes that this node holds. It keeps them, and takes no more part there. See 'A replica has diverged' in docs/operations/recovery.md",
+        group.self,
+        group.id,
+        log.appliedIndex());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.bool(diverged).number(commandIndex).number(commandMillis).value(lineage);
+  }
+
+  /** The pages of earlier releases end before this. */
+  public void restore(Decoder in) {
+    lineage = Lineage.from(log.appliedPoint());
+    if (in.remaining() == 0) return;
+    diverged = in.bool();
+    commandIndex = in.number();
+    commandMillis = in.number();
+    markedIndex = commandIndex;
+    lineage = Lineage.decode(in);
+    if (diverged) report();
+  }
+}

@@ -1,0 +1,147 @@
+package com.tidewell.tideq.raft.recovery;
+
+import static com.tidewell.tideq.raft.Trio.numbers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.raft.Story;
+import com.tidewell.tideq.raft.Trio;
+import com.tidewell.tideq.simkit.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A replica returns with committed entries, and the others have gone on without them. */
+class DivergenceTest {
+  @Story
+  void witnessKeepsWhatAShorterLogLacks(long seed) {
+    var trio = new Trio(seed);
+    int witness = forgetBehindItsBack(trio, () -> trio.write(1, 20));
+
+    assertKeeps(trio, witness, numbers(1, 20));
+  }
+
+  @Story
+  void witnessKeepsALastEntryThatNoOtherShowsToBeCommitted(long seed) {
+    var trio = new Trio(seed);
+    int witness = forgetBehindItsBack(trio, () -> trio.write(1, 1));
+
+    assertKeeps(trio, witness, numbers(1, 1));
+  }
+
+  @Test
+  @KnownBug("Sends that an old disk lost go unreported if all came just before their witness died")
+  void witnessKeepsAnEntryThatWasCommittedAsItDied() {
+    var trio = new Trio(1);
+    int witness =
+        forgetBehindItsBack(
+            trio,
+            () -> {
+              int leader = trio.leader();
+              trio.write(1, 1);
+              trio.nodes.crash(leader);
+            });
+
+    assertKeeps(trio, witness, numbers(1, 1));
+  }
+
+  @Story
+  void witnessTakesNoSnapshotOfAnotherPast(long seed) {
+    var trio = new Trio(seed);
+    int witness = forgetBehindItsBack(trio, () -> trio.write(1, 20));
+    trio.write(101, 150);
+    dropWindowsBesides(trio, witness);
+
+    assertKeeps(trio, witness, numbers(1, 20));
+  }
+
+  @Story
+  void twoLeadersOfOneTermAreToldApart(long seed) {
+    var trio = new Trio(seed);
+    int witness =
+        forgetBehindItsBack(
+            trio,
+            () -> {
+              trio.nodes.restart(trio.leader());
+              trio.simulation.runFor(3_000);
+              trio.write(1, 20);
+            });
+    trio.write(101, 150);
+
+    assertKeeps(trio, witness, numbers(1, 20));
+  }
+
+  @Story
+  void replicaThatOnlyMissedSeveralTermsTakesItsSnapshot(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    int away = trio.follower(0);
+    trio.nodes.crash(away);
+    for (int value = 6; value <= 8; value++) {
+      trio.write(value, value);
+      dropWindowsBesides(trio, away);
+    }
+
+    trio.nodes.restart(away);
+
+    assertThat(trio.read(away)).isEqualTo(numbers(1, 8));
+  }
+
+  @Story
+  void replicasThatWereGivenUpKeepWhatTheyHaveAcknowledgedSince(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    trio.read(3);
+    List.of(1, 2).forEach(trio.nodes::crash);
+    trio.simulation.runFor(2_000);
+    assertThat(trio.replica(3).acceptLoss(1)).isTrue();
+    trio.write(101, 105);
+    trio.nodes.crash(3);
+    trio.simulation.runFor(2_000);
+    List.of(1, 2).forEach(trio.nodes::restart);
+    trio.write(6, 10);
+    trio.simulation.runFor(500);
+
+    trio.nodes.restart(3);
+    trio.simulation.runFor(10_000);
+
+    for (int node : List.of(1, 2)) assertKeeps(trio, node, numbers(1, 10));
+  }
+
+  /**
+   * Returns the only node that still has those writes. It is down, and the others have a leader.
+   */
+  private static int forgetBehindItsBack(Trio trio, Runnable writes) {
+    int witness = trio.leader();
+    int rolledBack = trio.follower(0);
+    int behind = trio.follower(1);
+    trio.read(rolledBack);
+    trio.nodes.crash(behind);
+    var image = trio.nodes.image(rolledBack);
+    writes.run();
+    trio.simulation.runFor(400);
+    trio.nodes.crash(witness);
+    trio.nodes.rollBack(rolledBack, image);
+    List.of(rolledBack, behind).forEach(trio.nodes::restart);
+    trio.simulation.runFor(10_000);
+    return witness;
+  }
+
+  private static void assertKeeps(Trio trio, int node, List<Long> values) {
+    for (int start = 0; start < 2; start++) {
+      trio.nodes.restart(node);
+      trio.simulation.runFor(10_000);
+
+      assertThat(trio.values(node)).isEqualTo(values);
+      assertThat(trio.replica(node).hasDiverged()).isTrue();
+      assertThat(trio.barrier(node)).isFalse();
+    }
+  }
+
+  /** A replica that restarts begins its window at its last checkpoint. */
+  private static void dropWindowsBesides(Trio trio, int away) {
+    trio.simulation.runFor(10_000);
+    for (int node : Trio.FOUNDERS) {
+      if (node != away) trio.nodes.restart(node);
+    }
+    trio.simulation.runFor(5_000);
+  }
+}
