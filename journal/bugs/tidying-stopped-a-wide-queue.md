@@ -1,6 +1,6 @@
 # The cluster's tidying after a widening stopped a queue with one shard down
 
-**Fixed,** for [every change](#any-change).
+**Fixed,** for [every change](#any-change). Before version 8, the parts of a recent widening still stop if the first part fails amid a change.
 
 **Found by** an independent tester of the clients. 317 s after a widening, receives and deletes on the sound part got 503 for as long as the other was down.
 
@@ -29,6 +29,7 @@ A client's change also has every part answer first, so that it is seldom left pe
 - Serving under the *former* settings until all have the new ones only moves the problem to the switch, which again cannot be made at one instant without every part.
   So until the change is answered a call may go by either, and `GetQueueAttributes` waits for all parts, so that nobody is shown a setting that is not in force.
 - With the first part down, the look-ups of a queue that had been narrow failed every send for the whole outage. They now end on time. That needs version 8, as a node of 0.3.0 would stop the queue.
+  The first version decided that only after asking every part, which took the task's whole time. It passed its simulated test, and an independent tester showed it failing on real nodes.
 
 **Tests.** `PartDownTest`, and `DeadLetterLinkTest.wideQueueThatIsTaggedWithAPartDownKeepsItsOther`. All failed before.
 
