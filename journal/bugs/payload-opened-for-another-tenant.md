@@ -17,3 +17,5 @@ Any message passes in a cluster whose catalog has had a loss. By reading, such a
 **Test.** `MovedCopyTest` and `EncryptedQueueTest.anotherTenantsMessageIsServedOnlyIfItsQueueMayHaveBeenAnOrphan`. `norIsAPublishedOneThatListsNoReaders` is expected to fail.
 
 **Cost.** One comparison for each message received. An encrypted publish and each copy are 12 bytes longer, and up to 6 more for each other tenant.
+
+**What the fix broke.** An independent test found that a search of notifications matched bytes of the list of readers. It now skips that: `MovedCopyTest.aSearchDoesNotSeeANotificationsListOfReaders` failed before.

@@ -17,3 +17,5 @@ Refusing publishes until then was rejected, since any subscriber's change would 
 
 **Still open.** A node that starts amid the change, or has skipped the version before it, never saw the old policy, and goes by the new one. `itHasThatAudienceEvenOnANodeThatNeverSawTheOldPolicy` is expected to fail.
 Our first attempt had no such gap, as it read the old policy from the pending entry, but that form was withdrawn. A verdict stored in the link would close it.
+
+**What the fix broke.** A subscription's `Obstacle` still went by the pending policy. An independent test saw none shown while publishes were dropped. Both now ask one method: `MovedCopyTest.aSubscriptionShowsTheDenialThatPublishesGoBy` failed before.

@@ -213,6 +213,7 @@ final class FakeShards implements Queues {
                       0)));
       case Call.CancelRedrive _, Call.ListRedrives _ ->
           new Reply.Redrives(tasks.getOrDefault(part, List.of()));
+      case Call.ListBacklogs _ -> new Reply.Backlogs(List.of());
       default -> new Reply.Done();
     };
   }

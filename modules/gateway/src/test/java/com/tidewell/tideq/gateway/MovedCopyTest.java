@@ -13,6 +13,7 @@ import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +56,31 @@ class MovedCopyTest {
         .contains("invoice")
         .doesNotContain("MessageAttributes");
     assertThat(search()).isEqualTo(Result.MATCH);
+  }
+
+  @Test
+  void aSearchDoesNotSeeANotificationsListOfReaders() {
+    publishTo(TENANT.account(), /* raw= */ false);
+    var publication = new Publication(node.shards.stored().getFirst().payload());
+
+    node.call("SearchMessages", "{'QueueUrl':'inbox','Attributes':{'~To':''}}");
+
+    assertThat(
+            new PayloadMatcher(new Keyring(TestNode.SECRET))
+                .compile(node.shards.callsOf(Call.Search.class).getLast().criteria())
+                .apply(publication.payloadOfCopy(publication.addressee(0), 64, 1)))
+        .isEqualTo(Result.NO_MATCH);
+  }
+
+  @Test
+  void aSubscriptionShowsTheDenialThatPublishesGoBy() {
+    publishTo(STRANGER.account(), /* raw= */ true);
+    node.catalog.amidAChange = node.catalog.queue(STRANGER.account(), "inbox").join();
+
+    asStranger("SetQueueAttributes", "'QueueUrl':'inbox','Attributes':{'Policy':''}");
+
+    var listing = node.request(TENANT, "AmazonSNS.ListSubscriptionsByTopic", "{" + TOPIC + "}");
+    assertThat(node.exchange(listing).body()).contains("MessagesWaiting").doesNotContain("denied");
   }
 
   private void publishTo(long account, boolean raw) {

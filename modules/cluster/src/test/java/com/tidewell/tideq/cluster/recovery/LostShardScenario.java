@@ -36,7 +36,11 @@ abstract class LostShardScenario {
   }
 
   final void startCluster(long seed) {
-    cluster = new TestCluster(seed, 5, 2);
+    use(new TestCluster(seed, 5, 2));
+  }
+
+  final void use(TestCluster started) {
+    cluster = started;
     var queues = cluster.queueOnEachShard(1);
     healthy = queues.getFirst().name();
     lost = queues.get(SHARD).name();

@@ -43,7 +43,7 @@ record TopicBacklogs(Backend backend, Queue topic, Map<Part, Backlog> byQueue) {
             topic.settings(), subscription.queue().account(), subscription.queue().name());
     var backlog = link == null ? null : byQueue.get(link.part());
     var shown = describe(backlog == null ? List.of() : List.of(backlog));
-    var queue = link == null ? null : backend.directory().queueOf(link.part().subject());
+    var queue = link == null ? null : backend.directory().queueOf(link);
     if (queue == null) shown.put("Obstacle", "deleted");
     else if (!Audience.isAdmitted(TopicName.of(topic), queue)) shown.put("Obstacle", "denied");
     else if (isSuspended(queue.account())) shown.put("Obstacle", "suspended");

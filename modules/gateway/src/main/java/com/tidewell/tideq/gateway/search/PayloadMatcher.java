@@ -85,7 +85,9 @@ public record PayloadMatcher(Keyring keyring) implements Matcher {
       int met = 0;
       boolean hasText = hasText(payload.groupId);
       for (var each = new Attributes().open(payload.attributes); each.next(); ) {
-        if (!isNotification && Notification.isReserved(each.name())) continue;
+        if (isNotification
+            ? each.name().is(Readers.ATTRIBUTE)
+            : Notification.isReserved(each.name())) continue;
         var value = each.shownValue();
         String whole = wanted.get(each.name().toString());
         if (whole != null && value.is(Slice.utf8(whole))) met++;
