@@ -12,3 +12,4 @@ A node can also take the last byte itself. It measures its room once a tick, so 
 A file system of its own for `data/` rules it out.
 
 **Test.** `FullDeviceTest.smallRecordIsSyncedBesideAProgramThatTakesEachByteAsItIsFreed` is expected to fail.
+So is `OverrunBallastTest`, for the move: the node kept its replica in 10 of 40 seeds. A fix would measure the device before it takes a burst of bodies, and that would block a loop. It was not tried.

@@ -26,6 +26,7 @@ public final class Traffic {
   private int sent;
   private int failed;
   private int shed;
+  private long quickestShedMicros = Long.MAX_VALUE;
   private boolean stopped;
   private long gapMicros = 20_000;
   private final List<Long> tookMicros = new ArrayList<>();
@@ -43,6 +44,15 @@ public final class Traffic {
   /** Those of the failed sends that were refused for overload. */
   public int shed() {
     return shed;
+  }
+
+  /** The least time after which one of those was refused. */
+  public long quickestShedMillis() {
+    return quickestShedMicros / 1000;
+  }
+
+  public int acknowledged() {
+    return acknowledged.size();
   }
 
   public void setRate(int perSecond) {
@@ -77,16 +87,19 @@ public final class Traffic {
                   .call(queue, queue.parts().getFirst(), cluster.sendOf(body))
                   .whenComplete((_, failure) -> {
                     if (failure == null) acknowledged.add(body);
-                    else count(failure);
+                    else count(failure, cluster.simulation.nowMicros() - startMicros);
                     tookMicros.add(cluster.simulation.nowMicros() - startMicros);
                   });
         });
   }
 
-  private void count(Throwable failure) {
+  private void count(Throwable failure, long micros) {
     failed++;
     if (Throwables.getRootCause(failure) instanceof RefusedException refused
-        && refused.refusal() == Refusal.OVERLOADED) shed++;
+        && refused.refusal() == Refusal.OVERLOADED) {
+      shed++;
+      quickestShedMicros = Math.min(quickestShedMicros, micros);
+    }
   }
 
   public void stopAndCheck() {

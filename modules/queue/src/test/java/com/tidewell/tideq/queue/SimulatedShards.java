@@ -41,6 +41,9 @@ public final class SimulatedShards {
 
   public final FakeSubscribers subscribers = new FakeSubscribers();
 
+  /** Subjects that an earlier release has closed after a loss. */
+  public final Set<Long> awaitingCopy = new HashSet<>();
+
   public final Set<Long> suspendedQueues = new HashSet<>();
   private final Engine.Names noNames =
       new Engine.Names() {
@@ -86,7 +89,7 @@ public final class SimulatedShards {
 
         @Override
         public boolean awaitsCopy(int shard, long subject) {
-          return false;
+          return awaitingCopy.contains(subject);
         }
 
         @Override

@@ -20,6 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowNodeTest {
   private static final int SHARDS = 6;
 
+  /** Sends that the nodes can do with none refused, once their work takes time. */
+  private static final int CARRIED_PER_SECOND = 1_100;
+
   private final TestCluster cluster = new TestCluster(3, 3, SHARDS);
   private Traffic traffic;
   private int refusedInOverload;
@@ -170,18 +173,34 @@ class SlowNodeTest {
   }
 
   @Test
+  void workThatTheNodesCanDoIsNeverRefused() {
+    chargeForWork();
+
+    traffic.setRate(CARRIED_PER_SECOND);
+    cluster.simulation.runFor(6_000);
+
+    assertThat(traffic.failed()).isZero();
+  }
+
+  @Test
   void moreWorkThanTheNodesCanDoMovesNoLeadAndMarksNobody() {
     chargeForWork();
     double calmMillis = traffic.p90MillisOver(3_000);
     var terms = terms();
 
+    int servedBefore = traffic.acknowledged();
     traffic.setRate(4_000);
     assertThat(traffic.p90MillisOver(4_000)).isGreaterThan(10 * calmMillis);
 
+    assertThat(traffic.acknowledged() - servedBefore).isGreaterThan(4 * CARRIED_PER_SECOND);
     assertThat(slowNodes()).isEmpty();
     traffic.setRate(250);
-    cluster.simulation.runFor(3_000);
+    // No call stays in line for longer.
+    cluster.simulation.runFor(1_500);
     refusedInOverload = traffic.shed();
+    assertThat(refusedInOverload).isLessThan(4 * 4_000 - 5 * CARRIED_PER_SECOND);
+    assertThat(traffic.quickestShedMillis()).isGreaterThanOrEqualTo(1_000);
+    cluster.simulation.runFor(1_500);
     assertThat(traffic.p90MillisOver(2_000)).isLessThan(2 * calmMillis);
     assertThat(terms()).isEqualTo(terms);
   }

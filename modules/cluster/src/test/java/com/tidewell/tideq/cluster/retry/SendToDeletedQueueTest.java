@@ -171,6 +171,21 @@ class SendToDeletedQueueTest {
   }
 
   @Test
+  void onlyEightOfABurstAreAskedAtATime() {
+    for (int from : cluster.running()) {
+      for (int to : cluster.running()) cluster.network.delay(from, to, 20);
+    }
+
+    var questions = Stream.generate(() -> ask(UNSENT)).limit(40).toList();
+
+    cluster.eventually(1_000, 1, () -> questions.stream().anyMatch(CompletableFuture::isDone));
+    // Less than a round trip.
+    cluster.simulation.runFor(30);
+    assertThat(questions).filteredOn(CompletableFuture::isDone).hasSize(8);
+    assertThat(questions).noneMatch(cluster::finish);
+  }
+
+  @Test
   void aShardThatIsDownIsNotWaitedForLongAndLeavesTheSendInDoubt() {
     for (int id : cluster.hosts(TestCluster.shardOf(queue))) if (id != 3) cluster.kill(id);
 

@@ -31,6 +31,19 @@ class CreditTest {
   }
 
   @Test
+  void withAHundredthToSpareNothingWaitsAtAKnownLeader() {
+    var busy = model.flow(1, Kind.SEND, 10);
+    model.runFor(500);
+    busy.perSecond = CAPACITY * 99 / 100;
+    model.flow(2, Kind.PARKED, 900);
+
+    model.measure(25);
+
+    assertThat(model.waited()).isZero();
+    assertThat(busy.refused).isZero();
+  }
+
+  @Test
   void belowSaturationNothingWaits() {
     var busy = model.flow(1, Kind.SEND, CAPACITY * 99 / 100);
     model.flow(2, Kind.PARKED, 900);
@@ -39,6 +52,7 @@ class CreditTest {
     assertThat(busy.refused).isZero();
     assertThat(busy.done()).isGreaterThan(CAPACITY * 95 / 100);
     long inLineAtFirst = model.millisInLine();
+    assertThat(inLineAtFirst).as("under half a millisecond a call").isLessThan(busy.done() / 2);
 
     model.measure(25);
 

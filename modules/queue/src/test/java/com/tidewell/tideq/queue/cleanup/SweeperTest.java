@@ -48,6 +48,23 @@ class SweeperTest {
     assertThat(queue.tally()).isEqualTo(Tally.EMPTY);
   }
 
+  /** A state store that was ahead of its stream may have as gone what the copy must bring back. */
+  @Test
+  void bodiesWaitForTheCopyThatAnEarlierReleaseBeganAfterALoss() {
+    queue.send(numbered("m", 100));
+    long held = queue.heldBytes();
+    var messages = queue.receiveAll(60);
+    queue.deleteAll(messages.subList(0, 10));
+    shards.awaitingCopy.add(queue.part.subject());
+
+    simulation.runFor(PAST_RETIREMENT_MILLIS);
+    assertThat(queue.heldBytes()).isEqualTo(held);
+
+    shards.awaitingCopy.clear();
+    simulation.runFor(2000);
+    assertThat(queue.heldBytes()).isLessThan(held);
+  }
+
   @Test
   void stuckMessagePinsOnlyItself() {
     queue.send("stuck");
