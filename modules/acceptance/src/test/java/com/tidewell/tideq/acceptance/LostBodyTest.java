@@ -1,28 +1,34 @@
 package com.tidewell.tideq.acceptance;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** A body that has rotted on all three disks. */
+/** An encrypted body that has rotted on all three disks. */
 class LostBodyTest {
-  private static final String DOOMED = "the load that rots";
+  private static final int DOOMED_BYTES = 20_000;
+
+  /** See docs/internals/storage-format.md. */
+  private static final int RECORD_HEADER_BYTES = 16;
+
+  private static final int STREAM_OF_SHARD_0 = 1;
 
   @Test
   void deletingLostMessagesTakesThatOneAndNoOther() throws Exception {
     try (var cluster = DevCluster.start(3, "--shards", "1");
         var owner = new Tenant(cluster)) {
-      // The damage is aimed by the body's text.
-      String url = owner.createQueue("jobs", "SqsManagedSseEnabled", "false");
-      for (String body : List.of("before", DOOMED, "after")) owner.send(url, body);
+      String url = owner.createQueue("jobs");
+      for (String body : List.of("before", doomed(), "after")) owner.send(url, body);
       cluster.run("shard", "verify", "0").succeeds();
 
       // An orderly stop leaves the damage below a checkpoint, where a start does not look.
@@ -56,20 +62,39 @@ class LostBodyTest {
         .toList();
   }
 
+  /** However it is compressed and encrypted, its record is known by its size. */
+  private static String doomed() {
+    var noise = new byte[DOOMED_BYTES];
+    new SplittableRandom(1).nextBytes(noise);
+    return Base64.getEncoder().encodeToString(noise);
+  }
+
   private static void rot(Path log) throws IOException {
     int copies = 0;
     try (var segments = Files.newDirectoryStream(log)) {
       for (Path segment : segments) {
-        String bytes = Files.readString(segment, ISO_8859_1);
+        var bytes = ByteBuffer.wrap(Files.readAllBytes(segment));
         try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
-          for (int at = bytes.indexOf(DOOMED); at >= 0; at = bytes.indexOf(DOOMED, at + 1)) {
-            file.seek(at);
-            file.write('T');
+          for (int at = 0; at < bytes.limit() - DOOMED_BYTES; at++) {
+            if (!beginsTheDoomedRecord(bytes, at)) continue;
+            int middle = at + DOOMED_BYTES / 2;
+            file.seek(middle);
+            file.write(bytes.get(middle) ^ 1);
             copies++;
           }
         }
       }
     }
     assertThat(copies).as("copies of the body in %s", log).isPositive();
+  }
+
+  private static boolean beginsTheDoomedRecord(ByteBuffer log, int at) {
+    if (log.getInt(at + 8) != STREAM_OF_SHARD_0) return false;
+    int headBytes = log.getInt(at + 12);
+    int bodyBytes = log.getInt(at + 4) - RECORD_HEADER_BYTES - headBytes;
+    return headBytes > 0
+        && headBytes < 256
+        && bodyBytes > DOOMED_BYTES
+        && bodyBytes < 2 * DOOMED_BYTES;
   }
 }
