@@ -40,17 +40,17 @@ public final class Caller {
     return insist(action, request, Invocation.first(), Set.of());
   }
 
-  /** Makes this attempt and further ones, until one succeeds or gets one of the errors named. */
+  /**
+   * Makes this attempt and further ones, until one succeeds or gets one of the errors named. A
+   * retry under a doubtful ID also ends once it is told that its message is stored.
+   */
   public JsonNode insist(
       String action, Map<String, ?> request, Invocation first, Set<String> harmlessErrors) {
+    boolean mayBeStored = sdk == Sdk.DOUBTFUL_ID && first.attempt() > 1;
     return Wire.insist(
         action,
         first,
-        harmlessErrors,
-        invocation ->
-            sdk.attempt(
-                invocation,
-                (kind, next) ->
-                    new Attempt(wire.endpoint(node), kind, tenant.key(), action, request, next)));
+        Wire.isOneOf(harmlessErrors).or(answer -> mayBeStored && Sdk.saysStored(answer)),
+        invocation -> sign(action, request, invocation).deliver().outcome());
   }
 }

@@ -39,13 +39,26 @@ final class Exchange {
           "MessageNotInflight",
           "AWS.SimpleQueueService.MessageNotInflight");
 
-  /** The body is missing unless the call succeeded. A call that was not sent has no history. */
-  record Result(Call call, boolean sent, JsonNode body) {}
+  /**
+   * The body is missing unless the call succeeded. A call that was not sent has no history.
+   *
+   * @param saysStored whether a send was refused because another of its attempts is stored
+   */
+  record Result(Call call, boolean sent, JsonNode body, boolean saysStored) {
+    Result(Call call, boolean sent, JsonNode body) {
+      this(call, sent, body, false);
+    }
+  }
 
   /** Takes an attempt to its node. */
   interface Courier {
     com.tidewell.tideq.client.Outcome carry(
         int node, Credentials key, String action, Object request, @Nullable Invocation invocation);
+
+    /** Whether it presents that call's invocation ID as one that others may share. */
+    default boolean isDoubtful(String action, @Nullable Invocation invocation) {
+      return false;
+    }
   }
 
   private final Wire wire;
@@ -85,6 +98,10 @@ final class Exchange {
     if (answer.isSuccess()) {
       return new Result(call.with(Outcome.OK), true, answer.json());
     }
+    if (Sdk.saysStored(answer)) {
+      report.expect(courier.isDoubtful(action, invocation), "with no doubtful ID, got " + answer);
+      return new Result(call, true, MissingNode.getInstance(), /* saysStored= */ true);
+    }
     Outcome doubt = doubt(action, answer.errorMessage());
     if (doubt != null) {
       return new Result(call.with(doubt), true, MissingNode.getInstance());
@@ -113,7 +130,8 @@ final class Exchange {
     }
     Result batch = call(queue, node, action + "Batch", Map.of("Entries", numbered), invocation);
     Call unanswered = batch.call().ok() ? batch.call().with(Outcome.UNKNOWN) : batch.call();
-    var unknown = new Result(unanswered, batch.sent(), MissingNode.getInstance());
+    var unknown =
+        new Result(unanswered, batch.sent(), MissingNode.getInstance(), batch.saysStored());
     List<Result> results = new ArrayList<>(Collections.nCopies(entries.size(), unknown));
     for (JsonNode entry : batch.body().path("Successful")) {
       results.set(entry.path("Id").asInt(), new Result(batch.call(), true, entry));

@@ -42,15 +42,20 @@ public final class Impatience implements Exchange.Courier {
     Sdk sdk = sdkOf(action, invocation);
     boolean givesUp = !hasEnded && ThreadLocalRandom.current().nextInt(GIVES_UP_ONE_IN) == 0;
     if (!givesUp) {
-      return invocation != null && sdk == Sdk.DOUBTFUL_ID
-          ? sdk.attempt(
-              invocation,
-              (kind, next) -> new Attempt(wire.endpoint(node), kind, key, action, request, next))
+      return sdk == Sdk.DOUBTFUL_ID
+          ? new Attempt(wire.endpoint(node), sdk, key, action, request, invocation)
+              .deliver()
+              .outcome()
           : wire.callSqs(node, key, action, request, invocation);
     }
     var attempt = new Attempt(wire.endpoint(node), sdk, key, action, request, invocation);
     network.execute(() -> deliverLate(action, attempt));
     return new Outcome.Unknown("given up");
+  }
+
+  @Override
+  public boolean isDoubtful(String action, @Nullable Invocation invocation) {
+    return sdkOf(action, invocation) == Sdk.DOUBTFUL_ID;
   }
 
   private static Sdk sdkOf(String action, @Nullable Invocation invocation) {

@@ -60,11 +60,11 @@ public final class RecordedClient {
       long body = Fingerprint.of(message.body() + message.attribute());
       long id = fingerprint(result.body(), "MessageId");
       int delayMillis = message.delaySeconds() * 1000;
-      record(
-          result,
-          new Event.Send(result.call(), message.key(), body, message.group(), delayMillis, id));
+      // The node is held to its word. Of a batch that is stored in part, the first is.
+      Call call = result.saysStored() && i == 0 ? result.call().with(Outcome.OK) : result.call();
+      record(result, new Event.Send(call, message.key(), body, message.group(), delayMillis, id));
     }
-    return results.stream().allMatch(result -> result.call().ok());
+    return results.stream().allMatch(result -> result.call().ok() || result.saysStored());
   }
 
   public List<Held> receive(TestQueue queue, int node, int most, int visibilitySeconds) {

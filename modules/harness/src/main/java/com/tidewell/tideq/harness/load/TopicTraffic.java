@@ -178,7 +178,7 @@ final class TopicTraffic {
     return Wire.insist(
         action,
         Invocation.first(),
-        Set.of(),
+        Wire.isOneOf(Set.of()),
         invocation ->
             wire.call(wire.anyNode(), tenant.key(), Actions.sns(action), request, invocation));
   }

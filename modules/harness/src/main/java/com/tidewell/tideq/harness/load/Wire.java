@@ -38,6 +38,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -217,23 +218,26 @@ public final class Wire implements AutoCloseable {
     return insist(
         action,
         Invocation.first(),
-        harmlessErrors,
+        isOneOf(harmlessErrors),
         invocation -> callSqs(anyNode(), key, action, request, invocation));
+  }
+
+  static Predicate<Outcome.Answered> isOneOf(Set<String> errors) {
+    return answer ->
+        errors.contains(Exchange.lastRefusal(answer.errorMessage()).orElse(answer.errorCode()));
   }
 
   static JsonNode insist(
       String action,
       Invocation first,
-      Set<String> harmlessErrors,
+      Predicate<Outcome.Answered> isHarmless,
       Function<Invocation, Outcome> attempt) {
     var invocation = new AtomicReference<>(first);
     return Wait.toGet(
         action,
         () -> {
           Outcome outcome = attempt.apply(invocation.getAndUpdate(Invocation::next));
-          return outcome instanceof Outcome.Answered answer
-                  && harmlessErrors.contains(
-                      Exchange.lastRefusal(answer.errorMessage()).orElse(answer.errorCode()))
+          return outcome instanceof Outcome.Answered answer && isHarmless.test(answer)
               ? Optional.of(answer.json())
               : resultOf(action, outcome);
         });

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -77,7 +78,14 @@ final class RetryStories {
         caller.sdk() == Sdk.NO_ID
             ? Map.of("MessageBody", "order", "MessageDeduplicationId", "order")
             : Map.of("MessageBody", "order");
-    return new Story("SendMessage", on(name, message), _ -> {}, () -> depth(name), 1);
+    // The first attempt could make up for a retry that was wrongly told that it is stored.
+    var atAnswer = new AtomicInteger();
+    return new Story(
+        "SendMessage",
+        on(name, message),
+        _ -> atAnswer.set(depth(name)),
+        () -> List.of(atAnswer.get(), depth(name)),
+        List.of(1, 1));
   }
 
   /** Meanwhile two forks send equal messages under one ID, and neither passes for a retry. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WireTest {
-  private static final ClusterFile TWO_NODES =
+  static final ClusterFile TWO_NODES =
       ClusterFile.of(new Credentials("key", "secret"), List.of(node(1), node(2)));
 
   @Test
