@@ -29,6 +29,8 @@ final class RollingUpgrade {
   /** Within the five minutes for which a send or delete can be repeated, even by a slow call. */
   private static final int REPEAT_SECONDS = 270;
 
+  private static final int LAST_REPEAT_SECONDS = 299;
+
   /** What one stage has handed out, for the later ones to honour. */
   private record Keepsake(TestQueue queue, List<Outgoing> sent, List<Held> held, long sentNanos) {}
 
@@ -59,6 +61,10 @@ final class RollingUpgrade {
     serve();
 
     restart(first, Build.current());
+    var lastRepeats =
+        deletedNanos.entrySet().stream()
+            .map(each -> repeatLast(each.getKey(), each.getValue()))
+            .toList();
     expectRefusal(first, "[2, 3] still run the last release");
     restart(second, Build.current());
     run.crash(first);
@@ -84,6 +90,7 @@ final class RollingUpgrade {
           .expect(
               requireNonNull(node.version()).equals(node.buildVersion()), "not finalized: " + node);
     keepsakes.forEach(kept -> kept.held.forEach(this::delete));
+    lastRepeats.forEach(Wait::toEnd);
   }
 
   private void startStockWorkers() {
@@ -150,6 +157,17 @@ final class RollingUpgrade {
     long first = deletedNanos.computeIfAbsent(message, _ -> run.report().nowNanos());
     if (run.report().secondsSince(first) < REPEAT_SECONDS)
       sdk.delete(recording.anyNode(), List.of(message));
+  }
+
+  /** At full size it comes as the promise ends. The checker allows a refusal only after that. */
+  private Thread repeatLast(Held message, long firstNanos) {
+    return Thread.startVirtualThread(() -> {
+      while (run.report().secondsSince(firstNanos) < run.size(10, LAST_REPEAT_SECONDS))
+        Wait.millis(50);
+      Wait.until(
+          "a delete's last repeat",
+          () -> recording.client().delete(recording.anyNode(), List.of(message)).isEmpty());
+    });
   }
 
   private void expectRefusal(NodeProcess through, String words) {
