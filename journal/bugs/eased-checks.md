@@ -11,7 +11,7 @@
 | A restore may undo an expiry, and nothing showed that the check still fires | `expiry-not-committed` fails it in 5 of 51 seeds. |
 | `failed-seeds.txt` seemed to replay its stories | It says that it does not, and names a guard for each cause. Two had none: `old-room-report-believed` and `state-entry-outgrows-link` are new, and a new test catches each. The older guards were not run again. |
 | `CellsTest` on 27 nodes, and no hoarder on nodes under 8 MB | Kept, for the reasons in the reviews. |
-| The harness's rule against [empty receives](empty-while-a-message-waited.md) | Not put back, for the reasons below. |
+| The harness's rule against [empty receives](empty-while-a-message-waited.md) | [Put back](../tests-changed-after-failing.md#checks-made-strict-again), since a receive that does not know now gets 503. Below is why it had to wait for that. |
 
 **The rule on empty receives asked for more than can be given.** While another call's claim of a message is in the log, a poll whose wait has ended can answer empty, answer with that message, or wait on.
 If the claim commits, the second gives one job to two workers. The third has no bound. If the claim fails, the first breaks the rule, and the node cannot know which will happen.

@@ -8,7 +8,7 @@
 
 **Fix.** A receive that finds only reserved messages stays up to a second past its wait, to see whether the other takes them.
 
-**Test.** `ColdReadRacesTest.receiveIsNotEmptyBecauseAnAbandonedOneHadPickedTheMessage` fails on the code before. The harness's rule has not been put back.
+**Test.** `ColdReadRacesTest.receiveIsNotEmptyBecauseAnAbandonedOneHadPickedTheMessage` fails on the code before. The harness's rule is back, as `EmptyReceiveCheck`, since [the rest was fixed](empty-while-in-doubt.md).
 
 **Cost.** Such an empty answer waits for the other call's commit, or the whole second beside a message that cannot be read.
 

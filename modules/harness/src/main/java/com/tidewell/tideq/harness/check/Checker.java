@@ -20,8 +20,13 @@ public final class Checker {
 
   /** Runs on the calling thread alone, and gives the same verdict for the same events. */
   public static Verdict check(Collection<? extends Event> history) {
+    return check(history, Reach.WHOLE);
+  }
+
+  /** The same, for calls that passed no gateway. */
+  public static Verdict check(Collection<? extends Event> history, Reach reach) {
     var verdict = new Verdict();
-    check(history, verdict);
+    check(history, reach, verdict);
     return verdict;
   }
 
@@ -38,7 +43,7 @@ public final class Checker {
           .parallel()
           .forEach(thread -> {
             for (int i = thread; i < parts.size(); i += THREADS) {
-              check(with(isolations, reader.events(parts.get(i))), verdict);
+              check(with(isolations, reader.events(parts.get(i))), Reach.WHOLE, verdict);
             }
           });
     }
@@ -51,7 +56,7 @@ public final class Checker {
     return all;
   }
 
-  private static void check(Collection<? extends Event> history, Verdict verdict) {
+  private static void check(Collection<? extends Event> history, Reach reach, Verdict verdict) {
     Map<Integer, QueueHistory> queues = new TreeMap<>();
     for (Event event : history) {
       queues.computeIfAbsent(event.queue(), id -> new QueueHistory(id, verdict)).add(event);
@@ -85,10 +90,11 @@ public final class Checker {
         message.deduceLifetime(purges);
         if (!message.mayHaveCopies()) {
           MessageCheck.check(queue, message);
-          ReceiptCheck.check(queue, message);
+          ReceiptCheck.check(queue, message, reach.handedBack().apply(message.key()));
         }
       }
       CensusCheck.check(queue);
+      EmptyReceiveCheck.check(queue, reach);
       FifoCheck.check(queue);
       ChangeCheck.check(queue);
       AvailabilityCheck.check(queue);

@@ -28,6 +28,8 @@ public enum Promise {
   EXACT_COUNTS,
   /** A listing has every message that was live throughout, and none twice. */
   EXACT_LISTINGS,
+  /** A standard queue gives no empty receive while a message waits for its first delivery. */
+  EMPTY_MEANS_EMPTY,
   /** A FIFO message is delivered only after, or just behind, the earlier ones of its group. */
   FIFO_ORDER,
   /** A message moves to the dead-letter queue after its allowed deliveries, and only then. */

@@ -14,19 +14,26 @@ final class ReceiptCheck {
   private final Message message;
   private final Claim claim;
   private final @Nullable Claim next;
+  private final List<Call> handedBack;
 
-  private ReceiptCheck(QueueHistory queue, Message message, Claim claim, @Nullable Claim next) {
+  private ReceiptCheck(
+      QueueHistory queue,
+      Message message,
+      Claim claim,
+      @Nullable Claim next,
+      List<Call> handedBack) {
+    this.handedBack = handedBack;
     this.queue = queue;
     this.message = message;
     this.claim = claim;
     this.next = next;
   }
 
-  static void check(QueueHistory queue, Message message) {
+  static void check(QueueHistory queue, Message message, List<Call> handedBack) {
     List<Claim> claims = message.claims();
     for (int i = 0; i < claims.size(); i++) {
       Claim next = i + 1 < claims.size() ? claims.get(i + 1) : null;
-      new ReceiptCheck(queue, message, claims.get(i), next).check();
+      new ReceiptCheck(queue, message, claims.get(i), next, handedBack).check();
     }
   }
 
@@ -103,7 +110,11 @@ final class ReceiptCheck {
     boolean nextCameLater =
         next != null
             && next.receiveCount() == claim.receiveCount() + 1
-            && next.call().startNanos() > use.endNanos();
+            && next.call().startNanos() > use.endNanos()
+            && handedBack.stream()
+                .noneMatch(undone ->
+                    undone.endNanos() >= claim.call().startNanos()
+                        && undone.startNanos() <= use.endNanos());
     return !nextCameLater && use.endNanos() >= claim.earliestExpiry(use.endNanos());
   }
 

@@ -13,6 +13,15 @@ class ReceiptCheckTest {
   private final Story story = new Story().send(ok(0, 1), 1).receive(ok(2, 3), 1, 1);
 
   @Test
+  void aDeliveryThatWasHandedBackVoidsAReceiptFromThenOn() {
+    story.delete(refused(20, 21), 1, 1).receive(ok(30, 31), 1, 2);
+
+    assertThat(story.handBack(ok(1, 1.5)).handBack(ok(22, 23)).broken())
+        .containsOnly(Promise.VALID_RECEIPT_ACCEPTED);
+    assertThat(story.handBack(ok(18, 19)).broken()).isEmpty();
+  }
+
+  @Test
   void twoDeliveriesWithOneReceiveCountAreTwoOwners() {
     story.receive(ok(20, 21), new Event.Delivery(1, 1, 1, 999, 1));
 

@@ -15,6 +15,7 @@ import java.util.Set;
  */
 final class Story {
   private final List<Event> events = new ArrayList<>();
+  private final List<Call> handedBack = new ArrayList<>();
 
   static Call ok(double start, double end) {
     return new Call(0, 1, nanos(start), nanos(end), Outcome.OK);
@@ -91,7 +92,13 @@ final class Story {
     return with(new Event.Drained(0));
   }
 
+  /** A receive whose deliveries were undone, and which its client saw fail. */
+  Story handBack(Call call) {
+    handedBack.add(call);
+    return this;
+  }
+
   Set<Promise> broken() {
-    return Checker.check(events).broken();
+    return Checker.check(events, new Reach(_ -> false, _ -> handedBack)).broken();
   }
 }

@@ -1,9 +1,12 @@
 package com.tidewell.tideq.simulator.clients;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.harness.check.Reach;
 import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.Fingerprint;
@@ -11,7 +14,9 @@ import com.tidewell.tideq.harness.history.Outcome;
 import com.tidewell.tideq.simulator.world.World;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** What clients have seen, in the checker's terms. */
@@ -21,6 +26,8 @@ public final class History {
   private final World world;
   private final List<Event> events = new ArrayList<>();
   private final ChangeOrder changeOrder = new ChangeOrder();
+  private final Map<Integer, Long> widenedNanos = new HashMap<>();
+  private final ListMultimap<Long, Call> handedBack = ArrayListMultimap.create();
   private int batches;
 
   public History(World world) {
@@ -29,6 +36,21 @@ public final class History {
 
   public List<Event> events() {
     return events;
+  }
+
+  public Reach reach() {
+    return new Reach(
+        call -> call.endNanos() >= widenedNanos.getOrDefault(call.queue(), Call.NEVER),
+        handedBack::get);
+  }
+
+  void mayBeWide(TestQueue queue) {
+    widenedNanos.putIfAbsent(queue.id(), world.nowNanos());
+  }
+
+  void handsBack(TestQueue queue, Answer<Reply.Messages> answer) {
+    for (var message : messages(answer))
+      handedBack.put(Letter.keyIn(message.payload()), call(queue, answer));
   }
 
   /** Notes that the node could reach no other from that time until now. */

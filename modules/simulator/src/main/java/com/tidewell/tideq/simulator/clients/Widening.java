@@ -23,6 +23,7 @@ final class Widening {
   }
 
   void widen() {
+    client.history().mayBeWide(queue);
     int width = Math.min(MOST_PARTS, parts.size() + client.dice().between(1, 2));
     client.wire().update(queue, old -> old.withWidth(Math.max(width, old.width())), this::learn);
   }

@@ -73,7 +73,7 @@ final class Workers {
             queue,
             new Call.Receive(most, visibilitySeconds, waitMillis, attempt, false),
             first -> {
-              if (client.wire().flaky && (attempt >>> 1) % 16 == 0 && areAllNew(first)) {
+              if (client.wire().flaky && (attempt >>> 1) % 16 == 0 && first.ok()) {
                 handBack(queue, visibilitySeconds, first);
                 return;
               }
@@ -86,17 +86,13 @@ final class Workers {
             });
   }
 
-  /** The checker knows by a gap in the counts that a receipt was voided, and this leaves none. */
-  private static boolean areAllNew(Answer<Reply.Messages> answer) {
-    return answer.ok()
-        && answer.get().messages().stream().allMatch(message -> message.receiveCount() == 1);
-  }
-
   /** As a gateway does that cannot decrypt. To the client, the receive has failed. */
   private void handBack(TestQueue queue, int visibilitySeconds, Answer<Reply.Messages> answer) {
     client.history().received(queue, visibilitySeconds, answer.unseen());
+    client.history().handsBack(queue, answer);
     var changes = new ArrayList<Call.Change>();
     for (var message : answer.get().messages()) {
+      if (message.receiveCount() > 1) client.world().trace.count("redeliveries handed back", 1);
       int way = changes.isEmpty() ? Call.Change.UNREADABLE : Call.Change.UNSEEN;
       changes.add(new Call.Change(new Job(queue, message).receipt(), way));
     }
