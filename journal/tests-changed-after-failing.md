@@ -626,3 +626,29 @@ A model that wrote none of them compared old and new in git. It ran nothing, and
 
 It also read the wrapper for [the scripts that look for a body on disk](#scripts-that-look-for-a-body-on-disk). That adds one attribute to each `CreateQueue`, and runs them unchanged.
 It still fails when it should: through it, one of them found the fault that `4a78966f` mends. The independent check's changed rules have [their own reading](the-last-independent-check.md#a-second-reading-of-those-changes).
+
+## Checks made strict again
+
+The reviews above had left these weaker than their originals. No product code changed. The simulator passed 2,110 seeds with them, from every family.
+
+| Check | Now | That it fires | Still let through |
+|---|---|---|---|
+| `StallBound` | `OtherLeaders` excuses a group with no leader only if each term that ended did so after a `TakeOver`, overheard on the network. | `OtherLeadersTest`: an election as short as a handover fails. | |
+| `QuietGroups` | In a storm the excuse ends once the leader has lacked the message for 3 s in all while the stream had a majority. That is the bound of faults on top of each other. | `LagExcuseTest`. No planted bug tries it. | A stream with no leader counts as having no majority. |
+| Empty receives | `EMPTY_MEANS_EMPTY`: none between a message's acknowledgement and the start of the call that gets its first delivery. An overlapping receive that claimed nothing is no excuse. | `EmptyReceiveCheckTest`, and `empty-from-a-lagging-stream` | FIFO queues, delays, redeliveries, and moved or published messages. In the simulator also widened queues, since its receives ask one part. |
+| Hand-backs | The simulator hands redeliveries back too, and tells the checker when. Such a delivery voids the receipt before it, from then on. | `ReceiptCheckTest` | |
+| Rot before a loss | After the repair and its audit, bodies rot unseen on a survivor if another survivor has a copy. | With that condition taken out, 3 of 12 seeds failed. | It needs over three nodes. A lone survivor's copy has no spare. |
+| `Repeaters` | Each repeated call has a body of its own, and a search must find just the first copy. A repeat fails only as `OVERTAKEN`, or for want of a majority, room or a route. A lone attempt is never `OVERTAKEN`. | `refused-resend-stored`, in 3 of 16 seeds | |
+| The harness's doubtful senders | They no longer repeat as boto3, which stored what a wrong refusal had not. "An equal message is stored" is recorded as an acknowledgement with no ID. `late-attempts` counts the queue right after it. | `RecordedClientTest` | Of a batch, that refusal vouches only for the first message. |
+| `rolling-upgrade` | At full size, the first stage's deletes are also repeated at 299 s. The checker allows a refusal only if it ends after 300. | | |
+| `LostBodyTest` | Default settings. It finds the encrypted body's record by its size. | It demands that `shard verify` fails. | |
+| `CreditTest` | The old demand, that nothing waits at 99% from the first call on, holds if the leader is known. If it is not, the first second's waits must be under 0.5 ms a call. They are 0.3. | | Those waits |
+| `SlowNodeTest` | No send is refused before a second in line, or later than 1.5 s after the overload. Meanwhile the nodes serve the 1,100 a second at which a new test refuses none. | It fails if calls are refused after 300 ms. | |
+| `RoomForMovesTest` | `OverrunBallastTest` makes the old demand. It fails, and is marked as [a known bug](bugs/device-with-no-room.md). | | |
+| `SendToDeletedQueueTest` | Exactly eight of a burst's questions are answered in the first round trip. | It fails with a bound of 80. | |
+| The wait for a loss that 0.2.0 accepted | `SweeperTest` demands that bodies stay while their subject awaits its copy, and go after. | It fails without the wait. | |
+
+`StockClientsFailoverTest` chose its clients' node by who led, and demanded the same leader once they were busy. But starting them can starve that leader, which then rightly hands over.
+Each client now calls both other nodes, and whichever node leads once they are busy is killed. Every run whose node survives is judged as before: three runs, or usually six.
+
+Not done: the loss of a device's own cache under `O_DIRECT`, which takes other hardware.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
 /** A network that delays, loses, duplicates and reorders, and can be cut in either direction. */
@@ -30,7 +31,8 @@ public final class SimNetwork {
     public static final Weather FOUL = new Weather(100, 5_000, 0.02, 0.02, 0.02, 500);
   }
 
-  record Parcel(int port, Bytes message) {}
+  /** One message. */
+  public record Parcel(int port, Bytes message) {}
 
   private record Link(int from, int to) {}
 
@@ -47,6 +49,7 @@ public final class SimNetwork {
   /** When the last batch of each ordered channel arrives. */
   private final Map<Link, long[]> lastArrivalMicros = new HashMap<>();
 
+  private Consumer<Parcel> urgentListener = _ -> {};
   private Weather weather = Weather.FAIR;
   private IntUnaryOperator maxMessageBytes = _ -> Peers.MAX_MESSAGE_BYTES;
 
@@ -65,6 +68,11 @@ public final class SimNetwork {
   /** By port. A larger message stops its sender, as on a real link. */
   public void limitMessages(IntUnaryOperator maxBytes) {
     maxMessageBytes = maxBytes;
+  }
+
+  /** Shows the listener each urgent message that is sent from now on, in place of any other. */
+  public void overhearUrgent(Consumer<Parcel> listener) {
+    urgentListener = listener;
   }
 
   public void setWeather(Weather weather) {
@@ -133,6 +141,7 @@ public final class SimNetwork {
   }
 
   void carry(SimHost from, int node, boolean urgent, List<Parcel> sent) {
+    if (urgent) sent.forEach(urgentListener);
     var parcels =
         urgent || starved.isEmpty()
             ? sent

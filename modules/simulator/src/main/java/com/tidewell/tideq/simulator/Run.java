@@ -141,7 +141,8 @@ final class Run {
             ledger.work(!behind.contains(stream), !behind.contains(state));
             if (topics != null) topics.work(!behind.contains(stream));
             moves.work(!behind.contains(stream), !behind.contains(state));
-          });
+          },
+          nemesis.aimRotAtSpareCopies());
       if (topics != null) topics.disksAreLost();
       raftWatch.forgetThePast();
       loss.accept();
@@ -269,7 +270,7 @@ final class Run {
   }
 
   private void checkHistory() {
-    var verdict = Checker.check(history.events());
+    var verdict = Checker.check(history.events(), history.reach());
     verdict.evidence().forEach(world.trace::count);
     if (!verdict.passed())
       throw new AssertionError("history: " + verdict.broken() + "\n" + verdict);

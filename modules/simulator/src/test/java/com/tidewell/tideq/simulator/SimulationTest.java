@@ -42,6 +42,9 @@ class SimulationTest {
             "Purge OK",
             "sends under a shared ID",
             "sends refused as overtaken",
+            "repeated sends found once",
+            "empty receives judged",
+            "redeliveries handed back",
             "purges repeated with no ID",
             "deletions retried late",
             "redriven deliveries",
@@ -78,7 +81,12 @@ class SimulationTest {
   void anAcceptedLossKeepsWhatItsSurvivorsHave() {
     assertThat(passing(MajorityLoss.FIRST_SEED, 100).tally())
         .containsKeys(
-            "lost catalogs", "lost shards", "orphans", "redriven deliveries", "moves under a loss");
+            "lost catalogs",
+            "lost shards",
+            "orphans",
+            "redriven deliveries",
+            "moves under a loss",
+            "bodies rotten on a survivor");
   }
 
   @Test

@@ -127,7 +127,8 @@ public final class CopyAudit {
     return world.machines().stream().flatMap(machine -> shards(machine).stream());
   }
 
-  private List<Machine> voters(int shard) {
+  /** Those of the shard's stream, or none if it has no leader. */
+  public List<Machine> voters(int shard) {
     return world.leader(Groups.stream(shard)).flatMap(leader -> replica(leader, shard)).stream()
         .flatMap(local -> local.stream().replica().status().members().stream())
         .filter(member -> member.voter())

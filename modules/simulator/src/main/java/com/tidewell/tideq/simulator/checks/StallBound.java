@@ -14,9 +14,6 @@ public final class StallBound {
   /** Nodes are more patient with each other for a while after trouble. */
   private static final int CALM_MILLIS = 15_000;
 
-  private static final int LEADS_GONE_MILLIS = 2_000;
-  private static final int HANDOVER_MILLIS = 100;
-
   /** The rest of the slack is for a frame's way. */
   private static final long IN_STEP_MILLIS = CallLimits.SLACK_MILLIS * 9 / 10;
 
@@ -52,7 +49,7 @@ public final class StallBound {
                 : faults.draw();
     strike(fault, victim);
     long endMillis = world.simulation.nowMillis() + MinorityFaults.LASTS_MILLIS;
-    if (fault.costsLeads()) demandOtherLeaders(fault, victim);
+    if (fault.costsLeads()) new OtherLeaders(world, victim, fault.name()).demand();
     world.simulation.runFor(endMillis - world.simulation.nowMillis());
     recover.run();
     // Now and then for long enough to see the leads return.
@@ -127,29 +124,5 @@ public final class StallBound {
   private void strike(Fault fault, Machine victim) {
     world.trace.say("fault", "%s: %s", fault.name(), victim);
     fault.strike().run();
-  }
-
-  /** A group may then have no leader only between two that are not the victim. */
-  private void demandOtherLeaders(Fault fault, Machine victim) {
-    world.simulation.runFor(LEADS_GONE_MILLIS - HANDOVER_MILLIS);
-    var relieved = world.groups().stream().filter(group -> anotherLeads(group, victim)).toList();
-    world.simulation.runFor(HANDOVER_MILLIS);
-    var passing = relieved.stream().filter(group -> world.leader(group).isEmpty()).toList();
-    for (int group : world.groups()) {
-      if (!passing.contains(group)) demandAnotherLeader(group, fault, victim);
-    }
-    world.simulation.runFor(HANDOVER_MILLIS);
-    passing.forEach(group -> demandAnotherLeader(group, fault, victim));
-  }
-
-  private boolean anotherLeads(int group, Machine victim) {
-    return !world.leader(group).orElse(victim).equals(victim);
-  }
-
-  private void demandAnotherLeader(int group, Fault fault, Machine victim) {
-    if (anotherLeads(group, victim)) return;
-    throw new AssertionError(
-        "stall: %d ms after the %s of %s, no other node leads group %d"
-            .formatted(LEADS_GONE_MILLIS, fault.name(), victim, group));
   }
 }

@@ -17,16 +17,14 @@ final class QuietGroups {
   private static final int BATCH = 10;
   private static final int RECEIVES = 3;
 
-  /** The bound on the stall of a node that leads the state with its stream behind. */
-  private static final long BEHIND_MILLIS = 600;
-
-  private static final long NEVER = Long.MAX_VALUE;
+  private static final long LOOK_MILLIS = 50;
 
   private final Client client;
   private final Part part;
   private long lastGroup = NOISY;
   private boolean busy;
-  private long excuseEndsMillis = NEVER;
+  private boolean drained;
+  private LagExcuse excuse = new LagExcuse();
 
   /** It is repeated until its call succeeds. */
   private Runnable step = this::sendQuiet;
@@ -38,6 +36,7 @@ final class QuietGroups {
       var messages = IntStream.range(0, BATCH).mapToObj(_ -> message(NOISY)).toList();
       var _ = client.wire().insist(QUEUE, new Call.Send(messages));
     }
+    watchTheLeader();
   }
 
   void act() {
@@ -45,13 +44,18 @@ final class QuietGroups {
   }
 
   void drain() {
+    drained = true;
     var _ = client.wire().insist(QUEUE, new Call.Purge(Letter.newDedupKey(client.dice())));
   }
 
   private void sendQuiet() {
-    excuseEndsMillis = NEVER;
     var send = new Call.Send(List.of(message(++lastGroup)));
-    step = () -> call(send, sent -> expectWithin(RECEIVES, sent.sequences().getFirst()));
+    step = () -> call(send, this::expectSoon);
+  }
+
+  private void expectSoon(Reply.Sent sent) {
+    excuse = new LagExcuse();
+    expectWithin(RECEIVES, sent.sequences().getFirst());
   }
 
   private void expectWithin(int receives, long serial) {
@@ -69,12 +73,22 @@ final class QuietGroups {
         _ -> expectWithin(excuses(wasBehind || leaderLacksTheMessage()) ? left : left - 1, serial));
   }
 
-  /** A storm may keep the stream from a majority. At other times, no leader stays behind. */
   private boolean excuses(boolean isBehind) {
-    long now = client.world().simulation.nowMillis();
-    excuseEndsMillis =
-        isBehind && !client.wire().flaky ? Math.min(excuseEndsMillis, now + BEHIND_MILLIS) : NEVER;
-    return isBehind && now < excuseEndsMillis;
+    return excuse.covers(isBehind, client.wire().flaky, client.world().simulation.nowMillis());
+  }
+
+  private void watchTheLeader() {
+    if (drained) return;
+    client.world().simulation.afterMillis(LOOK_MILLIS, this::watchTheLeader);
+    if (leaderLacksTheMessage() && streamHasAMajority()) excuse.laggedNeedlessly(LOOK_MILLIS);
+  }
+
+  private boolean streamHasAMajority() {
+    return client.world().leaderStatus(Groups.stream(part.shard())).stream()
+        .anyMatch(status ->
+            status.hasMajority(node ->
+                status.members().stream()
+                    .anyMatch(each -> each.node() == node && each.active() && !each.suspect())));
   }
 
   /** Receives go on while the leader's stream is behind, and choose among what it has. */

@@ -11,6 +11,7 @@ import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -24,6 +25,10 @@ final class Repeaters {
 
   /** Within this, neither retention nor the end of a lock-out can take a message. */
   private static final long SAFE_NANOS = 15_000_000_000L;
+
+  /** These say nothing of whether a message is stored. */
+  private static final Set<Refusal> UNJUDGED =
+      Set.of(Refusal.UNAVAILABLE, Refusal.OVERLOADED, Refusal.NO_ROOM_TO_WAIT, Refusal.STALE_ROUTE);
 
   private final Client client;
   private final Dice dice;
@@ -63,10 +68,16 @@ final class Repeaters {
     }
   }
 
-  /** Attempts at one call, in any order. */
+  /** Attempts at one call, in any order. Its body is like no other, so its copies can be found. */
   private void sendAndRepeat(int first, int second) {
     var id = Letter.newDedupKey(dice);
-    send(FORKS, attempt(id, first), _ -> repeat(id, second, () -> repeat(id, 3, () -> {})));
+    attemptSend(
+        FORKS,
+        attempt(id, first),
+        sent -> {
+          require(sent.refusal() != Refusal.OVERTAKEN, "the only attempt under an ID has no rival");
+          if (sent.ok()) repeat(id, second, () -> repeat(id, 3, () -> findCopies(id, sent, 0, 0)));
+        });
   }
 
   private void repeat(DedupKey id, int number, Runnable then) {
@@ -77,8 +88,38 @@ final class Repeaters {
           require(!answer.ok(), "what may be a stored call's other attempt is refused");
           if (answer.refusal() == Refusal.OVERTAKEN)
             client.world().trace.count("sends refused as overtaken", 1);
+          else if (answer.refusal() != null)
+            require(
+                UNJUDGED.contains(answer.refusal()),
+                "a stored call's attempt is not refused as " + answer.refusal());
           then.run();
         });
+  }
+
+  private void findCopies(DedupKey id, Answer<Reply.Sent> sent, long afterSequence, int found) {
+    client
+        .wire()
+        .call(
+            FORKS,
+            new Call.Search(afterSequence, 0, 10, bodyOf(id)),
+            answer -> {
+              if (!answer.ok()) {
+                client.within(1_000, () -> findCopies(id, sent, afterSequence, found));
+                return;
+              }
+              var page = answer.get().page();
+              require(
+                  page.messages().stream()
+                      .allMatch(copy -> copy.serial() == sent.get().sequence(0)),
+                  "a stored call's other attempts store nothing");
+              int copies = found + page.messages().size();
+              if (page.resumeAfter() != 0) {
+                findCopies(id, sent, page.resumeAfter(), copies);
+              } else if (answer.endNanos() <= sent.startNanos() + SAFE_NANOS) {
+                require(copies == 1, "a repeated call's message is kept");
+                client.world().trace.count("repeated sends found once", 1);
+              }
+            });
   }
 
   private void purgeAndRepeat() {
@@ -119,8 +160,12 @@ final class Repeaters {
   }
 
   private void attemptSend(String queue, DedupKey key, Consumer<Answer<Reply.Sent>> done) {
-    var message = new Call.Outgoing(key, 0, 0, Bytes.utf8("the same body"));
+    var message = new Call.Outgoing(key, 0, 0, bodyOf(key));
     client.wire().call(queue, new Call.Send(List.of(message)), done);
+  }
+
+  private static Bytes bodyOf(DedupKey call) {
+    return Bytes.utf8("<%x>".formatted(call.high()));
   }
 
   private DedupKey attempt(DedupKey call, int number) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.faults;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -10,7 +11,10 @@ import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -62,6 +66,44 @@ final class BitRot {
       operator.drain(dice.anyOf(holders));
       world.simulation.runFor(dice.anyScale(2_000));
     }
+  }
+
+  /**
+   * For a cluster that has all its copies. Gives what damages copies on the survivors of a loss,
+   * given its victims: all but one of each body. Two checkpoints must pass before it is used.
+   */
+  Consumer<List<Machine>> aimAtSpareCopies() {
+    var bodies =
+        IntStream.range(0, world.shape.shards())
+            .boxed()
+            .flatMap(shard -> audit.liveBodies(shard).stream())
+            .toList();
+    var copiesByBytes = new LinkedHashMap<Bytes, List<CopyAudit.Copy>>();
+    for (var copy : audit.read(bodies)) {
+      if (copy.bytes() != null)
+        copiesByBytes.computeIfAbsent(copy.bytes(), _ -> new ArrayList<>()).add(copy);
+    }
+    // A flip is aimed by the bytes, which a topic's copies share.
+    var strikes =
+        copiesByBytes.values().stream()
+            .filter(copies -> copies.stream().map(CopyAudit.Copy::body).distinct().count() == 1)
+            .map(this::aimAtSpare)
+            .toList();
+    return victims -> strikes.forEach(strike -> strike.accept(victims));
+  }
+
+  private Consumer<List<Machine>> aimAtSpare(List<CopyAudit.Copy> copies) {
+    var spare = dice.anyOf(copies);
+    var flips = flipsOf(spare).toList();
+    return victims -> {
+      var keepers = new ArrayList<>(audit.voters(spare.body().shard()));
+      keepers.removeAll(victims);
+      if (!keepers.remove(spare.machine())) return;
+      if (copies.stream().noneMatch(copy -> keepers.contains(copy.machine()))) return;
+      int before = rotten.size();
+      flips.forEach(Runnable::run);
+      if (rotten.size() > before) world.trace.count("bodies rotten on a survivor", 1);
+    };
   }
 
   private static boolean isComplete(List<CopyAudit.Copy> copies) {

@@ -25,8 +25,8 @@ final class DataLoss {
   private final Runnable mendAll;
   private final Map<Integer, SimDisk.Image> backups = new HashMap<>();
 
-  DataLoss(World world, Partitions partitions, Operator operator, Runnable mendAll) {
-    bitRot = new BitRot(world, operator);
+  DataLoss(World world, Partitions partitions, BitRot bitRot, Runnable mendAll) {
+    this.bitRot = bitRot;
     this.world = world;
     this.partitions = partitions;
     this.mendAll = mendAll;

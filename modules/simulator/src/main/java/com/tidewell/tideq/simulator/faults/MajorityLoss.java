@@ -61,8 +61,10 @@ public final class MajorityLoss {
    * Wipes two replicas of the shard, after a time in which only they have heard of these groups.
    *
    * @param work makes calls that write to both groups, and runs twice in that time
+   * @param lastly is given the victims just before they are wiped
    */
-  public void strikeWithASurvivorBehind(int shard, List<Integer> groups, Runnable work) {
+  public void strikeWithASurvivorBehind(
+      int shard, List<Integer> groups, Runnable work, Consumer<List<Machine>> lastly) {
     world.demand(
         "the shard's replicas are at rest",
         PATIENCE_MILLIS,
@@ -81,6 +83,7 @@ public final class MajorityLoss {
     world.network.heal();
     starveAllBut(victims, groups);
     work.run();
+    lastly.accept(victims);
     wipeAndStart(victims);
   }
 

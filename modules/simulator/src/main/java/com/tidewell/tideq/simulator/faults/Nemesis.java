@@ -22,6 +22,7 @@ public final class Nemesis {
   private final Outages outages;
   private final Partitions partitions;
   private final Operator operator;
+  private final BitRot bitRot;
   private final List<Fault> faults = new ArrayList<>();
 
   public Nemesis(World world, History history) {
@@ -30,7 +31,8 @@ public final class Nemesis {
     outages = new Outages(world);
     partitions = new Partitions(world, history);
     operator = new Operator(world);
-    var loss = new DataLoss(world, partitions, operator, this::mendAll);
+    bitRot = new BitRot(world, operator);
+    var loss = new DataLoss(world, partitions, bitRot, this::mendAll);
     var all =
         List.of(
             new Fault("kill", outages::kill),
@@ -76,6 +78,11 @@ public final class Nemesis {
     world.trace.count("fault: " + fault.name, 1);
     fault.strike.accept(victim);
     world.simulation.runFor(dice.oneIn(3) ? dice.anyScale(200) : dice.between(200, 2_500));
+  }
+
+  /** As {@link BitRot#aimAtSpareCopies}. Later losses of one disk wait for the repair. */
+  public Consumer<List<Machine>> aimRotAtSpareCopies() {
+    return bitRot.aimAtSpareCopies();
   }
 
   public void mendAll() {

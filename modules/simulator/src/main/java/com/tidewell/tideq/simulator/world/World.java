@@ -95,6 +95,11 @@ public final class World {
         .max(Comparator.comparingLong(machine -> status(machine, group).term()));
   }
 
+  /** The group as its {@link #leader} sees it. */
+  public Optional<ReplicaStatus> leaderStatus(int group) {
+    return leader(group).map(leader -> status(leader, group));
+  }
+
   /**
    * Whether all nodes are ready and on one version, and every group has a leader and all its
    * voters, each trusted.
@@ -148,7 +153,7 @@ public final class World {
   }
 
   private boolean isSound(int group) {
-    var members = leader(group).map(leader -> status(leader, group).members()).orElse(List.of());
+    var members = leaderStatus(group).map(ReplicaStatus::members).orElse(List.of());
     return members.size() == Placement.REPLICAS
         && members.stream().allMatch(member -> isSound(member, group));
   }
