@@ -15,6 +15,8 @@ if [[ $module == acceptance ]] && ((lanes > 1)); then
   parallel=-Djunit.jupiter.execution.parallel
   options+=("$parallel.mode.classes.default=concurrent" "$parallel.config.fixed."{parallelism,max-pool-size}"=$((lanes + 1))")
 fi
+# Its many simulated clusters take a thread each.
+if [[ $module == cluster ]]; then options+=("-DforkCount=$lanes"); fi
 
 if maven -pl "modules/$module" -am "${options[@]}" test >"$log" 2>&1; then
   grep 'Tests run:' "$log"

@@ -36,3 +36,7 @@ If the stream finds no leader for 5 s, the state store goes on without it. The l
 **Cost.** A peer message and a field of `Tail`, from version 8. A record, and an end of the replica's page, that earlier releases skip. While a member lags, one more small write when a group falls idle. Two stores for each applied command, and a comparison for each entry received. A shard may stay closed until the operator acts, as it did when the node stopped.
 
 **Tests.** `DivergenceTest` and `DivergedShardTest`. `ScriptedPeersTest.replicaWhoseAppliedEntriesTheOthersForgotStopsAndAgreesToNothing` demanded the node's stop, and now demands that the replica keeps its values and acknowledges nothing.
+
+**Open: gone nodes that never stopped.** An independent test accepted a loss on a node that was only cut off. The other two acknowledged five sends 20 s later, and dropped them without a word when the cut healed.
+A log has a time of day only from its first epoch on, which follows a full stop or a loss. Without one, those sends cannot be dated after the operator's word. A group's first term needs a date, or an undated entry must count as later.
+No fix was tried. `DivergenceTest.soDoThoseThatWereOnlyCutOff` is expected to fail.

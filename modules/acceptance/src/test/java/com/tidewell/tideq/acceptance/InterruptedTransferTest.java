@@ -277,13 +277,13 @@ class InterruptedTransferTest {
   void aMendedLineMayEqualALaterOne() throws Exception {
     String url = tenant.createQueue("jobs");
     Object[] words = {"import", "jobs", "--from", file, "--workers", 1};
-    write(List.of("a", REFUSED, "b", "c"));
+    write(List.of("a", REFUSED, "b", "c", "d", "c", "e"));
     assertThat(tideq(words).fails()).contains("line 2");
 
-    write(List.of("a", "c", "b", "c"));
+    write(List.of("a", "c", "b", "c", "d", "c", "e"));
     tideq(words).succeeds();
 
-    assertThat(drain(url)).containsExactlyInAnyOrder("a", "b", "c", "c");
+    assertThat(drain(url)).containsExactlyInAnyOrder("a", "b", "c", "c", "c", "d", "e");
   }
 
   @Test

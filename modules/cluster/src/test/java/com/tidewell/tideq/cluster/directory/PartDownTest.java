@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -149,6 +150,21 @@ class PartDownTest {
     stopAmid(wide.parts().getFirst(), old -> old.withWidth(4));
 
     assertThat(cluster.refusal(countLastPart(id))).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  @Test
+  @KnownBug(
+      "A queue stops wholly if its first shard fails amid a second widening within six minutes")
+  void partsOfASettledWideningServeIfTheFirstFailsAmidTheNext() {
+    int id = awayFrom(wide.parts().getFirst());
+    var settled = cluster.finish(change(id, old -> old.withWidth(3))).parts().getLast();
+    stopAmid(wide.parts().getFirst(), old -> old.withWidth(4));
+    var route = cluster.lookUp(id, "jobs");
+
+    var count = cluster.begin(id, node -> node.queues().call(route, settled, new Call.Count()));
+    cluster.simulation.runUntil(count::isDone);
+
+    assertThat(count).isCompleted();
   }
 
   private CompletableFuture<Reply.Counts> countLastPart(int id) {

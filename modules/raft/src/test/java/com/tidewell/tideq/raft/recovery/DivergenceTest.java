@@ -106,6 +106,28 @@ class DivergenceTest {
     for (int node : List.of(1, 2)) assertKeeps(trio, node, numbers(1, 10));
   }
 
+  @Test
+  @KnownBug("What nodes acknowledge after they were named as gone can be dropped unreported")
+  void soDoThoseThatWereOnlyCutOff() {
+    var trio = new Trio(1);
+    trio.write(1, 5);
+    trio.read(3);
+    trio.nodes.isolate(3);
+    trio.simulation.runFor(5_000);
+    assertThat(trio.replica(3).acceptLoss(1)).isTrue();
+    trio.simulation.runFor(2_000);
+    trio.nodes.crash(3);
+    trio.simulation.runFor(20_000);
+    trio.write(6, 10);
+    trio.simulation.runFor(500);
+
+    trio.nodes.heal();
+    trio.nodes.restart(3);
+    trio.simulation.runFor(10_000);
+
+    assertKeeps(trio, 1, numbers(1, 10));
+  }
+
   /**
    * Returns the only node that still has those writes. It is down, and the others have a leader.
    */

@@ -119,9 +119,8 @@ public final class FileImport {
         long line = Long.parseLong(note.name());
         found.add(note.named(parcel.name()));
         // A mended line takes the name of a later equal one, which is then sent in its place.
-        if (line > lastLine
-            && !refused.subSet(lastLine, line).isEmpty()
-            && unsent.contains(parcel.message())) continue;
+        if (line > lastLine && refused.lower(line) != null && unsent.contains(parcel.message()))
+          continue;
         long movedUp = line - Long.parseLong(parcel.name());
         require(line > lastLine, OTHER_LINES);
         require(movedUp >= takenOut || !refused.subSet(lastLine, line).isEmpty(), OTHER_LINES);
