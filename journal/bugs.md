@@ -23,6 +23,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
 - [Five failures of earlier builds that were never explained](bugs/stalls-of-earlier-builds.md)
+- [Many long delays among gone messages count as old](bugs/long-delays-among-gone-messages.md)
 - [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bugs/volumes-of-an-old-release.md)
 - While 60,000 queues were being set up on 27 nodes, one node stalled, and one call then got an immediate 503 from every node for 55 s. Not traced.
@@ -143,6 +144,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A move task ended short while a worker held its messages for a moment](bugs/task-ended-during-a-look.md)
 - [A FIFO move task took hidden messages behind its own](bugs/task-took-a-groups-tail.md)
 - [One FIFO receive after a lowered delay spent its tenant's memory](bugs/lowered-delay-spent-the-memory.md)
+- [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
+- [Every delete restarted a FIFO queue's search](bugs/deletes-restarted-the-fifo-search.md)
 - [Metrics counted a message that its target had deleted](bugs/metrics-counted-a-moved-message.md)
 - [A topic could outgrow its nodes and its backups](bugs/topics-had-no-size-limit.md)
 - [A transfer's new notes brought two losses, and smaller faults](bugs/transfer-notes-trusted-too-far.md)

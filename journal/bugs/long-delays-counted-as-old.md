@@ -9,4 +9,4 @@
 
 **Cause.** Both went by the time of the send. After a long delay, retention begins when the message is due.
 
-**Fix.** Both ask the stream's index of starts, as expiry itself does. That index has no counts by time, so the second figure walks those that woke lately, and takes any past 1,024 for old. It is zero unless some message really is.
+**Fix.** Both ask the stream's index of starts, as expiry itself does. That index has no counts by time, so the second figure walks those that woke lately, and takes any past 1,024 for old. It is zero unless the oldest age says that some message is, and [that age can be too high](long-delays-among-gone-messages.md).

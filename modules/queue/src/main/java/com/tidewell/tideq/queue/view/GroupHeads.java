@@ -14,10 +14,16 @@ final class GroupHeads {
   private static final int MEMORY_DIVISOR = 64;
 
   private static final int TAGS_PER_STEP = 4;
+  private static final long IDLE_MILLIS = 1_000;
 
   private final QueueView view;
   private final Long2LongOpenHashMap heads = new Long2LongOpenHashMap(2);
   private final Long2LongOpenHashMap seconds = new Long2LongOpenHashMap(2);
+
+  /** No more than there are tags to read before the stretch: a larger table would save little. */
+  private final long usefulGroups;
+
+  private long usedMillis;
   private boolean isCollected;
   private long collectedThrough;
   private long readThrough;
@@ -25,6 +31,7 @@ final class GroupHeads {
   /** The stretch begins at {@code first}. It finds no head up to {@code after}. */
   GroupHeads(QueueView view, long after, long first) {
     this.view = view;
+    usefulGroups = first - after;
     readThrough = after;
     collectedThrough = first - 1;
   }
@@ -35,6 +42,7 @@ final class GroupHeads {
 
   /** Returns how many of the steps are left. If any is, it has found all heads. */
   int proceed(int steps) {
+    usedMillis = view.context.stores.loop().nowMillis();
     int left = collect(steps);
     return left <= 0 || readThrough >= collectedThrough ? left : read(left);
   }
@@ -49,6 +57,10 @@ final class GroupHeads {
     return seconds.get(group);
   }
 
+  long millisUntilIdle() {
+    return usedMillis + IDLE_MILLIS - view.context.stores.loop().nowMillis();
+  }
+
   long heapBytes() {
     return ((long) heads.size() + seconds.size()) * GROUP_BYTES;
   }
@@ -56,7 +68,8 @@ final class GroupHeads {
   private int collect(int steps) {
     var context = view.context;
     long affordable = context.memory.limitBytes() / MEMORY_DIVISOR / GROUP_BYTES;
-    int most = Math.clamp(affordable, context.caps.waitingGroups(), context.caps.soughtGroups());
+    long wanted = Math.min(affordable, usefulGroups);
+    int most = Math.clamp(wanted, context.caps.waitingGroups(), context.caps.soughtGroups());
     long last = view.lastSequence();
     int left = steps;
     for (; !isCollected && left > 0; left--) {

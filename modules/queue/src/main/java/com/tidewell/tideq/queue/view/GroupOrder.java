@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.view;
 
+import com.tidewell.tideq.queue.cleanup.SweepState;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.queue.support.SequenceSet;
@@ -148,7 +149,7 @@ public final class GroupOrder {
 
   /** The same with no search, so a view that is only partly loaded may call it. */
   void remove(long sequence, long tag) {
-    skipped.noteGone(tag);
+    skipped.noteGone(sequence, tag);
     stopScoutingIfUndelayed();
     var group = groups.get(Tag.group(tag));
     if (group == null) return;
@@ -177,6 +178,14 @@ public final class GroupOrder {
       if (group.hasForgotten()) group.knowThrough(last);
       rank(group);
     }
+  }
+
+  /** Returns how long until it should be asked again. */
+  long dropHeadsIfIdle() {
+    long leftMillis = heads == null ? 0 : heads.millisUntilIdle();
+    if (leftMillis > 0) return leftMillis;
+    heads = null;
+    return SweepState.NEVER;
   }
 
   void rankAll() {
@@ -352,7 +361,7 @@ public final class GroupOrder {
     long head = found.of(Tag.group(tag));
     boolean isNew = !groups.containsKey(Tag.group(tag));
     if (isNew && view.isDelayed(head) && groups.size() >= view.context.caps.waitingGroups()) {
-      skipped.add(tag);
+      skipped.add(head, tag);
       return;
     }
     var group = groupOf(tag);

@@ -142,6 +142,11 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
     if (fairOrder != null && (visibleCount() == 0 || !context.stores.isLeader())) fairOrder = null;
   }
 
+  /** Frees the table of a FIFO search that no pick goes on with. Returns how long that can wait. */
+  public long dropGroupHeadsIfIdle() {
+    return groups == null ? SweepState.NEVER : groups.dropHeadsIfIdle();
+  }
+
   /** A FIFO pick among the messages up to that one, from the groups that have a chosen one. */
   public void pickGroupsThrough(long through, LongPredicate choice, int max, LongList picked) {
     ensureGroups().pick(max, Math.min(through, lastSequence()), choice, picked);

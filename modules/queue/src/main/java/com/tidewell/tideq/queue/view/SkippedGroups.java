@@ -13,14 +13,18 @@ final class SkippedGroups {
   private @Nullable BitSet hashes;
   private boolean mayBeFree;
 
-  void add(long tag) {
+  /** The newest of those heads. No message after it holds up a group. */
+  private long lastHead;
+
+  void add(long head, long tag) {
+    lastHead = Math.max(lastHead, head);
     if (hashes == null) hashes = new BitSet(1 << HASH_BITS);
     hashes.set(hashOf(tag));
   }
 
   /** A message with that tag is gone. */
-  void noteGone(long tag) {
-    mayBeFree |= hashes != null && hashes.get(hashOf(tag));
+  void noteGone(long sequence, long tag) {
+    mayBeFree |= sequence <= lastHead && hashes != null && hashes.get(hashOf(tag));
   }
 
   void noteAnyGone() {
@@ -33,6 +37,7 @@ final class SkippedGroups {
 
   void clear() {
     hashes = null;
+    lastHead = 0;
     mayBeFree = false;
   }
 

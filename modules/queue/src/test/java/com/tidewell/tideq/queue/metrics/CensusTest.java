@@ -1,13 +1,17 @@
 package com.tidewell.tideq.queue.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.topic.CopyCounts;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CensusTest {
@@ -69,6 +73,29 @@ class CensusTest {
 
     assertThat(queue.tally().visible()).isEqualTo(2);
     assertThat(census(shards.leader(0)).queues().getFirst().nearingRetention()).isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug("While a node is down, metrics can take messages for old just after their long delays")
+  void longDelaysAmongManyGoneMessagesAreYoungWhenTheyEnd() {
+    var queue = shards.queueOn(0, new Rules(false, 1_100, 10_000, null));
+    var dead = shards.queueOn(1, SimulatedShards.STANDARD);
+    queue.deadLetterTo(dead.part, 1);
+    shards.nodes.powerCut(3);
+    queue.sendAll(
+        IntStream.range(0, 4_000)
+            .mapToObj(n -> queue.outgoing("m", n % 2 == 0 ? 1_000 : 0, 0))
+            .toList());
+    for (int i = 0; i < 1_000 && queue.tally().visible() > 0; i++) queue.receive(10, 0);
+
+    shards.simulation.runFor(1_005_000);
+
+    long ageMillis = queue.call(new Call.Count()).oldestAgeMillis();
+    var figures = census(shards.leader(0)).queues().getFirst();
+    assertAll(
+        () -> assertThat(queue.tally().visible()).isEqualTo(2_000),
+        () -> assertThat(ageMillis).isLessThan(100_000),
+        () -> assertThat(figures.nearingRetention()).isZero());
   }
 
   @Test

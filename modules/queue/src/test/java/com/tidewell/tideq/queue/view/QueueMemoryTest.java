@@ -272,6 +272,51 @@ class QueueMemoryTest {
     assertThat(shards.chargedBytes()).isLessThan(10L * groups);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "4200, 3000"})
+  void idleFifoQueuesBehindADelayLeaveTheirTenantItsMemory(int delayed, int pauseMillis) {
+    start(_ -> 8L << 20);
+    var queues = IntStream.range(0, 48).mapToObj(_ -> greedyQueue(0, FIFO)).toList();
+    for (var queue : queues) {
+      sendToGroups(queue, 10_000, delayed, 900);
+      sendToGroups(queue, 1, 4_200, 0);
+    }
+
+    for (var queue : queues) {
+      queue.delete(queue.receiveOne(30));
+      shards.simulation.runFor(pauseMillis);
+    }
+
+    assertThat(shards.chargedBytes()).isLessThan(2 << 20);
+  }
+
+  @Test
+  void deletesOfOtherGroupsDoNotRestartTheSearchBehindDelays() {
+    start(_ -> 4L << 20);
+    var queue = greedyQueue(0, FIFO);
+    sendToGroups(queue, 1, 40_000, 900);
+    sendToGroups(queue, 1, 40_000, 0);
+    sendToGroups(queue, 50_000, 10, 0);
+    long beganMillis = shards.simulation.nowMillis();
+    var free = queue.receive(10, 30);
+    long searchMillis = shards.simulation.nowMillis() - beganMillis;
+    assertThat(free).hasSize(10);
+
+    for (var message : free) {
+      queue.delete(message);
+      beganMillis = shards.simulation.nowMillis();
+      assertThat(queue.receive(10, 30)).isEmpty();
+      assertThat(shards.simulation.nowMillis() - beganMillis).isLessThan(searchMillis / 4);
+    }
+  }
+
+  private static void sendToGroups(TestQueue queue, int first, int count, int delaySeconds) {
+    queue.sendAll(
+        IntStream.range(first, first + count)
+            .mapToObj(group -> queue.outgoing("m", delaySeconds, group))
+            .toList());
+  }
+
   @Test
   void blockedGroupsBacklogCostsBitsAndLoadsOverManyTurns() {
     shards = new SimulatedShards(1, new Sizes(200_000, 100, _ -> LIMIT_BYTES));
