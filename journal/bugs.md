@@ -37,6 +37,8 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 Each has two histories that no node can tell apart, and [the manual](../docs/guarantees.md#where-the-promises-end) has its remedy.
 
 - [A source whose shard is down held up a move task that returns messages to several](bugs/dead-source-holds-up-a-task.md)
+- [A FIFO source that was created again amid a move task got its letters out of order](bugs/recreated-source-got-letters-out-of-order.md)
+- [A purge did not end a move task that waited for a dead shard](bugs/purge-did-not-end-a-waiting-task.md)
 - [A healthy queue could not be described while its topic's shard was down](bugs/stuck-delay-hid-a-queue.md)
 - [A queue that was widened unasked needs all its shards](bugs/widened-queue-needs-all-shards.md)
 - [Replicas that were named as gone served their old state](bugs/gone-replicas-served.md)

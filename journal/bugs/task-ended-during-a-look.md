@@ -10,6 +10,15 @@
 
 **Not taken.** Waiting for as long as one is held. Workers can pass a message among themselves for ever, and [no poll may keep a task running](polls-kept-a-task-running.md).
 
-**Cost.** Such a task ends up to 5 s later. What is held for longer stays, and the task's two counts show that.
+**Cost.** Such a task ends up to 5 s later. What is held for longer stays, and the task's two counts show that, unless a FIFO task has taken others along.
 
 **Test.** `RedriveScopeTest.aTaskOutwaitsAWorkerThatHoldsItsMessagesForAMomentButNotOneThatKeepsThem`, which failed before.
+
+## FIFO queues
+
+An independent test of move tasks found two ways in which a FIFO task did not wait.
+
+- The 5 s also ran while it waited for a group or a shard. Those waits now start them afresh. A message that a receive has only reserved does not, or polls could keep the task running.
+- Messages that it took along filled its count, so it did not seem short. It now also asks whether a message in flight is its own. It reads at most 8,192 records for that, and waits if there are more.
+
+The two tests `RedriveScopeTest.aFifoTaskOutwaitsAWorker...` failed before.

@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,7 @@ public final class SimulatedShards {
 
         @Override
         public Part successorOf(Part part, String name, long neighbour) {
-          return part;
+          return successors.getOrDefault(part, part);
         }
 
         @Override
@@ -168,6 +169,9 @@ public final class SimulatedShards {
 
   /** Whether they answer a task's question, as if they failed only amid each of its batches. */
   public boolean silentShardsAnswerChecks;
+
+  /** The parts of the queues that have taken the names of deleted ones. */
+  public final Map<Part, Part> successors = new HashMap<>();
 
   /** How many pages each state store caches, from its next start on. */
   public int statePages = ReplicatedStateStore.DEFAULT_CACHED_PAGES;

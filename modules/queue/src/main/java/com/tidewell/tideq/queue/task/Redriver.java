@@ -19,7 +19,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -52,6 +54,9 @@ public final class Redriver {
       Predicate<Tasks> isCurrent,
       BiFunction<Tasks, Integer, Tasks> counting) {}
 
+  /** Where a dead letter came from. */
+  private record Source(Part part, String name) {}
+
   /** What the leader keeps from one of a task's batches to the next. */
   private static final class Search {
     final long task;
@@ -59,7 +64,10 @@ public final class Redriver {
     final Destinations destinations;
     boolean isBusy;
 
-    /** Since when it has found nothing to pick. */
+    /** Where the FIFO letters that it has passed over were bound then. */
+    final Map<Source, Part> passedTargets = new HashMap<>();
+
+    /** Since when it has found nothing to pick, and waited for no shard or FIFO group. */
     long emptySinceMillis = Long.MAX_VALUE;
 
     Loop.Timer expiry = () -> {};
@@ -113,8 +121,11 @@ public final class Redriver {
     var job = new Job(view, batch, search, done);
     search.destinations.askSilentOnesAgain();
     boolean hasNoWay =
-        batch.step.destination() != null && !search.destinations.silentShards().isEmpty();
+        batch.step.destination() != null
+            && !search.destinations.silentShards().isEmpty()
+            && view.hasVisibleThrough(batch.step.through());
     if (hasNoWay || (view.redrivenCount() > 0 && !mayGoAround(job))) {
+      search.emptySinceMillis = Long.MAX_VALUE;
       end(job, Outcome.HELD_UP);
       return;
     }
@@ -238,10 +249,15 @@ public final class Redriver {
     var lack = job.search.walk.lack();
     if (wantsMore && (view.hasMoreToSearch() || lack == TaskWalk.Lack.MORE_TO_READ))
       return Outcome.GOES_ON;
+    boolean awaitsAGroup = lack == TaskWalk.Lack.GROUP_WAITS;
+    if (awaitsAGroup || awaitsAShard(job)) job.search.emptySinceMillis = Long.MAX_VALUE;
     if (awaitsAShard(job)) return Outcome.HELD_UP;
     if (!job.search.unreadable.isEmpty()) return Outcome.UNREADABLE;
     boolean mayYetPick =
-        lack == TaskWalk.Lack.SOME_WAIT || job.search.walk.awaitsAMove(view) || awaitsAWorker(job);
+        awaitsAGroup
+            || lack == TaskWalk.Lack.SOME_WAIT
+            || job.search.walk.awaitsAMove(view)
+            || awaitsAWorker(job);
     return wantsMore && mayYetPick ? Outcome.HELD_UP : Outcome.DRAINED;
   }
 
@@ -250,7 +266,11 @@ public final class Redriver {
   }
 
   private boolean awaitsAWorker(Job job) {
-    return job.batch.begun < job.step().toMove()
+    // A FIFO task's count includes what it has taken along.
+    boolean mayBeShort =
+        job.batch.begun < job.step().toMove()
+            || (job.view.isFifo() && job.search.walk.mayOwnOneInFlight(job.view));
+    return mayBeShort
         && job.view.inFlightCount() > job.view.movingCount()
         && job.view.nextInFlight(0) <= job.step().through()
         && stores.loop().nowMillis() - job.search.emptySinceMillis < WORKER_PATIENCE_MILLIS;
@@ -259,6 +279,13 @@ public final class Redriver {
   private void address(
       Job job, List<Candidate> candidates, List<@Nullable Bytes> bodies, Runnable unreserve) {
     var view = job.view;
+    if (hasAPassedTargetChanged(job)) {
+      job.search.passedTargets.clear();
+      job.search.walk.startOver();
+      unreserve.run();
+      end(job, Outcome.GOES_ON);
+      return;
+    }
     var movers = new ArrayList<Candidate>();
     var targets = new ArrayList<Part>();
     boolean hasNoSource = false;
@@ -274,14 +301,18 @@ public final class Redriver {
       candidate.record.setBroughtBy(envelope.move());
       isHeldBack = shard.strandedLeases().holdsBack(view, candidate.sequence(), candidate.record);
       if (isHeldBack) break;
-      var target = target(job, envelope);
+      var source = sourceToReturnTo(job, envelope);
+      var target = source == null ? job.step().destination() : successorOf(job, source);
       if (target == null) {
         hasNoSource = true;
       } else if (!job.search.walk.avoids(target.shard())) {
+        isHeldBack = source != null && mayOvertakeAMove(view, source, target);
+        if (isHeldBack) break;
         movers.add(candidate);
         targets.add(target);
       } else if (movers.isEmpty()) {
         job.search.walk.passOver(candidate.sequence());
+        if (source != null && view.isFifo()) job.search.passedTargets.putIfAbsent(source, target);
       }
     }
     if (!targets.isEmpty()) {
@@ -337,12 +368,29 @@ public final class Redriver {
     search.unreadable.add(() -> shard.unreserve(view, sequence));
   }
 
-  private @Nullable Part target(Job job, Envelope envelope) {
-    var destination = job.step().destination();
-    if (destination != null) return destination;
+  private static @Nullable Source sourceToReturnTo(Job job, Envelope envelope) {
     var origin = envelope.origin();
-    return origin == null
+    return origin == null || job.step().destination() != null
         ? null
-        : names.successorOf(origin.source(), envelope.sourceName(), job.view.subject());
+        : new Source(origin.source(), envelope.sourceName());
+  }
+
+  private Part successorOf(Job job, Source source) {
+    return names.successorOf(source.part, source.name, job.view.subject());
+  }
+
+  /** A source that was created again must first get the letters that were passed over. */
+  private boolean hasAPassedTargetChanged(Job job) {
+    return job.search.passedTargets.entrySet().stream()
+        .anyMatch(passed -> !successorOf(job, passed.getKey()).equals(passed.getValue()));
+  }
+
+  /**
+   * Earlier letters may be on their way to the source's former queue, which will send them back.
+   */
+  private static boolean mayOvertakeAMove(QueueView view, Source source, Part target) {
+    return view.isFifo()
+        && !target.equals(source.part)
+        && view.shardsAwaitedByRedrive().contains(source.part.shard());
   }
 }

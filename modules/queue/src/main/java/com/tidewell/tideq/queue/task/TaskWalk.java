@@ -22,6 +22,8 @@ final class TaskWalk {
     MORE_TO_READ,
     /** Some of the task's messages are visible, and cannot be picked yet. */
     SOME_WAIT,
+    /** Likewise, since an earlier one of their FIFO group is hidden. */
+    GROUP_WAITS,
     NONE_LEFT
   }
 
@@ -50,8 +52,7 @@ final class TaskWalk {
   void pick(QueueView view, Set<Integer> awaitedShards, int max, LongList picked) {
     if (!awaitedShards.containsAll(avoided)) {
       avoided.clear();
-      passedThrough = 0;
-      readThrough = 0;
+      startOver();
     }
     avoided.addAll(awaitedShards);
     if (view.isFifo() && !avoided.isEmpty()) {
@@ -62,12 +63,17 @@ final class TaskWalk {
     if (picked.isEmpty()) readOn(view, max, picked);
   }
 
+  void startOver() {
+    passedThrough = 0;
+    readThrough = 0;
+  }
+
   /**
    * A move that waits closes its group, which may have messages for other shards. Each queue still
    * gets its own in order, since this stops wherever one might be left behind.
    */
   private void pickInLine(QueueView view, int max, LongList picked) {
-    lack = Lack.SOME_WAIT;
+    lack = view.hasVisibleThrough(through) ? Lack.SOME_WAIT : Lack.NONE_LEFT;
     long last = Math.min(through, view.lastSequence());
     if (view.inFlightCount() > view.redrivenCount() || view.delayedThrough(last) > 0) return;
     for (long next = view.nextVisible(passedThrough + 1);
@@ -81,11 +87,20 @@ final class TaskWalk {
   }
 
   boolean mayHavePassedSome(QueueView view) {
-    return !avoided.isEmpty() && view.nextVisible(1) <= Math.min(through, view.lastSequence());
+    return !avoided.isEmpty() && view.hasVisibleThrough(through);
   }
 
   boolean awaitsAMove(QueueView view) {
     return scope.isAnyMoving(view, through);
+  }
+
+  /** It says yes if there are too many in flight to read. */
+  boolean mayOwnOneInFlight(QueueView view) {
+    long last = Math.min(through, view.lastSequence());
+    long next = view.nextInFlight(0);
+    for (int steps = 0; next <= last && steps < STEPS && !scope.test(next); steps++)
+      next = view.nextInFlight(next + 1);
+    return next <= last;
   }
 
   Lack lack() {
@@ -114,7 +129,8 @@ final class TaskWalk {
     for (int steps = 0; next <= last && steps < STEPS && picked.size() < max; steps++) {
       if (scope.test(next)) {
         if (!view.isFifo() && view.isFree(next)) picked.add(next);
-        else if (ofRound == Lack.NONE_LEFT) ofRound = Lack.SOME_WAIT;
+        else if (ofRound == Lack.NONE_LEFT)
+          ofRound = view.isFree(next) ? Lack.GROUP_WAITS : Lack.SOME_WAIT;
         // Only the order of groups picks there, so one is enough.
         if (view.isFifo()) {
           pickAheadOf(next, view, max, picked);

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves whose target is no queue, is not one yet, or does not answer. */
@@ -250,6 +251,46 @@ class MoveTargetsTest {
     assertThat(away.drain()).isEqualTo(TestQueue.numbered("job ", 100));
     assertThat(near.drain()).isEqualTo(TestQueue.numbered("job ", 100));
     assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false", "true, true"})
+  void purgeEndsATaskThatWaitsForASilentShard(boolean fifo, boolean namesItsDestination) {
+    var rules = fifo ? FIFO : STANDARD;
+    var away = shards.queueOn(1, rules);
+    var dead = deadLettersInTurns(rules, away, shards.queue(rules), 2);
+    shards.silentShards.add(1);
+    dead.call(new Call.StartTask(7, namesItsDestination ? away.part : null, 100));
+    shards.simulation.runFor(20_000);
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.RUNNING);
+
+    dead.purge();
+    shards.simulation.runFor(20_000);
+
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void fifoSourceThatIsCreatedAgainAmidATaskGetsWhatWasPassedOverFirst() {
+    var deleted = shards.queueOn(1, FIFO);
+    var near = shards.queue(FIFO);
+    var dead = deadLettersInTurns(FIFO, deleted, near, 3);
+    deleted.call(new Call.Drop());
+    shards.silentShards.add(1);
+    dead.call(new Call.StartTask(7, null, 1));
+    for (int i = 0; i < 60 && near.tally().visible() == 0; i++) shards.simulation.runFor(1_000);
+    assertThat(near.tally().visible()).isBetween(1L, 9L);
+
+    var again = shards.queue(FIFO);
+    shards.successors.put(deleted.part, again.part);
+    shards.simulation.runFor(100_000);
+    shards.silentShards.clear();
+    shards.simulation.runFor(60_000);
+    // A batch that the deleted queue sends back fails the first task.
+    dead.call(new Call.StartTask(8, null, 0));
+    shards.simulation.runFor(10_000);
+
+    assertThat(again.drain()).isEqualTo(TestQueue.numbered("job ", 30));
   }
 
   @Test

@@ -158,6 +158,51 @@ class RedriveScopeTest {
   }
 
   @Test
+  void aFifoTaskOutwaitsAWorkerAfterALongWaitForItsGroup() {
+    var dead = shards.queueOn(0, FIFO);
+    var jobs = shards.queueOn(1, FIFO);
+    dead.sendToGroup(1, List.of("head"));
+    var head = dead.receiveOne(600);
+    dead.sendToGroup(1, numbered("own", 10));
+    dead.call(new Call.StartTask(7, jobs.part, 0));
+    shards.simulation.runFor(6_300);
+
+    dead.delete(head);
+    holdTenForAMoment(dead);
+
+    assertThat(jobs.drain()).isEqualTo(numbered("own", 10));
+  }
+
+  @Test
+  void aFifoTaskOutwaitsAWorkerThoughWhatItTookAlongHasFilledItsCount() {
+    var dead = shards.queueOn(0, FIFO);
+    var jobs = shards.queueOn(1, FIFO);
+    dead.sendToGroup(1, numbered("head", 10));
+    var heads = dead.receive(10, 600);
+    dead.sendToGroup(2, List.of("gate"));
+    var gate = dead.receiveOne(600);
+    dead.sendToGroup(1, List.of("tail"));
+    dead.sendToGroup(2, numbered("own", 10));
+    dead.call(new Call.StartTask(7, jobs.part, 0));
+    heads.forEach(message -> dead.changeVisibility(message, 0));
+    shards.simulation.runFor(2_300);
+    assertThat(jobs.drain()).hasSize(11);
+
+    dead.delete(gate);
+    holdTenForAMoment(dead);
+
+    assertThat(jobs.drain()).isEqualTo(numbered("own", 10));
+  }
+
+  private void holdTenForAMoment(TestQueue queue) {
+    var held = queue.receive(10, 600);
+    assertThat(held).hasSize(10);
+    shards.simulation.runFor(2_000);
+    held.forEach(message -> queue.changeVisibility(message, 0));
+    shards.simulation.runFor(10_000);
+  }
+
+  @Test
   void whatIsLookedAtBetweenTwoInFlightMovesAllTheSame() {
     var dead = shards.queueOn(0, STANDARD);
     var jobs = shards.queueOn(1, STANDARD);

@@ -1,0 +1,14 @@
+# A FIFO source that was created again amid a move task got its letters out of order
+
+**Fixed.** No release had it.
+
+**Found by** an independent test of shards that are down. A source was deleted, its shard died, and it was created again while a task ran. One group arrived as 7, 8, 9, 0 to 6.
+
+**Cause.** The task [passes over](dead-source-holds-up-a-task.md#fifo-queues) letters for a silent shard, and looked back only once that shard answered. It assumed that a source's letters always have the same target.
+
+**Fix.** It notes the target of each source that it passes over, and starts over if one has changed. That is checked as a batch is addressed, since a name can change while bodies are read.
+The test showed a second way: a batch that is already on its way to the old shard comes back later. So the task stops at a letter of a replaced source while any move waits for that source's old shard.
+
+**Cost.** One look-up per batch for each source that was passed over. In the second case, the other sources' later letters wait for that shard too.
+
+**Test.** `MoveTargetsTest.fifoSourceThatIsCreatedAgainAmidATaskGetsWhatWasPassedOverFirst`, which failed before in both ways.
