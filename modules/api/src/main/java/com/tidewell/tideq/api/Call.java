@@ -436,6 +436,12 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** The same, but it answers at once, with the queues that it has yet to make whole. */
   record ListOwed(int targetShard, long losses) implements Call<Reply.Owed> {}
 
+  /**
+   * Asks a shard, under any subject, which of the other's queues may yet get copies of what was
+   * published before its own last loss.
+   */
+  record ListTails(int targetShard) implements Call<Reply.Owed> {}
+
   /** Asks a source up to which number no replica of it can still make a move. */
   record FindMoveFloor() implements Call<Reply.MoveFloor> {}
 

@@ -143,6 +143,8 @@ final class CallCodec {
               .number(repeat.losses());
       case Call.ListOwed list ->
           CallHead.write(out, CallKind.LIST_OWED).number(list.targetShard()).number(list.losses());
+      case Call.ListTails list ->
+          CallHead.write(out, CallKind.LIST_TAILS).number(list.targetShard());
       case Call.FindMoveFloor _ -> CallHead.write(out, CallKind.FIND_MOVE_FLOOR);
     }
   }
@@ -238,6 +240,7 @@ final class CallCodec {
       case CHECK_LEVEL -> new Call.CheckLevel();
       case REPEAT_MOVES -> new Call.RepeatMoves(in.smallNumber(), in.number());
       case LIST_OWED -> new Call.ListOwed(in.smallNumber(), in.number());
+      case LIST_TAILS -> new Call.ListTails(in.smallNumber());
       case FIND_MOVE_FLOOR -> new Call.FindMoveFloor();
     };
   }

@@ -25,6 +25,7 @@ public final class Effects {
           CONFIRM_MOVES,
           LIST_MOVES,
           LIST_OWED,
+          LIST_TAILS,
           SUMMARIZE_PURGES,
           CHECK_LEVEL,
           FIND_MOVE_FLOOR,

@@ -61,6 +61,7 @@ class CodecTest {
         new Call.ConfirmMoves(3, new Part(1, 4), List.of(5L, 1L << 60)),
         new Call.RepeatMoves(1, 2),
         new Call.ListOwed(1, 2),
+        new Call.ListTails(1),
         new Call.FindMoveFloor(),
         new Call.ListBacklogs(),
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),

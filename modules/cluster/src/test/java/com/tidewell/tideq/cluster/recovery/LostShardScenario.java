@@ -47,10 +47,14 @@ abstract class LostShardScenario {
   }
 
   final String queueOn(int shard, String prefix, QueueSettings settings) {
+    return queueOn(shard, ACCOUNT, prefix, settings).name();
+  }
+
+  final Queue queueOn(int shard, long account, String prefix, QueueSettings settings) {
     for (int i = 0; ; i++) {
       var name = prefix + "-" + i;
-      var queue = cluster.on(2, node -> node.directory().create(ACCOUNT, name, settings));
-      if (TestCluster.shardOf(queue) == shard) return name;
+      var queue = cluster.on(2, node -> node.directory().create(account, name, settings));
+      if (TestCluster.shardOf(queue) == shard) return queue;
     }
   }
 
@@ -210,9 +214,13 @@ abstract class LostShardScenario {
   }
 
   final Call.Send publish(String body, int delaySeconds, String... to) {
+    return publish(body, delaySeconds, Stream.of(to).map(this::queue).toList());
+  }
+
+  final Call.Send publish(String body, int delaySeconds, List<Queue> to) {
     var addressees =
-        Stream.of(to)
-            .map(name -> new Addressee(queue(name).parts().getFirst(), ACCOUNT, delaySeconds, true))
+        to.stream()
+            .map(each -> new Addressee(each.parts().getFirst(), each.account(), delaySeconds, true))
             .sorted(Addressee.ORDER)
             .toList();
     var out = new Encoder(64);

@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.api.topic.Topics;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.stream.Inbox;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,6 +141,71 @@ class TailOfAShardTest extends UndoneMovesScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void publishInTheTailWhoseRetryWasDeliveredDoesNotComeAfterALongHold(boolean leadPasses) {
+    var key = new TenantKey("partner", Bytes.utf8("sealed"), 9, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(2, node -> node.tenants().create(new Tenant("partner", 9), key));
+    var held = queueOn(0, 9, "held", TestCluster.SETTINGS);
+    lost =
+        queueOn(
+            SHARD,
+            Topics.entryName("events"),
+            TestCluster.SETTINGS.with(QueueLink.to(held)::putInto));
+    var retried = publish("retried", 0, List.of(held));
+    cutOffNodeOneAmid(publish("given up", 0, List.of(held)), retried);
+    call(lost, retried);
+    cluster.simulation.runFor(3_000);
+    assertThat(cluster.finish(cluster.call(2, held, new Call.Count())).visible()).isEqualTo(1);
+    setPartner(Tenant.State.SUSPENDED);
+
+    recoverFromNodeOne();
+    cluster.passLead(0, cluster.leader(0) == 2 ? 3 : 2);
+    if (leadPasses) cluster.passLead(SHARD, cluster.leader(SHARD) == 4 ? 5 : 4);
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+    setPartner(Tenant.State.ACTIVE);
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+
+    assertThat(cluster.drain(2, held)).containsExactly("retried", "given up");
+    var inbox = cluster.node(2).shards().getFirst().stream().inbox();
+    assertThat(inbox.rowsAfter(Inbox.Channel.FIRST, 0, 1)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("After `accept-loss`, a retried send can be both in its queue and where it had moved")
+  void sendInTheTailWhoseRetryHadMovedAwayIsInOneQueue() {
+    link(lost, healthy);
+    var retried = cluster.sendOf("order");
+    cutOffNodeOneAmid(retried);
+    call(lost, retried);
+    failAll(lost);
+    awaitVisible(healthy, 1);
+
+    recoverFromNodeOne();
+
+    assertThat(List.of(drain(lost), drain(healthy))).containsExactly(List.of(), List.of("order"));
+  }
+
+  @Test
+  @KnownBug("After `accept-loss`, a retried send can be both in its queue and where it had moved")
+  void publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue() {
+    var subscriber = lost;
+    link(subscriber, healthy);
+    lost = queueOn(SHARD, Topics.entryName("events"), TestCluster.SETTINGS);
+    var retried = publish("event", subscriber);
+    cutOffNodeOneAmid(retried);
+    call(lost, retried);
+    awaitVisible(subscriber, 1);
+    failAll(subscriber);
+    awaitVisible(healthy, 1);
+
+    recoverFromNodeOne();
+    cluster.simulation.runFor(30_000);
+
+    assertThat(List.of(drain(subscriber), drain(healthy)))
+        .containsExactly(List.of(), List.of("event"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void copyInTheTailIsOnlyWhereItsLostTwinHadMoved(boolean passesANeighbour) {
     var topic = queueOn(0, Topics.entryName("events"), TestCluster.SETTINGS);
     var middle = neighbour();
@@ -164,6 +235,10 @@ class TailOfAShardTest extends UndoneMovesScenario {
     cluster.simulation.runFor(10_000);
     assertThat(List.of(drain(lost), drain(middle), drain(healthy)))
         .containsExactly(List.of(), List.of(), List.of("first", "event"));
+  }
+
+  private void setPartner(Tenant.State state) {
+    cluster.on(2, node -> node.tenants().update("partner", old -> old.with(state)));
   }
 
   private void cutOffNodeOneAmid(Call<?>... calls) {

@@ -12,7 +12,9 @@ import com.tidewell.tideq.stream.Inbox;
 import com.tidewell.tideq.stream.Inbox.Channel;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Removes the rows of the stream's {@link Inbox} that their sources can no longer need. While there
@@ -20,6 +22,7 @@ import java.util.Map;
  */
 public final class InboxSweeper {
   private static final long PASS_PAUSE_MILLIS = 60_000;
+  private static final Reply.Owed UNKNOWN = new Reply.Owed(List.of(), false);
 
   private final Shard shard;
   private final Stores stores;
@@ -28,10 +31,10 @@ public final class InboxSweeper {
   /** Whether a row has been seen or added since the last pass began. */
   private boolean hasRows;
 
-  /** Whether each topic's shard was level in this pass, and in the one before. */
-  private Map<Integer, Boolean> isLevel = new HashMap<>();
+  /** The queues that each topic's shard may send a tail, in this pass and in the one before. */
+  private Map<Integer, Reply.Owed> tails = new HashMap<>();
 
-  private Map<Integer, Boolean> wasLevel = new HashMap<>();
+  private Map<Integer, Reply.Owed> formerTails = new HashMap<>();
 
   public InboxSweeper(Shard shard) {
     this.shard = shard;
@@ -49,8 +52,8 @@ public final class InboxSweeper {
             PASS_PAUSE_MILLIS,
             () -> {
               hasRows = false;
-              wasLevel = isLevel;
-              isLevel = new HashMap<>();
+              formerTails = tails;
+              tails = new HashMap<>();
               visitAfter(Channel.FIRST);
             });
   }
@@ -106,29 +109,43 @@ public final class InboxSweeper {
 
   /**
    * Copies' rows serve this shard's recall, or stop what a lagging replica of their topic may hold.
-   * A topic's shard that has become level by a loss gets a pass's time to send that.
+   * If a loss has committed that, they stay until it has come, however long its queue is on hold.
    */
   private void visitCopies(Channel channel, long first) {
     int topicShard = channel.group();
-    var level = isLevel.get(topicShard);
-    if (level == null) {
-      shard
-          .courier()
-          .call(
-              new Part(topicShard, 0),
-              new Call.CheckLevel(),
-              reply -> {
-                isLevel.put(topicShard, reply instanceof Reply.Done);
-                visitCopies(channel, first);
-              });
+    var now = tails.get(topicShard);
+    if (now == null) {
+      askForTails(
+          new Part(topicShard, 0),
+          shard.part(channel.subject()).shard(),
+          reply -> {
+            tails.put(topicShard, reply instanceof Reply.Owed owed ? owed : UNKNOWN);
+            visitCopies(channel, first);
+          });
       return;
     }
     boolean haveServed =
-        level
-            && wasLevel.getOrDefault(topicShard, false)
+        rulesOut(now, channel)
+            && rulesOut(formerTails.getOrDefault(topicShard, UNKNOWN), channel)
             && shard.leads()
             && !mayResume(channel.subject());
     forget(channel, first, new Reply.MoveFloor(haveServed ? Long.MAX_VALUE : 0, 0));
+  }
+
+  /** Only the leader of a level shard knows all that its replicas hold. */
+  private void askForTails(Part topics, int ownShard, Consumer<Reply> done) {
+    var courier = shard.courier();
+    courier.call(
+        topics,
+        new Call.CheckLevel(),
+        level -> {
+          if (level instanceof Reply.Done) courier.call(topics, new Call.ListTails(ownShard), done);
+          else done.accept(level);
+        });
+  }
+
+  private static boolean rulesOut(Reply.Owed tails, Channel channel) {
+    return tails.isWhole() && !tails.subjects().contains(channel.subject());
   }
 
   private void forget(Channel channel, long first, Reply.MoveFloor floor) {

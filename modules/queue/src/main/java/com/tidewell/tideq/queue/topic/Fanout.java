@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,17 @@ public final class Fanout {
       if (lane.cursor.hasWaiting()) byQueue.merge(lane.cursor.queue, lane.backlog(), Backlog::plus);
     }
     return List.copyOf(byQueue.values());
+  }
+
+  boolean hasSortedThrough(long sequence) {
+    return sorted >= Math.min(sequence, last());
+  }
+
+  /** The queues that may yet be sent a copy of a sorted message up to that one. */
+  Stream<Part> unsettledThrough(long sequence) {
+    return lanes.values().stream()
+        .filter(lane -> lane.cursor.settled() < Math.min(sequence, lane.cursor.last()))
+        .map(lane -> lane.cursor.queue);
   }
 
   void hearOf(Debts.Loss loss) {

@@ -17,6 +17,7 @@ import com.tidewell.tideq.queue.move.MoveMemory;
 import com.tidewell.tideq.queue.store.Spaces;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.view.QueueView;
+import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -89,6 +90,29 @@ public final class Fanouts {
 
   public void list(ShardExchange exchange) {
     exchange.confirmState(view -> exchange.answer(new Reply.Backlogs(backlogs(view.subject()))));
+  }
+
+  public void listTails(ShardExchange exchange, Call.ListTails call) {
+    Runnable list =
+        () -> {
+          if (shard.leads() && !shard.views().areSuspended())
+            exchange.answer(tailsFor(call.targetShard()));
+          else exchange.retry();
+        };
+    stores.barriers(exchange.ifSure(() -> stores.loop().execute(list)));
+  }
+
+  private Reply.Owed tailsFor(int targetShard) {
+    long leap = stores.stream().losses() << StateMachine.LEAP_BITS;
+    var subjects =
+        running.values().stream()
+            .flatMap(each -> each.unsettledThrough(leap))
+            .filter(queue -> queue.shard() == targetShard)
+            .map(Part::subject)
+            .distinct()
+            .toList();
+    boolean areSorted = running.values().stream().allMatch(each -> each.hasSortedThrough(leap));
+    return new Reply.Owed(subjects, areSorted && shard.views().areAllLoaded());
   }
 
   public CopyCounts.Totals totals() {
