@@ -5,6 +5,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 ## Open, or fixed only in part
 
 - [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
+- [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [Amid a change of a queue's policy, two nodes judged a publish differently](bugs/two-nodes-two-policies.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)

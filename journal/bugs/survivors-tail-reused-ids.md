@@ -46,14 +46,28 @@ A topic numbers its copies by sequence number, which does not skip, and a queue 
 
 An independent test of it, on real nodes, retried the publish *before* the loss, as SDKs do. The retry was delivered and deleted. The first attempt then came from the tail, where the single floor had covered it by luck.
 
-Only the queue has seen both, and it knew no dedup key. The stream's own window would not do, since a loss may be accepted hours later. So a publication now keeps 8 bytes of its key. While a replica of the topic lacks a term's start, that term's copies of the first five minutes leave an inbox row under their key. A copy is a repeat if its key's row cannot be of its own history, so an ID that is reused later is never dropped. The rows go once the topic's shard has been level at two passes, a minute apart.
+Only the queue has seen both, and it knew no dedup key. The stream's own window would not do, since a loss may be accepted hours later. So a publication now keeps 8 bytes of its key. While a replica of the topic lacks a term's start, that term's copies of the first five minutes leave an inbox row under their key. A copy is a repeat if its key's row cannot be of its own history, so an ID that is reused later is never dropped.
 
 **Cost.** 8 bytes in each publication and 9 in each copy's entry. After an election with a replica of the topic away, five minutes' copies keep a row each until it is back or replaced.
 
 **Test.** `publishInTheTailWhoseRetryWasDeliveredDoesNotComeAgain`, which failed before.
 
+### The keys' rows went too soon
+
+The rows went once the topic's shard had been level at two passes, a minute apart. That guessed how long a tail takes to come. Another independent test kept the subscriber over its quota for three minutes after the recovery, and the deleted publish came again.
+
+**Fix.** The sweeper now also asks the topic's shard, by `ListTails`, which queues have unsettled copies from before its last loss. Their rows stay. Sequence numbers leap at a loss, so any leader can tell, and nothing is stored. Only version 8 makes such rows, so no older node is asked. We left `CheckLevel` alone, or one suspended tenant would keep every recall from ending.
+
+**Cost.** One more call a minute for each topic's shard, while there are rows.
+
+**Test.** `publishInTheTailWhoseRetryWasDeliveredDoesNotComeAfterALongHold`, which failed before.
+
 ## What remains
 
-From reading, a tail's copy that waits for minutes after the recovery, as for a queue on hold, finds its key's row gone and is doubled.
+A first attempt in the tail [stays in its queue though its retry has moved away](retried-send-in-both-queues.md).
+
+From reading, a key's row does not wake the sweeper. It stays until a move or a new leader does.
+
+From reading, a tail's copy whose queue was deleted after taking the retry goes to the subscription's dead-letter queue, which has no row of its key.
 
 From reading, sequence numbers can also mislead a state store that survives from the newer history beside a stream from the older one. That takes two different survivors, or a cut of one group alone.
