@@ -421,9 +421,6 @@ public sealed interface Call<R extends Reply> extends Encodable {
    */
   record CheckLevel() implements Call<Reply.Done> {}
 
-  /** Gives the words of its shard's {@code PurgeSummary}. */
-  record SummarizePurges() implements Call<Reply.Found> {}
-
   /**
    * Has a shard, under any subject, make the moves and the topics' copies again that another's loss
    * has undone. It is refused as OVERLOADED if that takes more than a moment, and goes on

@@ -135,7 +135,6 @@ final class CallCodec {
               .number(list.afterSource())
               .number(list.afterTarget())
               .number(list.afterNumber());
-      case Call.SummarizePurges _ -> CallHead.write(out, CallKind.SUMMARIZE_PURGES);
       case Call.CheckLevel _ -> CallHead.write(out, CallKind.CHECK_LEVEL);
       case Call.RepeatMoves repeat ->
           CallHead.write(out, CallKind.REPEAT_MOVES)
@@ -236,7 +235,6 @@ final class CallCodec {
               in.number(),
               in.number(),
               in.number());
-      case SUMMARIZE_PURGES -> new Call.SummarizePurges();
       case CHECK_LEVEL -> new Call.CheckLevel();
       case REPEAT_MOVES -> new Call.RepeatMoves(in.smallNumber(), in.number());
       case LIST_OWED -> new Call.ListOwed(in.smallNumber(), in.number());

@@ -45,7 +45,6 @@ public enum CallKind {
   /** From version 8. */
   CONFIRM_MOVES,
   LIST_OWED,
-  SUMMARIZE_PURGES,
   LIST_TAILS;
 
   static final CallKind[] ALL = values();

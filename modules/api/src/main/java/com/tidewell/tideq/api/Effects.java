@@ -26,7 +26,6 @@ public final class Effects {
           LIST_MOVES,
           LIST_OWED,
           LIST_TAILS,
-          SUMMARIZE_PURGES,
           CHECK_LEVEL,
           FIND_MOVE_FLOOR,
           CHECK,

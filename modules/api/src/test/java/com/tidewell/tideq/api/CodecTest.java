@@ -57,7 +57,6 @@ class CodecTest {
         new Call.FindMoves(PART, 1, List.of(new Call.Sought(2, 3))),
         new Call.ListMoves(1, Call.ListMoves.Which.GAPS, 2, 3, 4),
         new Call.CheckLevel(),
-        new Call.SummarizePurges(),
         new Call.ConfirmMoves(3, new Part(1, 4), List.of(5L, 1L << 60)),
         new Call.RepeatMoves(1, 2),
         new Call.ListOwed(1, 2),

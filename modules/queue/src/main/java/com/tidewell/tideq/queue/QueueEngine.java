@@ -198,7 +198,6 @@ public final class QueueEngine implements Engine {
       case Call.RepeatMoves call -> repeats.await(exchange, call);
       case Call.ListOwed call -> repeats.list(exchange, call);
       case Call.ListTails call -> shard.fanouts().listTails(exchange, call);
-      case Call.SummarizePurges _ -> management.summarizePurges(exchange);
       case Call.CheckLevel _ -> shard.recall().checkLevel(exchange);
       case Call.FindMoveFloor _ -> shard.inboxSweeper().findFloor(exchange);
       case Call.FindSends call -> lookUps.findSends(exchange, call);

@@ -180,11 +180,6 @@ public final class ReplicatedStream implements Stream {
   }
 
   @Override
-  public @Nullable List<Long> recordedMarks(int most) {
-    return context.state().records().highHalves(most);
-  }
-
-  @Override
   public void fence(long subject, long version, Consumer<StreamOutcome> done) {
     submit(new Command.Fence(subject, version), Replica.NO_DEADLINE, done);
   }

@@ -206,12 +206,6 @@ public interface Stream {
   @Nullable Marked lastMark(long subject, Key key);
 
   /**
-   * The high halves of all keys by name that marks have left, or null if there are more than so
-   * many.
-   */
-  @Nullable List<Long> recordedMarks(int most);
-
-  /**
    * Keeps a 128-bit hash for one dedup window. It is a mark, but has only the room that appends
    * have, and fails as busy beyond that.
    */

@@ -103,10 +103,6 @@ final class StreamState {
     return sendKeys;
   }
 
-  MarkRecords records() {
-    return records;
-  }
-
   Marks marks() {
     return marks;
   }

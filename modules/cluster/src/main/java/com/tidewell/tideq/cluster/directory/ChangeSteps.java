@@ -166,12 +166,10 @@ public final class ChangeSteps {
         List.of(
             queues.put(
                 name, QueueEntry.begin(phase, queue).over(queues.get(name), catalog.version())));
-    if (phase == QueueEntry.Phase.DELETING) {
-      routes.summarizePurges(
-          job, queue, purges -> attempt.write(job, asOf, edits, queue, purges, next));
-      return;
-    }
-    Runnable write = () -> attempt.write(job, asOf, edits, next);
+    Runnable write =
+        () ->
+            attempt.write(
+                job, asOf, edits, phase == QueueEntry.Phase.DELETING ? queue : null, next);
     var former = queues.get(name);
     // The new version would not know that the links to a pending one are not yet in force.
     if (phase == QueueEntry.Phase.CONFIGURING && former != null && former.phase() == phase)

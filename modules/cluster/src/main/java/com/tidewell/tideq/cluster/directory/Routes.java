@@ -5,8 +5,6 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.retry.PurgeSummary;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -84,34 +82,6 @@ final class Routes {
             job.refuse(Refusal.UNAVAILABLE);
           else next.run();
         });
-  }
-
-  /**
-   * A summary is final only while the queue is held, and whole only if the queue was made under
-   * version 7 or later, which records every purge that has an ID.
-   */
-  void summarizePurges(Job<?> job, Queue queue, Consumer<PurgeSummary> next) {
-    var entry = queues.get(QueueName.of(queue));
-    boolean isHeld =
-        entry != null
-            && entry.phase() == QueueEntry.Phase.HELD
-            && entry.queue().version() == queue.version()
-            && enacted.contains(queue.version());
-    if (!isHeld || queue.id() <= Queue.NO_ID || !catalog.version().atLeast(ClusterVersion.V8)) {
-      next.accept(PurgeSummary.FULL);
-      return;
-    }
-    router.call(
-        queue.parts().getFirst(),
-        queue.version(),
-        new Call.SummarizePurges(),
-        Lobby.STALL_MILLIS,
-        reply ->
-            job.resume(() ->
-                next.accept(
-                    reply instanceof Reply.Found(var words)
-                        ? new PurgeSummary(words)
-                        : PurgeSummary.FULL)));
   }
 
   /** It waits for the shards first, or one that is down would look like a silent catalog. */

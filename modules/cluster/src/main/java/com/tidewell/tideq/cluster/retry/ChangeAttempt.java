@@ -4,7 +4,6 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.retry.CallStamp;
-import com.tidewell.tideq.api.retry.PurgeSummary;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -72,19 +71,14 @@ public final class ChangeAttempt {
 
   /** As {@link Catalog#write}, with the note. An attempt that {@link #isLate} is refused. */
   public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
-    write(job, asOf, edits, null, PurgeSummary.FULL, next);
+    write(job, asOf, edits, null, next);
   }
 
   public void write(
-      Job<?> job,
-      long asOf,
-      List<Edit> edits,
-      @Nullable Queue deleted,
-      PurgeSummary purges,
-      LongConsumer next) {
+      Job<?> job, long asOf, List<Edit> edits, @Nullable Queue deleted, LongConsumer next) {
     if (!checkMayWrite(job)) return;
     var all = new ArrayList<>(edits);
-    all.addAll(recent.note(account, call, true, deleted, purges));
+    all.addAll(recent.note(account, call, true, deleted));
     catalog.write(
         job,
         asOf,
@@ -160,7 +154,7 @@ public final class ChangeAttempt {
       catalog.write(
           noting,
           asOf,
-          recent.note(account, call, succeeds, null, PurgeSummary.FULL),
+          recent.note(account, call, succeeds, null),
           revision -> {
             noted = revision != 0;
             noting.succeed(true);

@@ -37,7 +37,6 @@ public final class FormerQueues {
     record LookUp(Part part, Call.FindPurge call) {}
     var lookUps = new ArrayList<LookUp>();
     for (var queue : former) {
-      if (byName != null && !queue.purges().mayHave(byName)) continue;
       var key = keyFor.apply(queue.first().subject());
       for (int width : queue.widths())
         lookUps.add(

@@ -6,7 +6,6 @@ import com.tidewell.tideq.api.Directory.Deletion;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.retry.CallStamp;
-import com.tidewell.tideq.api.retry.PurgeSummary;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
@@ -235,12 +234,7 @@ public final class RecentCalls {
   /**
    * The edits that note the call, if there is one, and the deletion of a queue, if there is one.
    */
-  List<Edit> note(
-      long account,
-      @Nullable CallStamp call,
-      boolean found,
-      @Nullable Queue deleted,
-      PurgeSummary purges) {
+  List<Edit> note(long account, @Nullable CallStamp call, boolean found, @Nullable Queue deleted) {
     long nowSeconds = loop.wallMillis() / 1000;
     var notes = new ArrayList<Note>();
     if (call != null)
@@ -248,7 +242,7 @@ public final class RecentCalls {
     if (deleted != null) {
       long signedSeconds = call == null ? nowSeconds : call.signedSeconds();
       var byName = new CallStamp(hashOf(QueueName.of(deleted)), AttemptTag.ANY, signedSeconds);
-      var whole = FormerQueue.of(deleted, purges);
+      var whole = FormerQueue.of(deleted);
       var former = catalog.version().atLeast(ClusterVersion.V7) ? whole : whole.withFirstPartOnly();
       notes.add(
           new Note(deleted.account(), byName, true, nowSeconds, former, NoteRow.THIS_REVISION));

@@ -174,33 +174,9 @@ class LatePurgeTest {
     assertThat(cluster.finish(answer.exceptionally(_ -> true))).as("found, or refused").isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void withTheOldShardDownANewPurgeWithAnIdPassesAndALateCopyDoesNot(int width) {
-    cluster = new TestCluster(1, 5, 5);
-    var queue = create(width);
-    var earlier = new DedupKey(0xFF8001, 10, 0);
-    var later = new DedupKey(0x123456, 20, 0);
-    cluster.on(
-        1, node -> WideCalls.purge(node.queues(), queue, new Call.Purge(earlier, earlier, true)));
-    delete("jobs");
-    cluster.simulation.runFor(5_000);
-    assertThat(cluster.finish(askByName(earlier))).isTrue();
-    for (int id : cluster.hosts(TestCluster.shardOf(queue))) if (id != 3) cluster.kill(id);
-
-    assertThat(cluster.finish(askByName(later))).isFalse();
-    assertThat(cluster.refusal(askByName(earlier))).isEqualTo(Refusal.UNAVAILABLE);
-  }
-
-  private CompletableFuture<Boolean> askByName(DedupKey key) {
-    return cluster.begin(
-        3,
-        node -> node.directory().mayHavePurgedFormer(TestCluster.ACCOUNT, "jobs", _ -> key, key));
-  }
-
   @Test
-  @KnownBug("A few purges need the shard of their name's former queue for 35 minutes")
-  void aQueueThatWasMadeAgainWhileItsOldShardWasDownCanBePurgedWithNoId() {
+  @KnownBug("A purge needs the shard of its name's former queue for 35 minutes")
+  void aQueueThatWasMadeAgainWhileItsOldShardWasDownCanBePurged() {
     cluster = new TestCluster(1, 5, 5);
     var queue = create(1);
     delete("jobs");

@@ -5,7 +5,6 @@ import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Purged.Standing;
-import com.tidewell.tideq.api.retry.PurgeSummary;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.retry.LookUps;
@@ -152,19 +151,6 @@ public final class Management {
       if (view.takesMoves()) shard.doorstep().clear(view.subject(), exchange.ifSure(mark));
       else mark.run();
     });
-  }
-
-  /** A write, since a barrier would not wait for an earlier purge that is still uncommitted. */
-  public void summarizePurges(ShardExchange exchange) {
-    stores.stream()
-        .fence(
-            exchange.subject(),
-            0,
-            exchange.ifDone(_ -> {
-              var recorded = stores.stream().recordedMarks(PurgeSummary.MOST_PURGES);
-              if (recorded == null) exchange.answer(new Reply.Found(PurgeSummary.FULL.words()));
-              else exchange.answer(new Reply.Found(PurgeSummary.of(recorded).words()));
-            }));
   }
 
   /** A refusal says that the earlier purge has had its effect, and that may have been cut off. */

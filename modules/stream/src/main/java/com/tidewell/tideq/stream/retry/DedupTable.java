@@ -246,15 +246,6 @@ public final class DedupTable {
       share.free(slices.removeFirst().memory);
   }
 
-  /** Reads every row. Some keys may have expired. */
-  List<Scoped> keys() {
-    var keys = new ArrayList<Scoped>();
-    if (isEmpty()) return keys;
-    for (long row = DedupRows.rowOf(rows.first()); row <= DedupRows.rowOf(rows.end() - 1); row++)
-      rows.read(row).forEach(entry -> keys.add(entry.key()));
-    return keys;
-  }
-
   public long size() {
     return rows.size();
   }

@@ -3,8 +3,6 @@ package com.tidewell.tideq.stream.retry;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.retry.DedupTable.Scoped;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that have had a mark made or refused here, for as long as any attempt at one can
@@ -28,11 +26,6 @@ public record MarkRecords(DedupTable table) {
 
   public void add(Stream.Key byName, long nowMillis) {
     table.add(table.placeFor(scoped(byName), nowMillis), 0, nowMillis);
-  }
-
-  /** See {@link Stream#recordedMarks}. {@link #ANY_SUBJECT} leaves a key's high half as it is. */
-  public @Nullable List<Long> highHalves(int most) {
-    return table.size() > most ? null : table.keys().stream().map(Scoped::high).toList();
   }
 
   private static Scoped scoped(Stream.Key byName) {
