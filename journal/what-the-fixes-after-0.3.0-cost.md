@@ -1,5 +1,9 @@
 # What the fixes after 0.3.0 cost
 
+The main job costs no more than in 0.3.0, and a topic's copy about a fifth more.
+
+## At `cfd96a4f`
+
 Under steady load we measured no cost. Saturated, the median fell by 9%, which these runs cannot tell from their host's noise.
 
 0.3.0 and `cfd96a4f` took turns on one machine of 32 cores, three times each. Every message passed its checks.
@@ -21,3 +25,19 @@ benchmarks/topics.sh topic -- --warmup 15s --duration 10s
 The saturated rate follows the last row. The two runs that hardly waited gave 77.2 and 76.6.
 
 A copy takes about 1.6 ms longer. Each batch now makes one more write, which may be why. Fixes after `cfd96a4f` were not timed: among them, receives compare a payload's account, and publishes carry their fallbacks' names.
+
+## Again, at `3c6db0d2`
+
+The same commands, on the same kind of machine. Every message passed its checks.
+
+| Figure | 0.3.0 | `3c6db0d2` |
+|---|---|---|
+| CPU a message at 17,000 a second, µs | 286; 278; 270 | 304; 252; 245 |
+| Its send p99, ms | 75; 19; 20 | 45; 16; 15 |
+| Saturated, thousand messages a second | 69.5; 70.2; 74.2 | 67.2; 72.4; 74.2 |
+| CPU a topic's copy at 15,000 a second, µs | 204; 198; 227 | 227; 244; 241 |
+| Median from publish to receive, ms | 16.2; 13.9; 15.2 | 18.3; 16.7; 18.9 |
+| Seconds that the run's cores waited for their host | 5; 18; 2 | 25; 4; 2 |
+
+The main job shows no cost, so the 9% above was most likely noise. **A topic's copy takes 18% more CPU and 3 ms longer,** by the medians. It now carries some 60 bytes more, for recovery and for its readers; we did not time those fixes apart.
+FIFO queues, wide queues and redrives were not timed.

@@ -40,3 +40,7 @@ If the stream finds no leader for 5 s, the state store goes on without it. The l
 **Open: gone nodes that never stopped.** An independent test accepted a loss on a node that was only cut off. The other two acknowledged five sends 20 s later, and dropped them without a word when the cut healed.
 A log has a time of day only from its first epoch on, which follows a full stop or a loss. Without one, those sends cannot be dated after the operator's word. A group's first term needs a date, or an undated entry must count as later.
 No fix was tried. `DivergenceTest.soDoThoseThatWereOnlyCutOff` is expected to fail.
+A date at the first term would not be enough: with the two nodes paused, their log time lags, and the same test failed once so.
+
+**The remedy missed sends.** That test also followed the manual after a rollback to a stopped node's snapshot. The witness won some elections, so the *others* diverged there, and copying only what diverged missed 40 and 120 of 156 sends.
+They were all in the witness's copy. The manual now copies every node of those groups and exports every queue; nobody has followed that version yet.
