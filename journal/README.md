@@ -203,6 +203,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [The fault scenarios at full size](scenarios-at-full-size.md)
 - [A bound on stalls in the simulator](bounding-stalls.md)
 - [One model for all features of a queue](one-model-of-queues.md)
+- [Gateways in the simulator](gateways-in-the-simulator.md)
 - [Planted bugs](planted-bugs.md)
 - [The last independent check](the-last-independent-check.md)
 - [The last checks of 0.3.0](the-last-checks-of-0.3.0.md)

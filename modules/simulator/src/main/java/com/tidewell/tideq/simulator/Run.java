@@ -70,6 +70,10 @@ final class Run {
     world.found();
     raftWatch.start();
     recover();
+    if (world.shape.hasGateways()) {
+      GatewayRun.play(world, nemesis, this::recover);
+      return;
+    }
     workload.createQueues();
     storm();
     if (dice.oneIn(10)) outliveTheWindows();

@@ -5,10 +5,12 @@ import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.base.Bytes;
 import java.security.SecureRandom;
+import java.util.random.RandomGenerator;
 
 /** Makes access keys and account IDs, in the shapes that AWS tools expect. */
 public final class Credentials {
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final ScopedValue<RandomGenerator> SIMULATED = ScopedValue.newInstance();
   private static final String ADMIN_PREFIX = "TQAD";
   private static final int ID_BYTES = 10;
   private static final int SECRET_BYTES = 30;
@@ -42,8 +44,13 @@ public final class Credentials {
 
   public static byte[] randomBytes(int count) {
     var bytes = new byte[count];
-    RANDOM.nextBytes(bytes);
+    SIMULATED.orElse(RANDOM).nextBytes(bytes);
     return bytes;
+  }
+
+  /** Only for the simulator, whose seeds must replay: secrets made in the task can be guessed. */
+  public static void simulate(RandomGenerator seeded, Runnable task) {
+    ScopedValue.where(SIMULATED, seeded).run(task);
   }
 
   private static AccessKey key(String prefix, byte[] id, byte[] secret, long account) {

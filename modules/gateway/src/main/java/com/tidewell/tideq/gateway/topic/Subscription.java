@@ -3,11 +3,13 @@ package com.tidewell.tideq.gateway.topic;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedMap;
 import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.filter.FieldPaths;
 import com.tidewell.tideq.gateway.filter.Filter;
 import com.tidewell.tideq.gateway.filter.FilterException;
 import com.tidewell.tideq.gateway.settings.Documents;
 import com.tidewell.tideq.gateway.settings.QueueName;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,7 +39,10 @@ public record Subscription(
   private static final String FILTER_VERSION = "FilterVersion";
 
   public static Subscription of(long owner, QueueName queue) {
-    return new Subscription(UUID.randomUUID().toString(), owner, queue, ImmutableSortedMap.of());
+    var bits = ByteBuffer.wrap(Credentials.randomBytes(16));
+    // With the version and variant of a random UUID.
+    var id = new UUID((bits.getLong() & ~0xF000L) | 0x4000, (bits.getLong() >>> 2) | (1L << 63));
+    return new Subscription(id.toString(), owner, queue, ImmutableSortedMap.of());
   }
 
   /** A bad value throws. An empty one stands for the default. */

@@ -7,6 +7,7 @@ import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weighing;
+import com.tidewell.tideq.gateway.topic.Audience;
 import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.storage.StorageSettings;
@@ -24,7 +25,8 @@ public record Shape(
     StorageSettings storage,
     RaftSettings raft,
     Weighing weighing,
-    int foundingVersion) {
+    int foundingVersion,
+    boolean hasGateways) {
   /** Lower seeds are left as they were, so that those which once failed keep their course. */
   public static final long FIRST_WEIGHED_SEED = 2_000_000;
 
@@ -39,6 +41,9 @@ public record Shape(
 
   /** From here on a cluster has the nodes and shards for two cells, or has once one joins. */
   public static final long FIRST_DIVIDED_SEED = 10_000_000;
+
+  /** A million seeds from here have one cell, and clients that speak HTTP to real gateways. */
+  public static final long FIRST_GATEWAY_SEED = 11_000_000;
 
   /** So that leads and replicas follow the little traffic and data that a run has. */
   private static final Weighing TOUCHY = new Weighing(0, 1, 1, 1 << 10);
@@ -57,7 +62,8 @@ public record Shape(
   }
 
   public static Shape draw(long seed, Dice dice) {
-    boolean divided = seed >= FIRST_DIVIDED_SEED;
+    boolean hasGateways = isIn(FIRST_GATEWAY_SEED, seed);
+    boolean divided = seed >= FIRST_DIVIDED_SEED && !hasGateways;
     var raft =
         RaftSettings.defaults()
             .withWindow(dice.powerOfTwo(3, 10), dice.powerOfTwo(14, 20))
@@ -68,12 +74,13 @@ public record Shape(
         divided ? dice.between(4, 8) : dice.between(1, 3),
         divided ? Placement.REPLICAS : Cells.UNBOUNDED,
         // The catalog of a 2 MB node has no room for queues on so many shards, or for topics too.
-        dice.powerOfTwo(hasTopics(seed) ? 23 : divided ? 22 : 21, 25),
+        dice.powerOfTwo(hasTopics(seed) || hasGateways ? 23 : divided ? 22 : 21, 25),
         dice.oneIn(2) ? dice.between(3_000, 10_000) : NodeSpec.DEFAULT_REPLACE_AFTER_MILLIS,
         drawStorage(dice),
         raft,
         seed >= FIRST_WEIGHED_SEED ? TOUCHY : Weighing.DEFAULT,
-        foundingVersion(seed));
+        foundingVersion(seed),
+        hasGateways);
   }
 
   NodeSpec spec(int id) {
@@ -94,7 +101,7 @@ public record Shape(
         weighing,
         ViewCaps.DEFAULT,
         () -> Matcher.RAW,
-        (_, _) -> true);
+        hasGateways ? Audience::admits : (_, _) -> true);
   }
 
   /** The ID of the one node that may join later. */
