@@ -32,14 +32,14 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
 - When most nodes are near the limit of their links, [leads can keep moving for minutes](toward-100000-seeds.md#shares-that-all-fall). `BalancingTest`'s case of full links fails with one of 8 seeds.
 - [A second widening can stop a queue wholly](bugs/second-widening-stops-a-queue.md)
+- [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
+- [A FIFO source that was created again amid a move task got its letters out of order](bugs/recreated-source-got-letters-out-of-order.md)
 
 ## Limits
 
 Each has two histories that no node can tell apart, and [the manual](../docs/guarantees.md#where-the-promises-end) has its remedy.
 
 - [A source whose shard is down held up a move task that returns messages to several](bugs/dead-source-holds-up-a-task.md)
-- [A FIFO source that was created again amid a move task got its letters out of order](bugs/recreated-source-got-letters-out-of-order.md)
-- [A purge did not end a move task that waited for a dead shard](bugs/purge-did-not-end-a-waiting-task.md)
 - [A healthy queue could not be described while its topic's shard was down](bugs/stuck-delay-hid-a-queue.md)
 - [A queue that was widened unasked needs all its shards](bugs/widened-queue-needs-all-shards.md)
 - [Replicas that were named as gone served their old state](bugs/gone-replicas-served.md)
@@ -50,7 +50,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A receive was empty while a message waited](bugs/empty-while-a-message-waited.md)
 - [Nodes that are cut off accept a revoked key](bugs/cut-off-nodes-accept-a-revoked-key.md)
 - [Three retries that no node can recognise](bugs/retries-that-no-header-tells.md)
-- [A FIFO queue does not apply its dedup window to a topic's copies](bugs/copy-passes-the-queues-dedup.md)
+- [A FIFO queue does not apply its dedup window to a topic's copies](bugs/copy-passes-the-queues-dedup.md), which is a choice between two promises
 - [With no ID, a slow client's change gets 503 after a faster client made the same one](bugs/slow-clock-change-refused.md)
 - [A node that had woken refused new heartbeats as late](bugs/new-change-refused-after-pause.md)
 
@@ -147,7 +147,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A move task ended short while a worker held its messages for a moment](bugs/task-ended-during-a-look.md)
 - [A FIFO move task took hidden messages behind its own](bugs/task-took-a-groups-tail.md)
 - [One FIFO receive after a lowered delay spent its tenant's memory](bugs/lowered-delay-spent-the-memory.md)
-- [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
 - [Every delete restarted a FIFO queue's search](bugs/deletes-restarted-the-fifo-search.md)
 - [Metrics counted a message that its target had deleted](bugs/metrics-counted-a-moved-message.md)
 - [A topic could outgrow its nodes and its backups](bugs/topics-had-no-size-limit.md)
@@ -393,6 +392,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A topic's owner was charged for what the cluster chose to keep](bugs/topic-charged-for-what-others-held.md)
 - [Metrics took long-delayed messages for old](bugs/long-delays-counted-as-old.md)
 - [`shard verify` failed on a sound shard](bugs/verify-failed-at-a-handover.md)
+- [A purge did not end a move task that waited for a dead shard](bugs/purge-did-not-end-a-waiting-task.md)
 
 ## Not bugs
 

@@ -12,3 +12,5 @@ The test showed a second way: a batch that is already on its way to the old shar
 **Cost.** One look-up per batch for each source that was passed over. In the second case, the other sources' later letters wait for that shard too.
 
 **Test.** `MoveTargetsTest.fifoSourceThatIsCreatedAgainAmidATaskGetsWhatWasPassedOverFirst`, which failed before in both ways.
+
+**Open, with no test.** The fix asks whether any move waits for the former queue's *shard*, and not for that queue. An independent test showed a task that so held up two sound sources, though no move had gone to the former queue.

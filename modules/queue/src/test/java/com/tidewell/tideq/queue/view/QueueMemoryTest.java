@@ -14,6 +14,7 @@ import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.SimulatedShards.Sizes;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -288,6 +289,21 @@ class QueueMemoryTest {
     }
 
     assertThat(shards.chargedBytes()).isLessThan(2 << 20);
+  }
+
+  @Test
+  @KnownBug("Hundreds of FIFO queues with groups behind a delay can spend their tenant's memory")
+  void soDoHundredsOfThem() {
+    start(_ -> 8L << 20);
+    var queues = IntStream.range(0, 400).mapToObj(_ -> greedyQueue(0, FIFO)).toList();
+
+    for (var queue : queues) {
+      sendToGroups(queue, 10_000, 1, 900);
+      sendToGroups(queue, 1, 130, 0);
+      var got = queue.receive(1, 30);
+      assertThat(got).hasSize(1);
+      queue.delete(got.getFirst());
+    }
   }
 
   @Test
