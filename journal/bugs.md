@@ -34,6 +34,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A second widening can stop a queue wholly](bugs/second-widening-stops-a-queue.md)
 - [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
 - [A FIFO source that was created again amid a move task got its letters out of order](bugs/recreated-source-got-letters-out-of-order.md)
+- [Every delete restarted a FIFO queue's search](bugs/deletes-restarted-the-fifo-search.md)
 
 ## Limits
 
@@ -147,7 +148,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A move task ended short while a worker held its messages for a moment](bugs/task-ended-during-a-look.md)
 - [A FIFO move task took hidden messages behind its own](bugs/task-took-a-groups-tail.md)
 - [One FIFO receive after a lowered delay spent its tenant's memory](bugs/lowered-delay-spent-the-memory.md)
-- [Every delete restarted a FIFO queue's search](bugs/deletes-restarted-the-fifo-search.md)
 - [Metrics counted a message that its target had deleted](bugs/metrics-counted-a-moved-message.md)
 - [A topic could outgrow its nodes and its backups](bugs/topics-had-no-size-limit.md)
 - [A transfer's new notes brought two losses, and smaller faults](bugs/transfer-notes-trusted-too-far.md)

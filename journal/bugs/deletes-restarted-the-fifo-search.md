@@ -1,6 +1,6 @@
 # Every delete restarted a FIFO queue's search
 
-**Fixed.** It came with [the fix for a lowered delay](lowered-delay-spent-the-memory.md), and no release had it.
+**Fixed in part.** It came with [the fix for a lowered delay](lowered-delay-spent-the-memory.md), and no release had it.
 
 **Found by** an independent test of that fix. 100,000 groups waited behind their own delays, while eight workers served a few new groups a second. On busy cores, polls of 1 s got 503 after 11 s in four runs of six.
 
@@ -11,3 +11,5 @@
 **What remains.** By reading, the delete of a message older than that head can still start a needless round, as when a delay was lowered, raised and lowered again. Each new stretch still reads the tags before it once.
 
 **Test.** `QueueMemoryTest.deletesOfOtherGroupsDoNotRestartTheSearchBehindDelays`. Before the fix an empty receive after a delete took as long as the first search.
+
+**Open, with no test.** A second test deleted messages whose delays had just ended. That still restarts the search, and with 200,000 groups polls got 503 after 11 s.
