@@ -7,7 +7,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
 - [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
-- [Amid a change of a queue's policy, two nodes judged a publish differently](bugs/two-nodes-two-policies.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
@@ -57,6 +56,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [Amid a change of a queue's policy, two nodes judged a publish differently](bugs/two-nodes-two-policies.md)
 - [The cluster's tidying after a widening stopped a queue with one shard down](bugs/tidying-stopped-a-wide-queue.md)
 - [A recovered shard acknowledged stale receipts while it waited for another](bugs/held-recovery-took-stale-receipts.md)
 - [A new node was given the addresses at which removed founders began](bugs/joined-where-founders-began.md)

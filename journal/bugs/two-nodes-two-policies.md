@@ -1,6 +1,6 @@
 # Amid a change of a queue's policy, two nodes judged a publish differently
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by** the work on topics' links, from reading. It was not shown on real processes.
 
@@ -13,9 +13,13 @@ Refusing publishes until then was rejected, since any subscriber's change would 
 
 **Test.** `AudienceTest.oneVersionOfATopicHasOneAudienceWhateverANodeHasHeardOfANewPolicy` and `TopicLinkTest.amidAChangeOfPolicyEachLinkLeadsToThePolicyThatItWasMadeFor`.
 
-**Cost.** A denial that is still unanswered does not yet bind. No format changes.
+**Cost.** A denial that is still unanswered does not yet bind.
 
-**Still open.** A node that starts amid the change, or has skipped the version before it, never saw the old policy, and goes by the new one. `itHasThatAudienceEvenOnANodeThatNeverSawTheOldPolicy` is expected to fail.
-Our first attempt had no such gap, as it read the old policy from the pending entry, but that form was withdrawn. A verdict stored in the link would close it.
+**What that missed.** A node that started amid the change, or had skipped the version before it, never saw the old policy, and went by the new one.
+From version 8 the pending entry of a subscribed queue holds the policy that it replaces. That text is not charged, so a full catalog can still withdraw a grant. Only publishes and `Obstacle` go by it: [showing it as the queue's own](stuck-delay-hid-a-queue.md) was wrong.
+A node that still cannot know it, as before the upgrade is finalized, answers that topic's publishes with 503 until the link has followed.
+`TopicLinkTest.soItDoesOnANodeThatStartsAmidTheChange` and `AudienceTest.aNodeThatCannotKnowTheOldPolicyAddressesNobodyUntilTheLinkHasFollowed` failed before.
+
+**Rejected.** A verdict in the link: those that 0.3.0 made have none, so each queue's first change would keep the bug. The 503 alone: it lasts as long as an outage of the catalog, and a publish must need only its shard.
 
 **What the fix broke.** A subscription's `Obstacle` still went by the pending policy. An independent test saw none shown while publishes were dropped. Both now ask one method: `MovedCopyTest.aSubscriptionShowsTheDenialThatPublishesGoBy` failed before.

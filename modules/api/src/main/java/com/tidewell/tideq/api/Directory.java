@@ -77,10 +77,13 @@ public interface Directory {
   @Nullable Queue queueOf(long subject);
 
   /**
-   * The same, but amid a change of its policy or delay, with those that the link was made for, if
-   * this node has seen them.
+   * The same, but amid a change with the policy that the link was made for. Before version 8 a node
+   * has that only if it saw it replaced.
    */
   @Nullable Queue queueOf(QueueLink link);
+
+  /** Whether the queue's topics may still take publishes under links to its former version. */
+  boolean isAmidAChange(Queue queue);
 
   /** The account's queues with that prefix, by this node's copy. Any thread may ask. */
   List<Queue> allKnown(long account, String prefix);

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
@@ -15,7 +16,8 @@ import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.topic.Audience;
 import com.tidewell.tideq.gateway.topic.Subscription;
 import com.tidewell.tideq.gateway.topic.Subscriptions;
-import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -65,15 +67,19 @@ class AudienceTest {
   }
 
   @Test
-  @KnownBug(
-      "A node that starts amid a change of a queue's policy can judge a publish unlike the others")
-  void itHasThatAudienceEvenOnANodeThatNeverSawTheOldPolicy() {
+  void aNodeThatCannotKnowTheOldPolicyAddressesNobodyUntilTheLinkHasFollowed() {
     var topic = topicWith(QueueLink.to(billing));
-    var onOtherNodes = addressees(topic);
+    var denying = catalog.update(ACCOUNT, "billing", _ -> settingsWith(DENIAL), null).join();
+    catalog.amidAChange = denying;
 
-    catalog.update(ACCOUNT, "billing", _ -> settingsWith(DENIAL), null).join();
+    assertThatThrownBy(() -> addressees(topic))
+        .isInstanceOfSatisfying(
+            SqsException.class, e -> assertThat(e.error()).isEqualTo(SqsError.UNAVAILABLE));
 
-    assertThat(addressees(topic.withVersion(topic.version()))).isEqualTo(onOtherNodes);
+    var mended = topic.withSettings(topic.settings().with(QueueLink.to(denying)::putInto), 0);
+    assertThat(addressees(mended))
+        .extracting(Addressee::part)
+        .containsExactly(audit.parts().getFirst(), spare.parts().getFirst());
   }
 
   private Queue topicWith(QueueLink link) {

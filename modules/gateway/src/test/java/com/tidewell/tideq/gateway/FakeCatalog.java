@@ -141,6 +141,11 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public boolean isAmidAChange(Queue queue) {
+    return amidAChange != null && amidAChange.parts().equals(queue.parts());
+  }
+
+  @Override
   public @Nullable Queue queueOf(QueueLink link) {
     return amidAChange != null && link.actsAs(QueueLink.to(amidAChange))
         ? amidAChange

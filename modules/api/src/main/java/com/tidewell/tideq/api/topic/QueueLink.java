@@ -73,6 +73,27 @@ public record QueueLink(
         && policyHash == other.policyHash;
   }
 
+  public boolean wasMadeForPolicyOf(Queue queue) {
+    return to(queue).policyHash == policyHash;
+  }
+
+  /** Empty if it has none. */
+  public static String policyOf(Queue queue) {
+    return queue.settings().documents().getOrDefault(POLICY, "");
+  }
+
+  /** It takes what {@link #policyOf} gives. */
+  public static Queue withPolicy(Queue queue, String policy) {
+    var settings =
+        queue
+            .settings()
+            .with(draft -> {
+              if (policy.isEmpty()) draft.documents.remove(POLICY);
+              else draft.documents.put(POLICY, policy);
+            });
+    return queue.withSettings(settings, queue.modifiedSeconds());
+  }
+
   /** Its size is fixed, so that a full catalog cannot keep a link from being mended. */
   public void putInto(QueueSettings.Draft topic) {
     var out = new Encoder(32).fixed32(part.shard()).fixed64(part.subject());

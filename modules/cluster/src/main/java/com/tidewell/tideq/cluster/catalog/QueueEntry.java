@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.catalog;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param followsWidening whether a queue with former widths was settled at its present width before
  *     this change. It is a last byte, from version 8.
+ * @param formerPolicy what this change replaces, and topics go by until their links have followed.
+ *     It is empty for no policy, and null if no topic needs it. It follows that byte.
  */
-public record QueueEntry(Phase phase, Queue queue, boolean followsWidening)
+public record QueueEntry(
+    Phase phase, Queue queue, boolean followsWidening, @Nullable String formerPolicy)
     implements Encodable, Table.Sharing<QueueEntry> {
   /** Written for a version or a subject that is to be the revision of the write. */
   public static final long THIS_REVISION = 0;
@@ -40,7 +44,7 @@ public record QueueEntry(Phase phase, Queue queue, boolean followsWidening)
   }
 
   public QueueEntry(Phase phase, Queue queue) {
-    this(phase, queue, false);
+    this(phase, queue, false, null);
   }
 
   /** This pending entry, as it is written over that one. */
@@ -52,7 +56,16 @@ public record QueueEntry(Phase phase, Queue queue, boolean followsWidening)
             && !queue.formerWidths().isEmpty()
             && former != null
             && former.isWidthInForce()
-            && former.queue.parts().equals(queue.parts()));
+            && former.queue.parts().equals(queue.parts()),
+        formerPolicy);
+  }
+
+  /** This pending entry of a queue that topics link to, as it is written over that one. */
+  public QueueEntry keepingPolicyOf(QueueEntry former, ClusterVersion version) {
+    String policy = QueueLink.policyOf(former.queue);
+    return version.atLeast(ClusterVersion.V8) && !policy.equals(QueueLink.policyOf(queue))
+        ? new QueueEntry(phase, queue, followsWidening, policy)
+        : this;
   }
 
   /** Whether every part is known to refuse the routes of its former widths. */
@@ -73,7 +86,8 @@ public record QueueEntry(Phase phase, Queue queue, boolean followsWidening)
   @Override
   public void encode(Encoder out) {
     out.choice(phase).value(queue);
-    if (followsWidening) out.bool(true);
+    if (followsWidening || formerPolicy != null) out.bool(followsWidening);
+    if (formerPolicy != null) out.text(formerPolicy);
   }
 
   static QueueEntry decode(Decoder in, long revision) {
@@ -82,7 +96,8 @@ public record QueueEntry(Phase phase, Queue queue, boolean followsWidening)
     return new QueueEntry(
         phase,
         queue.version() == THIS_REVISION ? at(revision, queue) : queue,
-        in.remaining() > 0 && in.bool());
+        in.remaining() > 0 && in.bool(),
+        in.remaining() > 0 ? in.text() : null);
   }
 
   /** Calls that wait keep older versions alive, and no budget counts those. */
@@ -98,7 +113,7 @@ public record QueueEntry(Phase phase, Queue queue, boolean followsWidening)
                   if (draft.documents.remove(name, text)) draft.documents.put(name, text);
                 }));
     return new QueueEntry(
-        phase, queue.withSettings(shared, queue.modifiedSeconds()), followsWidening);
+        phase, queue.withSettings(shared, queue.modifiedSeconds()), followsWidening, formerPolicy);
   }
 
   /** What the queue becomes when a change to it begins at that revision. */

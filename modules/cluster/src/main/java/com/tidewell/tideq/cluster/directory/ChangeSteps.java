@@ -162,15 +162,15 @@ public final class ChangeSteps {
       ChangeAttempt attempt,
       LongConsumer next) {
     var name = QueueName.of(queue);
-    var edits =
-        List.of(
-            queues.put(
-                name, QueueEntry.begin(phase, queue).over(queues.get(name), catalog.version())));
+    var former = queues.get(name);
+    var entry = QueueEntry.begin(phase, queue).over(former, catalog.version());
+    if (former != null && links.existTo(name))
+      entry = entry.keepingPolicyOf(former, catalog.version());
+    var edits = List.of(queues.put(name, entry));
     Runnable write =
         () ->
             attempt.write(
                 job, asOf, edits, phase == QueueEntry.Phase.DELETING ? queue : null, next);
-    var former = queues.get(name);
     // The new version would not know that the links to a pending one are not yet in force.
     if (phase == QueueEntry.Phase.CONFIGURING && former != null && former.phase() == phase)
       links.awaitLinksTo(job, name, write);

@@ -98,6 +98,11 @@ record QueueDirectory(
   }
 
   @Override
+  public boolean isAmidAChange(Queue queue) {
+    return isChanging(QueueName.of(queue));
+  }
+
+  @Override
   public boolean takesDeadLetters(long subject) {
     return takesDeadLetters(subject, "");
   }

@@ -41,7 +41,10 @@ final class TopicLinks {
   private final NavigableSet<Link> outdated =
       new ConcurrentSkipListSet<>(Comparator.comparing(Link::topic).thenComparing(Link::queue));
 
-  /** Subscribed queues whose change is pending, as this node knew them before it. */
+  /**
+   * Subscribed queues whose change is pending, with the policies that they had before it. Until
+   * version 8 no entry holds those, so this node has only the ones that it saw replaced.
+   */
   private final Map<QueueName, Queue> beforeChanges = new ConcurrentHashMap<>();
 
   TopicLinks(Table<QueueName, QueueEntry> entries) {
@@ -54,7 +57,7 @@ final class TopicLinks {
    */
   Queue asLinked(Queue queue, QueueLink link) {
     var former = beforeChanges.get(QueueName.of(queue));
-    return former != null && link.actsAs(QueueLink.to(former)) ? former : queue;
+    return former != null && link.wasMadeForPolicyOf(former) ? former : queue;
   }
 
   Stream<QueueName> misdirected() {
@@ -131,6 +134,8 @@ final class TopicLinks {
     if (!Topics.isTopic(name.name())) {
       if (after == null || after.phase() != QueueEntry.Phase.CONFIGURING)
         beforeChanges.remove(name);
+      else if (after.formerPolicy() != null)
+        beforeChanges.put(name, QueueLink.withPolicy(after.queue(), after.formerPolicy()));
       else if (before != null
           && before.queue().version() != after.queue().version()
           && !topicsOf(name).isEmpty()) beforeChanges.put(name, before.queue());

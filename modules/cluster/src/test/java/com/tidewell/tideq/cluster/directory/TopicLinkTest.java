@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +99,43 @@ class TopicLinkTest {
     assertThat(directory.queueOf(QueueLink.to(pending)).settings().documents())
         .containsEntry("Policy", "deny");
     cluster.finish(changing);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"allow, deny", "allow,", ", deny"})
+  void soItDoesOnANodeThatStartsAmidTheChange(@Nullable String former, @Nullable String next) {
+    cluster.create(1, "billing");
+    var before = cluster.finish(change(1, "billing", draft -> setPolicy(draft, former)));
+    var topic = createTopic(List.of(before));
+    var directory = cluster.node(1).backend(1).directory();
+    var changing =
+        change(
+            1,
+            "billing",
+            draft -> {
+              setPolicy(draft, next);
+              draft.delaySeconds = 9;
+            });
+    cluster.simulation.runUntil(() -> directory.known(ACCOUNT, "billing") == null);
+    for (int id : cluster.running()) {
+      cluster.starve(id, Groups.stream(shardOf(topic)));
+      cluster.starve(id, Groups.state(shardOf(topic)));
+    }
+    assertThat(cluster.refusal(changing)).isEqualTo(Refusal.UNAVAILABLE);
+
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.simulation.runFor(3_000);
+
+    var started = cluster.node(2).backend(1).directory();
+    assertThat(started.known(ACCOUNT, "billing")).as("the change is pending").isNull();
+    assertThat(started.queueOf(QueueLink.to(before)).settings().documents().get("Policy"))
+        .isEqualTo(former);
+  }
+
+  private static void setPolicy(QueueSettings.Draft draft, @Nullable String policy) {
+    if (policy == null) draft.documents.remove("Policy");
+    else draft.documents.put("Policy", policy);
   }
 
   @Test

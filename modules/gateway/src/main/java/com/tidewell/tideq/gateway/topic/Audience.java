@@ -160,8 +160,15 @@ public final class Audience {
     if ((queue == null || queue.version() < link.version()) && revision < topic.version())
       throw SqsError.UNAVAILABLE.because(
           "This node is catching up with the catalog. Try again shortly.");
-    if (queue == null || (queue.version() != link.version() && !link.actsAs(QueueLink.to(queue))))
+    if (queue == null) {
       isProvisional = true;
+    } else if (queue.version() != link.version() && !link.wasMadeForPolicyOf(queue)) {
+      // Other nodes judge by the former policy, and the topic's shard would take both verdicts.
+      if (directory.isAmidAChange(queue))
+        throw SqsError.UNAVAILABLE.because(
+            "A subscribed queue's policy is being changed. Try again shortly.");
+      isProvisional = true;
+    }
     return queue != null && isAdmitted(TopicName.of(topic), queue) ? link : null;
   }
 }
