@@ -25,6 +25,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Five failures of earlier builds that were never explained](bugs/stalls-of-earlier-builds.md)
 - [Many long delays among gone messages count as old](bugs/long-delays-among-gone-messages.md)
 - [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
+- [A slow node goes on leading beside late peers, or if only its clients' links are slow](bugs/slow-node-leads-on.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bugs/volumes-of-an-old-release.md)
 - While 60,000 queues were being set up on 27 nodes, one node stalled, and one call then got an immediate 503 from every node for 55 s. Not traced.
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/internals/placement.md#deadlines); not traced.

@@ -9,3 +9,12 @@
 | Once that founder was removed, a node that joined got no link. | It had the old address from `founding.yaml`, and could not yet know of the removal. | Fixed: a greeting leaves removed founders out. `SiteTest.norDoesItForANewNodeThatHasNotHeardOfTheRemoval` is of new code; the tester's script failed before and passes. |
 | After the upgrade, nodes that had joined with the old address got no link. | Earlier builds never compared it. | The changelog has the step: make `founders` the same first. |
 | A removed node that returned was not told so. It ran on, unready, and answered 503. | The link is refused before the greeting that would tell it. | Fixed: a link that only tells of a removal is allowed if most founders agree, and the teller answers at its known address. To believe any such greeting would let a copy stop the original's nodes. `CopiedClusterTest.aRemovedNodeIsToldSoThoughAFounderHasMovedSince` failed before. |
+
+## What is left
+
+A removed node that has missed the moves of two founders of three hears only from the third. That greeting is also what a copy of the cluster sends, if it kept one address and removed the nodes that it did not copy.
+A node stores its removal, so believing it would stop a node of the original for good. Running on, unready, loses nothing.
+
+We thought of believing it after a while with no other link, and built nothing: the original is down in just that way while a cold copy is taken and tried.
+
+**Test.** `RemovedWhileAwayTest.itIsToldIfTwoFoundersOfThreeHaveMoved` is expected to fail. With one move it passes.

@@ -23,6 +23,7 @@ import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.gateway.topic.Audience;
 import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.raft.RaftSettings;
+import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simkit.SimNetwork;
 import com.tidewell.tideq.simkit.SimProcess;
@@ -140,6 +141,10 @@ final class SimulatedService {
             () -> nodes.add(Node.start(spec, RaftSettings.defaults(), storage, loops, tapped)));
   }
 
+  boolean gatewayLeads() {
+    return nodes.getFirst().replicas().values().stream().anyMatch(Replica::isLeader);
+  }
+
   /** Its replicas hear no more of each other. */
   void stop(int shard) {
     Groups.of(shard).forEach(group -> deadPorts.add(Ports.raft(group)));
@@ -156,13 +161,23 @@ final class SimulatedService {
 
   /** The action's name follows that of its service. */
   Answer call(AccessKey key, String action, Map<String, ?> params) {
+    return callSlowly(0, key, action, params);
+  }
+
+  /** The request's last byte comes that long after the rest. */
+  Answer callSlowly(long millis, AccessKey key, String action, Map<String, ?> params) {
     var channel = new EmbeddedChannel();
     var request = Unpooled.copiedBuffer(request(key, action, params), UTF_8);
     backend
         .loop()
         .execute(() -> {
           gateway.serve(channel, backend, () -> {});
-          channel.writeInbound(request);
+          if (millis == 0) {
+            channel.writeInbound(request);
+            return;
+          }
+          channel.writeInbound(request.readBytes(request.readableBytes() - 1));
+          backend.loop().schedule(millis, () -> channel.writeInbound(request));
         });
     simulation.runUntil(120_000, () -> !channel.outboundMessages().isEmpty());
     var text = new StringBuilder();

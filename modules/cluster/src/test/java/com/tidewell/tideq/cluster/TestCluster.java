@@ -19,6 +19,7 @@ import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Cells;
@@ -59,6 +60,7 @@ public final class TestCluster {
     final SimDisk disk;
     SimProcess process;
     Node node;
+    Greeter greeter;
 
     Machine(SimDisk disk) {
       this.disk = disk;
@@ -151,6 +153,10 @@ public final class TestCluster {
 
   public Node node(int id) {
     return machines.get(id).node;
+  }
+
+  public Greeter greeter(int id) {
+    return machines.get(id).greeter;
   }
 
   public SimProcess process(int id) {
@@ -257,6 +263,7 @@ public final class TestCluster {
             (_, queue) -> !queue.settings().documents().containsKey("Policy"));
     Network dialled =
         greeter -> {
+          machine.greeter = greeter;
           var peers = network.join(id, process, greeter).peers(loops);
           return lane ->
               new TappedPeers(orders.around(peers.apply(lane), loops.getFirst()), tap(machine, id));

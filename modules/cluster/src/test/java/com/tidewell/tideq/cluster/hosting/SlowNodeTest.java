@@ -7,6 +7,7 @@ import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.Traffic;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -286,6 +287,19 @@ class SlowNodeTest {
     cluster.simulation.runFor(8_000);
 
     assertThat(terms()).isEqualTo(terms);
+  }
+
+  @Test
+  @KnownBug(
+      "A slow node goes on leading if only its links to clients are slow, or its peers are overloaded too")
+  void leadsLeaveANodeWithSlowLinksThoughItsPeersAreLate() {
+    throttleFor(2, 15, 32_000);
+    throttleFor(3, 15, 32_000);
+    cluster.simulation.runFor(2_000);
+
+    delayLinks(1, 100);
+
+    cluster.eventually(30_000, () -> leadsNothing(1));
   }
 
   @Test

@@ -13,9 +13,15 @@ import com.tidewell.tideq.raft.SimulatedNodes;
 import com.tidewell.tideq.raft.Story;
 import com.tidewell.tideq.raft.Trio;
 import com.tidewell.tideq.raft.message.Message;
+import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.simkit.SimProcess;
+import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.storage.StorageSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 
 /** Nodes 2 and 3 run for a while without their disks, and then get them back. */
 class ReturningDiskTest {
@@ -40,6 +46,37 @@ class ReturningDiskTest {
     assertThat(nodes.currentLeader(SHARED)).isNotZero();
     for (int node : FOUNDERS.get(SHARED))
       assertThat(nodes.get(node).get(SHARED).values).containsExactly(7L);
+  }
+
+  @Test
+  @KnownBug(
+      "Shards that an earlier release closed for missing volumes stay closed after the upgrade")
+  void groupThatWasClosedUnderFormatTwoOpensAgain() {
+    var nodes = start(1, 4);
+    var disks = Map.of(2, takeDisk(nodes, 2), 3, takeDisk(nodes, 3));
+    runWithoutDisks(nodes, 2, 3);
+
+    restartWithSightingsOfFormatTwo(nodes, 1, 4);
+    giveBack(nodes, disks);
+
+    assertThat(nodes.currentLeader(SHARED)).isNotZero();
+  }
+
+  /** Without notes of rebuilds, no disk that is left shows that the group has been at work. */
+  @Story
+  void groupInWhichBothWereRebuiltUnderFormatTwoStaysClosed(long seed) {
+    var nodes = start(seed, 4);
+    var second = takeDisk(nodes, 2);
+    runWithoutDisks(nodes, 2);
+    var third = takeDisk(nodes, 3);
+    runWithoutDisks(nodes, 3);
+    nodes.crash(1);
+    write(nodes, 8);
+
+    restartWithSightingsOfFormatTwo(nodes, 1, 4);
+    giveBack(nodes, Map.of(2, second, 3, third));
+
+    assertThat(nodes.currentLeader(SHARED)).isZero();
   }
 
   @Story
@@ -306,6 +343,24 @@ class ReturningDiskTest {
     for (int node : bare) nodes.wipe(node);
     for (int node : bare) nodes.restart(node);
     nodes.simulation().runFor(10_000);
+  }
+
+  /** That format has no notes of rebuilds. The empty runs end first, or they would be met anew. */
+  private static void restartWithSightingsOfFormatTwo(SimulatedNodes<?> nodes, int... witnesses) {
+    nodes.ids().forEach(nodes::crash);
+    for (int witness : witnesses) {
+      var process = new SimProcess(nodes.simulation());
+      var storage = NodeStorage.open(nodes.disk(witness).mount(process), StorageSettings.tiny());
+      var loop = process.newLoop();
+      var notebook = new Notebook(storage, loop);
+      var sightings = new Sightings(notebook, loop);
+      for (int peer : List.of(2, 3)) notebook.write(peer, out -> out.list(sightings.of(peer)));
+      var isSynced = new AtomicBoolean();
+      notebook.whenSynced(() -> isSynced.set(true));
+      nodes.simulation().runUntil(isSynced::get);
+      process.kill();
+      nodes.restart(witness);
+    }
   }
 
   private static void giveBack(SimulatedNodes<?> nodes, Map<Integer, SimulatedNodes.Image> disks) {

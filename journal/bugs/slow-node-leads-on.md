@@ -1,0 +1,10 @@
+# A slow node goes on leading beside late peers, or if only its clients' links are slow
+
+**Open.** Calls are slow, and nothing is lost.
+
+**Found by** a review of the manual's caveats.
+
+| Case | Cause | Why it stays | Test, expected to fail |
+|---|---|---|---|
+| Its peers' loops are over 3 ms late | `Delays.isFarAbove` compares a node only with a calm peer. | A late peer has no time for more leads, and leads that left slow nodes have [made others slow](../where-the-other-half-goes.md#slow-nodes-made-slow-nodes) on 27 machines. | `SlowNodeTest.leadsLeaveANodeWithSlowLinksThoughItsPeersAreLate` |
+| Only its links to clients are slow | A node times its loops, its disk and its peers. | A slow link looks like slow clients, so any tenant could then drive the leads off a node. Nothing was built. | `SlowClientLinksTest` |
