@@ -1,5 +1,6 @@
 package com.tidewell.tideq.harness.check;
 
+import com.tidewell.tideq.harness.history.Fingerprint;
 import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -12,6 +13,10 @@ import java.util.List;
  */
 final class CensusCheck {
   private final Intervals present = new Intervals();
+
+  /** Those of the present messages whose ID no client has learned. */
+  private final Intervals nameless = new Intervals();
+
   private final Intervals perhapsPresent = new Intervals();
   private final Intervals inFlight = new Intervals();
   private final Intervals delayed = new Intervals();
@@ -32,6 +37,9 @@ final class CensusCheck {
   private void add(Message message) {
     Lifetime life = message.lifetime();
     present.add(life.existsBy(), life.mayBeGoneFrom());
+    if (message.id() == Fingerprint.NONE) {
+      nameless.add(life.existsBy(), life.mayBeGoneFrom());
+    }
     for (int copy = 0; copy < message.mostCopies(); copy++) {
       perhapsPresent.add(life.mayExistFrom(), life.goneBy());
     }
@@ -75,27 +83,31 @@ final class CensusCheck {
     var spans = new Intervals();
     listings.forEach(listing -> spans.add(startOf(listing), endOf(listing)));
     int[] required = present.enclosing(spans);
+    int[] requiredNameless = nameless.enclosing(spans);
     for (int i = 0; i < listings.size(); i++) {
-      checkListing(listings.get(i), required[i]);
+      checkListing(listings.get(i), required[i], requiredNameless[i]);
     }
   }
 
-  private void checkListing(Event.Listing listing, int required) {
+  private void checkListing(Event.Listing listing, int required, int requiredNameless) {
     var listed = new LongOpenHashSet();
     int found = 0;
+    int strangers = 0;
     for (Event.Page page : listing.pages()) {
       for (long id : page.messageIds()) {
         Message message = queue.withId(id);
         if (!listed.add(id)) {
           Call call = page.call();
           queue.report(Promise.EXACT_LISTINGS, () -> "page " + call + " repeats " + message);
-        } else if (message != null && mustList(listing, message)) {
+        } else if (message == null) {
+          strangers++;
+        } else if (mustList(listing, message)) {
           found++;
         }
       }
     }
-    if (listing.complete() && found < required) {
-      int skipped = required - found;
+    int skipped = required - found - Math.min(strangers, requiredNameless);
+    if (listing.complete() && skipped > 0) {
       queue.report(Promise.EXACT_LISTINGS, () -> describeGap(listing, listed, skipped));
     }
   }

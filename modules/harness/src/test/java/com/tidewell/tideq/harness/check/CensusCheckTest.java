@@ -1,5 +1,6 @@
 package com.tidewell.tideq.harness.check;
 
+import com.tidewell.tideq.harness.history.Fingerprint;
 import static com.tidewell.tideq.harness.check.Story.ok;
 import static com.tidewell.tideq.harness.check.Story.page;
 import static com.tidewell.tideq.harness.check.Story.unknown;
@@ -117,5 +118,32 @@ class CensusCheckTest {
     story.send(unknown(0, 1), 9).list(page(ok(2, 3), 1, 2, 9));
 
     assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void messageThatIsKnownToBeStoredIsListedUnderAStrangeId() {
+    storeWithNoId(8).list(page(ok(2, 3), 1, 2, 8));
+
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void listingMayNotSkipSuchAMessage() {
+    storeWithNoId(8);
+    storeWithNoId(9).list(page(ok(2, 3), 1, 2, 9));
+
+    assertThat(story.broken()).containsOnly(Promise.EXACT_LISTINGS);
+  }
+
+  @Test
+  void strangeIdDoesNotStandInForAKnownOne() {
+    storeWithNoId(8).send(unknown(0, 1), 9).list(page(ok(2, 3), 1, 8, 9));
+
+    assertThat(story.broken()).containsOnly(Promise.EXACT_LISTINGS);
+  }
+
+  /** A refusal can say that a send is stored, and not give its ID. */
+  private Story storeWithNoId(long key) {
+    return story.with(new Event.Send(ok(0, 1), key, key, 0, 0, Fingerprint.NONE));
   }
 }
