@@ -255,9 +255,9 @@ final class QueueChanges {
     try {
       settings = change.apply(old.settings());
     } catch (RuntimeException refused) {
-      if (refused instanceof AlreadySoException && attempt.mayHaveSucceeded())
-        steps.finish(job, entry, () -> answer(job, old));
-      else job.fail(refused);
+      // A refusal tells of these settings too, so they must be in force.
+      boolean isRepeat = refused instanceof AlreadySoException && attempt.mayHaveSucceeded();
+      steps.finish(job, entry, isRepeat ? () -> answer(job, old) : () -> job.fail(refused));
       return;
     }
     if (attempt.isLate() && settings.equals(old.settings())) {

@@ -5,9 +5,12 @@ import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.api.Orphans;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Scope;
@@ -23,6 +26,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -56,6 +61,35 @@ class InterruptedChangeTest {
   void noLinkIsMissedIfTheCatalogStops(Change change) {
     afterEachWrite(
         change, cluster -> cluster.running().forEach(id -> cluster.starve(id, Groups.CATALOG)));
+  }
+
+  /** As the retry of a RemovePermission with no ID is told that there is no such grant. */
+  @Test
+  void aRefusalThatRestsOnAnInterruptedChangeComesOnlyOnceThatIsInForce() {
+    var cluster = new TestCluster(1, 6, 2);
+    var before = cluster.create(1, "jobs");
+    var changed = TestCluster.settings(77);
+    int leader = cluster.leader(Admin.CATALOG);
+    var directory = cluster.node(leader).backend(1).directory();
+    var _ = cluster.begin(ACTOR, node -> node.directory().update(ACCOUNT, "jobs", _ -> changed));
+    cluster.simulation.runUntil(
+        () -> directory.allKnown(ACCOUNT, "jobs").getFirst().settings().equals(changed));
+    cluster.kill(ACTOR);
+
+    var alreadySo = new AlreadySoException(new IllegalArgumentException());
+    UnaryOperator<QueueSettings> retry =
+        now -> {
+          if (now.equals(changed)) throw alreadySo;
+          return changed;
+        };
+    var failure =
+        cluster.on(
+            leader,
+            node -> node.directory().update(ACCOUNT, "jobs", retry).handle((_, thrown) -> thrown));
+
+    assertThat(failure).isSameAs(alreadySo);
+    assertThat(cluster.refusal(cluster.call(leader, before, cluster.sendOf("late"))))
+        .isEqualTo(Refusal.STALE_ROUTE);
   }
 
   private static void afterEachWrite(Change change, Consumer<TestCluster> fault) {

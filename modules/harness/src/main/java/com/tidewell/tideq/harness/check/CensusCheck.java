@@ -1,8 +1,8 @@
 package com.tidewell.tideq.harness.check;
 
-import com.tidewell.tideq.harness.history.Fingerprint;
 import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
+import com.tidewell.tideq.harness.history.Fingerprint;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 

@@ -1,12 +1,12 @@
 package com.tidewell.tideq.harness.check;
 
-import com.tidewell.tideq.harness.history.Fingerprint;
 import static com.tidewell.tideq.harness.check.Story.ok;
 import static com.tidewell.tideq.harness.check.Story.page;
 import static com.tidewell.tideq.harness.check.Story.unknown;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.harness.history.Event;
+import com.tidewell.tideq.harness.history.Fingerprint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
