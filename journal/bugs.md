@@ -60,6 +60,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Amid a change of a queue's policy, two nodes judged a publish differently](bugs/two-nodes-two-policies.md)
 - [The checker missed a listed message whose ID nobody had learned](bugs/checker-missed-a-nameless-message.md)
 - [A refusal told of a change that was not yet in force](bugs/refusal-rested-on-a-pending-change.md)
+- [Amid a wide queue's change, a node's first sends went to the dead part](bugs/first-sends-went-to-the-dead-part.md)
 - [The cluster's tidying after a widening stopped a queue with one shard down](bugs/tidying-stopped-a-wide-queue.md)
 - [A recovered shard acknowledged stale receipts while it waited for another](bugs/held-recovery-took-stale-receipts.md)
 - [A new node was given the addresses at which removed founders began](bugs/joined-where-founders-began.md)

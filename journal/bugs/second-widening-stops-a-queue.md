@@ -7,5 +7,3 @@
 **Cause.** Added parts wait for the first one until their widening is in force. An entry has one bit for that, so `PartGates` holds back all parts past the least former width. It would need the width that was last in force.
 
 **Test.** `PartDownTest.partsOfASettledWideningServeIfTheFirstFailsAmidTheNext` is expected to fail.
-
-**A smaller case, with no test.** While a change is pending, a node's first sends with no ID can go to the dead part and get 503. It shuts every gate as it takes the route, and "all parts are silent" counts as none.

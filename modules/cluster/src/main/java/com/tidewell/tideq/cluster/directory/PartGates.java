@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +55,7 @@ final class PartGates implements Calls {
    * not yet in force waits for the first one too, which would otherwise confirm to a node with the
    * narrower route that the new part's receipts are of no queue.
    */
-  void shutUntilTold(QueueEntry entry) {
+  void shutUntilTold(QueueEntry entry, Predicate<Part> isTold) {
     var queue = entry.queue();
     var parts = queue.parts();
     int old =
@@ -67,7 +69,8 @@ final class PartGates implements Calls {
       shut.put(
           part,
           new Gate(queue.version(), earlier == null ? new LinkedHashSet<>() : earlier.waiting));
-      tell(entry, part, index < old ? List.of(part) : List.of(parts.getFirst(), part));
+      var needed = index < old ? Stream.of(part) : Stream.of(parts.getFirst(), part);
+      tell(entry, part, needed.filter(isTold.negate()).toList());
     }
   }
 

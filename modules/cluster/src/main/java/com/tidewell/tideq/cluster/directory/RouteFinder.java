@@ -88,7 +88,8 @@ final class RouteFinder {
     if (queue.parts().size() == 1 || !entry.isNewerThan(queue.parts().getFirst())) return;
     Runnable openInPart =
         () -> {
-          if (!opened.contains(queue.version())) gates.shutUntilTold(entry);
+          if (!opened.contains(queue.version()))
+            gates.shutUntilTold(entry, part -> routes.hasTold(queue, part));
           open(job, entry);
         };
     loop.schedule(Lobby.STALL_MILLIS, () -> job.resume(openInPart));

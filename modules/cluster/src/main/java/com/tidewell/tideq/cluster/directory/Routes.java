@@ -18,6 +18,7 @@ import com.tidewell.tideq.cluster.rpc.Lobby;
 import com.tidewell.tideq.queue.Engine;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ final class Routes {
   /** Versions that their shards have, though the catalog may lack the majority to say so. */
   private final LinkedHashSet<Long> enacted = new LinkedHashSet<>();
 
+  /** For the other pending versions, a bit for each part that has said that it has it. */
+  private final LinkedHashMap<Long, Long> enactedInPart = new LinkedHashMap<>();
+
   Routes(Loop loop, Catalog catalog, Router router, Lobby lobby) {
     this.loop = loop;
     this.lobby = lobby;
@@ -82,6 +86,21 @@ final class Routes {
             job.refuse(Refusal.UNAVAILABLE);
           else next.run();
         });
+  }
+
+  /** Whether this loop knows that the part has the queue's pending change. */
+  boolean hasTold(Queue queue, Part part) {
+    return enacted.contains(queue.version())
+        || (enactedInPart.getOrDefault(queue.version(), 0L) & bitOf(queue, part)) != 0;
+  }
+
+  private void noteTold(Queue queue, Part part) {
+    enactedInPart.merge(queue.version(), bitOf(queue, part), (known, bit) -> known | bit);
+    if (enactedInPart.size() > REMEMBERED_VERSIONS) enactedInPart.pollFirstEntry();
+  }
+
+  private static long bitOf(Queue queue, Part part) {
+    return 1L << queue.parts().indexOf(part);
   }
 
   /** It waits for the shards first, or one that is down would look like a silent catalog. */
@@ -163,6 +182,7 @@ final class Routes {
     var name = QueueName.of(queue);
     callParts(
         entry,
+        _ -> {},
         replies ->
             job.resume(() -> {
               long asOf = catalog.revision();
@@ -224,10 +244,12 @@ final class Routes {
     var watch = loop.schedule(Lobby.STALL_MILLIS, () -> stall(queue.version()));
     callParts(
         entry,
+        part -> noteTold(queue, part),
         replies -> {
           watch.cancel();
           if (!(worstOf(replies) instanceof Reply.Refused)) {
             enacted.add(queue.version());
+            enactedInPart.remove(queue.version());
             stalled.remove(queue.version());
             lobby.answered();
           }
@@ -238,14 +260,17 @@ final class Routes {
   }
 
   /** Gives a reply for each part, in order. A deletion has nothing to do in another's subject. */
-  private void callParts(QueueEntry entry, Consumer<List<Reply>> replied) {
+  private void callParts(QueueEntry entry, Consumer<Part> agreed, Consumer<List<Reply>> replied) {
     var queue = entry.queue();
     var call = entry.order(catalog.version());
     Gather.<Part, Reply>all(
         queue.parts(),
         (part, done) -> {
           Consumer<Reply> judge =
-              reply -> done.accept(!isLive(entry) && reply.equals(TAKEN) ? DONE : reply);
+              reply -> {
+                if (!(reply instanceof Reply.Refused)) agreed.accept(part);
+                done.accept(!isLive(entry) && reply.equals(TAKEN) ? DONE : reply);
+              };
           router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, judge);
         },
         replied);

@@ -111,6 +111,34 @@ class PartDownTest {
         .isEqualTo(route);
   }
 
+  /**
+   * A send with no ID keeps away from silent parts, and asks which they are as it gets its route.
+   */
+  @Test
+  void onlyThePartThatMissedAChangeIsSilentForTheFirstCalls() {
+    int id = awayFrom(wide.parts().getLast());
+    stopAmid(wide.parts().getLast(), PartDownTest::tag);
+
+    assertThat(silentAsTheRouteIsGiven(id)).containsExactly(false, true);
+  }
+
+  @Test
+  void soAreAddedPartsThatWaitForTheFirst() {
+    int id = awayFrom(wide.parts().getFirst());
+    stopAmid(wide.parts().getFirst(), old -> old.withWidth(4));
+
+    assertThat(silentAsTheRouteIsGiven(id)).containsExactly(true, false, true, true);
+  }
+
+  private List<Boolean> silentAsTheRouteIsGiven(int id) {
+    return cluster.on(
+        id,
+        node ->
+            node.directory()
+                .queue(ACCOUNT, "jobs")
+                .thenApply(route -> route.parts().stream().map(node.calls()::isSilent).toList()));
+  }
+
   @Test
   void aWideningThatOnePartMissesStopsOnlyThatPartsKeysAndDoublesNone() {
     int id = awayFrom(wide.parts().getLast());
