@@ -1,9 +1,11 @@
-# A second widening can stop a queue wholly
+# A second widening could stop a queue wholly
 
-**Open.** No fix was tried. In 0.3.0, any change of a wide queue does this.
+**Fixed** from version 8. In 0.3.0, any change of a wide queue does this.
 
 **Found by** an independent test of wide queues. It widened a queue twice within minutes, and killed the first part's shard amid the second. On 5 of 8 queues the settled parts refused every call too.
 
-**Cause.** Added parts wait for the first one until their widening is in force. An entry has one bit for that, so `PartGates` holds back all parts past the least former width. It would need the width that was last in force.
+**Cause.** Added parts wait for the first one until their widening is in force. An entry had one bit for that, so `PartGates` held back all parts past the least former width.
 
-**Test.** `PartDownTest.partsOfASettledWideningServeIfTheFirstFailsAmidTheNext` is expected to fail.
+**Fix.** That byte now holds the width that was last settled, and only the parts past it wait. It stays 0, which holds back the most, if a loss has replaced one of those parts.
+
+**Tests.** `PartDownTest.partsOfASettledWideningServeIfTheFirstFailsAmidTheNext` failed before. `andTheyDoubleNoSendOfAnyWidth` repeats sends across both widenings.

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import java.util.Collections;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
@@ -18,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * <p>The revision of the write that begins a change becomes the queue's version, and the subject of
  * a new part. Revisions never repeat, so neither do those, and no counter is contended for.
  *
- * @param followsWidening whether a queue with former widths was settled at its present width before
- *     this change. It is a last byte, from version 8.
+ * @param settledWidth the width at which a queue with former widths was last settled before this
+ *     change, or 0 if that is not known. It is a last byte, from version 8.
  * @param formerPolicy what this change replaces, and topics go by until their links have followed.
  *     It is empty for no policy, and null if no topic needs it. It follows that byte.
  */
 public record QueueEntry(
-    Phase phase, Queue queue, boolean followsWidening, @Nullable String formerPolicy)
+    Phase phase, Queue queue, int settledWidth, @Nullable String formerPolicy)
     implements Encodable, Table.Sharing<QueueEntry> {
   /** Written for a version or a subject that is to be the revision of the write. */
   public static final long THIS_REVISION = 0;
@@ -44,33 +45,35 @@ public record QueueEntry(
   }
 
   public QueueEntry(Phase phase, Queue queue) {
-    this(phase, queue, false, null);
+    this(phase, queue, 0, null);
   }
 
   /** This pending entry, as it is written over that one. */
   public QueueEntry over(@Nullable QueueEntry former, ClusterVersion version) {
-    return new QueueEntry(
-        phase,
-        queue,
-        version.atLeast(ClusterVersion.V8)
-            && !queue.formerWidths().isEmpty()
-            && former != null
-            && former.isWidthInForce()
-            && former.queue.parts().equals(queue.parts()),
-        formerPolicy);
+    if (!version.atLeast(ClusterVersion.V8) || queue.formerWidths().isEmpty() || former == null)
+      return this;
+    var settled = former.queue.parts().subList(0, former.widthInForce());
+    return Collections.indexOfSubList(queue.parts(), settled) == 0
+        ? new QueueEntry(phase, queue, settled.size(), formerPolicy)
+        : this;
   }
 
   /** This pending entry of a queue that topics link to, as it is written over that one. */
   public QueueEntry keepingPolicyOf(QueueEntry former, ClusterVersion version) {
     String policy = QueueLink.policyOf(former.queue);
     return version.atLeast(ClusterVersion.V8) && !policy.equals(QueueLink.policyOf(queue))
-        ? new QueueEntry(phase, queue, followsWidening, policy)
+        ? new QueueEntry(phase, queue, settledWidth, policy)
         : this;
   }
 
   /** Whether every part is known to refuse the routes of its former widths. */
   public boolean isWidthInForce() {
-    return phase == Phase.SETTLED || followsWidening;
+    return widthInForce() == queue.parts().size();
+  }
+
+  /** So many parts are known to refuse every narrower route. */
+  public int widthInForce() {
+    return phase == Phase.SETTLED ? queue.parts().size() : settledWidth;
   }
 
   /** The entry that begins a change. */
@@ -86,7 +89,7 @@ public record QueueEntry(
   @Override
   public void encode(Encoder out) {
     out.choice(phase).value(queue);
-    if (followsWidening || formerPolicy != null) out.bool(followsWidening);
+    if (settledWidth != 0 || formerPolicy != null) out.number(settledWidth);
     if (formerPolicy != null) out.text(formerPolicy);
   }
 
@@ -96,7 +99,7 @@ public record QueueEntry(
     return new QueueEntry(
         phase,
         queue.version() == THIS_REVISION ? at(revision, queue) : queue,
-        in.remaining() > 0 && in.bool(),
+        in.remaining() > 0 ? in.smallNumber() : 0,
         in.remaining() > 0 ? in.text() : null);
   }
 
@@ -113,7 +116,7 @@ public record QueueEntry(
                   if (draft.documents.remove(name, text)) draft.documents.put(name, text);
                 }));
     return new QueueEntry(
-        phase, queue.withSettings(shared, queue.modifiedSeconds()), followsWidening, formerPolicy);
+        phase, queue.withSettings(shared, queue.modifiedSeconds()), settledWidth, formerPolicy);
   }
 
   /** What the queue becomes when a change to it begins at that revision. */

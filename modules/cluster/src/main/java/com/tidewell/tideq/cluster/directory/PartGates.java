@@ -59,9 +59,9 @@ final class PartGates implements Calls {
     var queue = entry.queue();
     var parts = queue.parts();
     int old =
-        queue.formerWidths().isEmpty() || entry.isWidthInForce()
+        queue.formerWidths().isEmpty()
             ? parts.size()
-            : Collections.min(queue.formerWidths());
+            : Math.max(entry.widthInForce(), Collections.min(queue.formerWidths()));
     for (int index = 0; index < parts.size(); index++) {
       var part = parts.get(index);
       var earlier = shut.get(part);

@@ -181,8 +181,6 @@ class PartDownTest {
   }
 
   @Test
-  @KnownBug(
-      "A queue stops wholly if its first shard fails amid a second widening within six minutes")
   void partsOfASettledWideningServeIfTheFirstFailsAmidTheNext() {
     int id = awayFrom(wide.parts().getFirst());
     var settled = cluster.finish(change(id, old -> old.withWidth(3))).parts().getLast();
@@ -193,6 +191,29 @@ class PartDownTest {
     cluster.simulation.runUntil(count::isDone);
 
     assertThat(count).isCompleted();
+    assertThat(cluster.refusal(countLastPart(id))).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  @Test
+  void andTheyDoubleNoSendOfAnyWidth() {
+    int id = awayFrom(wide.parts().getFirst());
+    assertThat(acknowledged(id, wide)).isEqualTo(messages);
+    cluster.finish(change(id, old -> old.withWidth(3)));
+    stopAmid(wide.parts().getFirst(), old -> old.withWidth(4));
+    var route = cluster.lookUp(id, "jobs");
+
+    assertThat(acknowledged(id, route))
+        .isEqualTo(
+            thoseOf(wide.parts().getLast()).stream()
+                .filter(each -> !route.partFor(each.key()).equals(route.parts().getLast()))
+                .toList());
+
+    cluster.feedAll();
+    cluster.simulation.runFor(15_000);
+    assertThat(acknowledged(id, route)).isEqualTo(messages);
+    assertThat(
+            cluster.<Reply.Counts>on(id, node -> WideCalls.count(node.queues(), route)).visible())
+        .isEqualTo(messages.size());
   }
 
   private CompletableFuture<Reply.Counts> countLastPart(int id) {
