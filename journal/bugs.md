@@ -13,6 +13,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A purge needs the shard of its name's former queue](bugs/purge-needs-the-former-shard.md)
 - [A repeat was refused before its trace was looked for](bugs/refused-before-its-trace-was-sought.md)
 - [A retried receive on a smaller node gets only some of its messages](bugs/replay-on-a-smaller-node.md)
+- [Calls for a shard that had just died filled a node's memory](bugs/dead-shard-filled-memory.md)
 - [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
 - [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](bugs/long-recall.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)

@@ -50,6 +50,7 @@ final class Route {
       Topology topology,
       Budget budget,
       Holdings holdings,
+      LostLinks lostLinks,
       AdmissionQueue<PendingCall> admission,
       ArrayDeque<Route> awaitingLinks,
       Outcomes outcomes,
@@ -69,6 +70,8 @@ final class Route {
   private final Ask ask;
   private final int self;
   private final Responsiveness responsiveness;
+  private final Topology topology;
+  private final LostLinks lostLinks;
   private final RouteMemory memory;
   private final LeaderCache lead = new LeaderCache();
   private final CallSlots calls;
@@ -102,6 +105,8 @@ final class Route {
     clock = transport.loop().clusterClock();
     self = transport.peers().self();
     responsiveness = new Responsiveness(shard);
+    topology = shared.topology;
+    lostLinks = shared.lostLinks;
     memory = new RouteMemory(shared.budget, shared.holdings, responsiveness);
     calls = shared.calls;
   }
@@ -255,13 +260,19 @@ final class Route {
   private void watchForStall(long now) {
     boolean unanswered = responsiveness.unansweredMillis(now) > STALL_MILLIS;
     boolean wasRationed = memory.isRationed();
-    memory.setRationed(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
+    memory.setRationed(unanswered || lead.ignoredMillis(now) > STALL_MILLIS || hasDied(now));
     if (memory.isRationed()) responsiveness.stalled(now);
     if (wasRationed || memory.mayPin(0)) return;
     for (var call : calls.select(shard, _ -> true).reversed()) {
       if (memory.mayPin(0) || size <= 1) return;
       if (call.pinnedBytes > 0) giveUp(call, Refusal.NO_ROOM_TO_WAIT);
     }
+  }
+
+  private boolean hasDied(long now) {
+    return responsiveness.awaitsAnAnswer()
+        && lostLinks.hasRecent(now)
+        && lostLinks.showDeath(topology.placement(shard).replicas(), responsiveness, now);
   }
 
   private void enter(PendingCall call, long now) {

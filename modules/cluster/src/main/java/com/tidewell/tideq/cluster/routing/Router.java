@@ -101,6 +101,7 @@ public final class Router implements Calls {
             topology,
             ownBudget,
             new Holdings(ownBudget),
+            new LostLinks(),
             admission,
             awaitingLinks,
             new Outcomes(loop),
@@ -113,9 +114,7 @@ public final class Router implements Calls {
   public void start() {
     shared.ids().startAt(loop.random().nextLong());
     transport.start(this::receive);
-    transport
-        .peers()
-        .onLinkLost(node -> tellRoutes(route -> route.linkLost(node, clock.nowMillis())));
+    transport.peers().onLinkLost(this::linkLost);
     transport
         .peers()
         .onLinkParted(node -> tellRoutes(route -> route.linkParted(node, clock.nowMillis())));
@@ -283,6 +282,12 @@ public final class Router implements Calls {
     boolean isAnswer = message.remaining() > 0;
     if (isAnswer) answered.read(message);
     route(beacon.shard).receive(beacon, isAnswer ? answered : null, message, now);
+  }
+
+  private void linkLost(int node) {
+    long now = clock.nowMillis();
+    shared.lostLinks().lost(node, now);
+    tellRoutes(route -> route.linkLost(node, now));
   }
 
   private void tellRoutes(Consumer<Route> news) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import java.util.function.ObjIntConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,7 +52,6 @@ class SlowShardTest {
   }
 
   @Test
-  @KnownBug("Calls for a shard that has just died can fill a node's memory for half a second")
   void theFirstCallsToAShardThatIsDownLeaveMemoryForTheOthers() {
     var cluster = new TestCluster(3, 4, 1);
     var queue = cluster.create(4, "jobs");
@@ -61,6 +61,47 @@ class SlowShardTest {
     cluster.simulation.runFor(100);
 
     assertThat(stuck).filteredOn(call -> !call.isDone()).hasSizeLessThanOrEqualTo(FIT + 1);
+  }
+
+  @Test
+  void soDoTheyIfItWasBusyAndOnlyItsLeaderIsLeft() {
+    assertThat(heldSoonAfter(TestCluster::kill)).isLessThanOrEqualTo(FIT + 1);
+  }
+
+  @Test
+  @KnownBug("Calls for a shard that has just been cut off can fill a node's memory for half a second")
+  void soDoTheyIfItsReplicasAreCutOff() {
+    assertThat(heldSoonAfter((cluster, id) -> cluster.network.isolate(id)))
+        .isLessThanOrEqualTo(FIT + 1);
+  }
+
+  /** Both followers have the fault, just after the shard has answered. */
+  private static long heldSoonAfter(ObjIntConsumer<TestCluster> fault) {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    send(cluster, 4, queue, 1).forEach(cluster::finish);
+    int leader = cluster.leader(0);
+    for (int id : cluster.hosts(0)) {
+      if (id != leader) fault.accept(cluster, id);
+    }
+
+    var stuck = send(cluster, 4, queue, 2 * FIT);
+    cluster.simulation.runFor(100);
+    return stuck.stream().filter(call -> !call.isDone()).count();
+  }
+
+  @Test
+  void noCallIsRefusedInTheSlowFailoversOfARollingRestart() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    for (int replica = 1; replica <= 3; replica++) cluster.network.delay(replica, 4, 120);
+
+    for (int replica = 1; replica <= 3; replica++) {
+      cluster.kill(replica);
+      send(cluster, 4, queue, FIT + FIT / 4).forEach(cluster::finish);
+      cluster.start(replica);
+      cluster.awaitReady();
+    }
   }
 
   @Test
