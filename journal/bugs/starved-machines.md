@@ -15,4 +15,4 @@ We did not separate the loops' own work from their wait for a core, and tried no
 
 **A slow replica** that takes under 75% of the load stays behind [by choice](../catching-up-under-load.md#right-of-way): it can gain only if writes fall to its pace. We did not run that again.
 
-**Test.** None is marked as expected to fail, since what a starved run shows differs each time.
+**Test.** `FailingLeaderTest.nodesThatAllStandStillForEverLongerElectNobody` is expected to fail.

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.raft.election;
 
+import org.junit.jupiter.api.Test;
+import com.tidewell.tideq.simkit.KnownBug;
 import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
 import static com.tidewell.tideq.raft.Trio.FOUNDERS;
 import static com.tidewell.tideq.raft.Trio.GROUP;
@@ -241,6 +243,23 @@ class FailingLeaderTest {
     trio.nodes.pause(old);
 
     awaitSuccessor(320);
+  }
+
+  /** As on cores that are ever busier: all three stand still, each at its own moments. */
+  @Test
+  @KnownBug("Saturated machines hold needless elections in a storm of retries")
+  void nodesThatAllStandStillForEverLongerElectNobody() {
+    settle(1);
+    keepProposing();
+
+    for (int millis = 200; millis <= 2_000; millis += 150) {
+      pause(List.of(old), millis);
+      trio.simulation.runFor(100);
+      pause(followers(), millis);
+      trio.simulation.runFor(100);
+    }
+
+    assertThat(newestTerm()).isEqualTo(term);
   }
 
   @Story
