@@ -1,6 +1,6 @@
 # Stalls on starved machines, and when a zone returns
 
-**Open for the retry storm, whose stall ends by itself. Not reproduced for the zone's return, nor for the stalls of earlier builds.**
+**Fixed in part for the retry storm, whose stall ends by itself. Not reproduced for the zone's return, nor for the stalls of earlier builds.**
 
 **Found by** the project's own [timed faults](../timing-faults.md) and [run on 27 nodes](../the-peak-on-27-nodes.md#the-zones-return). We tried each on real processes, pinned to 8 cores of a machine with a load average of 45 to 125 from other work.
 
@@ -13,6 +13,26 @@ A run with no zones did stall for 10 s. That was our mistake: balancing had put 
 Loops stood still for up to 4.9 s, which is longer than any election's timeout, and the shard had 11 elections. The run missed its goal of no further election. No promise was broken: 100,000 clients made 100,000 messages.
 We did not separate the loops' own work from their wait for a core, and tried no fix. On 32 quiet cores the first acknowledgement had taken 0.5 s.
 
+**Why the storm elects.** We logged each election's cause in a smaller storm: five nodes and 50,000 connections, all on two cores. Most were no timeouts, but hand-overs.
+As the crowd arrived, the leader found itself far slower than its peers and gave up its leads, to nodes as late as itself. Their echoes were held up too, so it went by figures from before the storm. In one run on four cores, two replicas of the shard did so at once.
+Such a hand-over took seconds, and was followed by elections of its own.
+
+**Fix.** Once a node looks faulty beside a peer, only an echo of a later probe counts. A node that is really at fault is ejected a tick later.
+Our first version still compared round trips with the old figures. Unanswered probes then ejected the node in the simulator, a second later.
+
+| Build | Elections in the shard's two groups in three runs, of which the kill needs 2 | Runs in which the crowd made the leader hand over | Last acknowledgement, s |
+|---|---|---|---|
+| Before | 4, 8, 4 | 2 | 24, 27, 26 |
+| After | 3, 2, 4 | 0 | 26, 27, 24 |
+
+In the last run the leader had handed over once before, while clients connected, and its peers were then in fact calm.
+
+**What is left.**
+
+- A leader steps down after a second with no answers, and followers wait 1.2 s at most. Loops stood still for up to 2.6 s. The first limit also bounds what an outage takes from leases, so we left both.
+- On shared cores a leader's loop can be late while its follower's is on time. That looks like a throttled machine, so the lead moves, and the lateness follows it.
+- If the stream's election takes over 200 ms, the state's lead flees and comes back.
+
 **A slow replica** that takes under 75% of the load stays behind [by choice](../catching-up-under-load.md#right-of-way): it can gain only if writes fall to its pace. We did not run that again.
 
-**Test.** `FailingLeaderTest.nodesThatAllStandStillForEverLongerElectNobody` is expected to fail.
+**Tests.** `SlowNodeTest.nodesThatAreAllStarvedWhileTheirLinksAreFullMarkNobody` failed before. `FailingLeaderTest.nodesThatAllStandStillForEverLongerElectNobody` is expected to fail.

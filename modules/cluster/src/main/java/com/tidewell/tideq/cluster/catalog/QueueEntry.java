@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import java.util.Collections;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
@@ -10,6 +9,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerPolicy what this change replaces, and topics go by until their links have followed.
  *     It is empty for no policy, and null if no topic needs it. It follows that byte.
  */
-public record QueueEntry(
-    Phase phase, Queue queue, int settledWidth, @Nullable String formerPolicy)
+public record QueueEntry(Phase phase, Queue queue, int settledWidth, @Nullable String formerPolicy)
     implements Encodable, Table.Sharing<QueueEntry> {
   /** Written for a version or a subject that is to be the revision of the write. */
   public static final long THIS_REVISION = 0;

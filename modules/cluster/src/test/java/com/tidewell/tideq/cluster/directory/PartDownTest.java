@@ -12,7 +12,6 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -122,6 +122,25 @@ class SlowNodeTest {
     cluster.network.heal();
   }
 
+  /** As in a storm of retries: each node's last echoes are from before it began. */
+  @Test
+  void nodesThatAreAllStarvedWhileTheirLinksAreFullMarkNobody() {
+    var terms = terms();
+
+    for (int id = 1; id <= 3; id++) {
+      throttleFor(id, 120, 3_000);
+      cluster.starvePort(id, Ports.PULSE);
+    }
+    for (int look = 0; look < 10; look++) {
+      cluster.simulation.runFor(200);
+      assertThat(slowNodes()).isEmpty();
+    }
+    cluster.feedAll();
+    cluster.simulation.runFor(3_000);
+
+    assertThat(terms()).isEqualTo(terms);
+  }
+
   @Test
   void slowLinksBetweenAllNodesOrOnlyOnePairMarkNobody() {
     var terms = terms();

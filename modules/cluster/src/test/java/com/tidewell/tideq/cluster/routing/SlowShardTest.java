@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.routing;
 
-import java.util.function.ObjIntConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,7 +69,8 @@ class SlowShardTest {
   }
 
   @Test
-  @KnownBug("Calls for a shard that has just been cut off can fill a node's memory for half a second")
+  @KnownBug(
+      "Calls for a shard that has just been cut off can fill a node's memory for half a second")
   void soDoTheyIfItsReplicasAreCutOff() {
     assertThat(heldSoonAfter((cluster, id) -> cluster.network.isolate(id)))
         .isLessThanOrEqualTo(FIT + 1);

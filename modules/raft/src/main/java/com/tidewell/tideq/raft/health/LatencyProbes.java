@@ -49,6 +49,14 @@ public final class LatencyProbes {
     /** When the oldest probe that is still out was sent. */
     long awaitedMillis = NONE_AWAITED;
 
+    /** When the probe was sent that it answered last. Its figures are no older. */
+    long askedMillis;
+
+    /** When this node was last not faulty beside it. */
+    long levelMillis;
+
+    boolean isOutdated;
+
     Delays delays = Delays.NONE;
     RoundTrip roundTrip = RoundTrip.NONE;
 
@@ -59,6 +67,16 @@ public final class LatencyProbes {
       samplesMicros[next] = Math.max(0, micros - 2 * (lateMicros + ownLateMicros));
       next = (next + 1) % SAMPLES;
       roundTrip = RoundTrip.of(samplesMicros);
+    }
+
+    /**
+     * What overloads all nodes also holds up their echoes. So once this node looks faulty, only
+     * figures count that were asked for since.
+     */
+    void compare(Delays own, long now) {
+      boolean isFaulty = own.isFaultyBeside(delays);
+      if (!isFaulty) levelMillis = now;
+      isOutdated = isFaulty && askedMillis <= levelMillis;
     }
   }
 
@@ -121,6 +139,7 @@ public final class LatencyProbes {
     peer.lateMicros = in.number();
     peer.delays = Delays.decode(in).withLink(RoundTrip.decode(in));
     peer.isShort = in.bool();
+    peer.askedMillis = sentMillis;
     peer.heardMillis = loop.nowMillis();
     peer.lastMillis = peer.heardMillis - sentMillis;
     peer.awaitedMillis = sentMillis == probedMillis ? NONE_AWAITED : sentMillis + periodMillis;
@@ -129,7 +148,9 @@ public final class LatencyProbes {
 
   private void tick(Peers peers, Ticker ticker, Supplier<List<List<Integer>>> groups) {
     // Overload can stop all writes, and a late node must not go by echoes from before it began.
-    boolean needsNews = !heard.isEmpty() && ticker.nodeDelays().loopHighMicros() > 0;
+    boolean needsNews =
+        (!heard.isEmpty() && ticker.nodeDelays().loopHighMicros() > 0)
+            || heard.values().stream().anyMatch(peer -> peer.isOutdated);
     boolean probes =
         (storage.syncedAddress() != syncedAddress || needsNews)
             && storage.version().atLeast(ClusterVersion.V7);
@@ -174,6 +195,7 @@ public final class LatencyProbes {
     int before = share.percent();
     boolean areShort =
         heard.size() < partners || heard.values().stream().anyMatch(peer -> peer.isShort);
+    heard.values().forEach(peer -> peer.compare(own, loop.nowMillis()));
     share.review(standing(own, partners), areShort, loop.nowMillis());
     if (share.percent() < before)
       LOG.warn(
@@ -191,6 +213,7 @@ public final class LatencyProbes {
   }
 
   private boolean holdsForMost(Predicate<Delays> test, int partners) {
-    return 2 * heard.values().stream().map(peer -> peer.delays).filter(test).count() > partners;
+    var current = heard.values().stream().filter(peer -> !peer.isOutdated);
+    return 2 * current.map(peer -> peer.delays).filter(test).count() > partners;
   }
 }

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.raft.election;
 
-import org.junit.jupiter.api.Test;
-import com.tidewell.tideq.simkit.KnownBug;
 import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
 import static com.tidewell.tideq.raft.Trio.FOUNDERS;
 import static com.tidewell.tideq.raft.Trio.GROUP;
@@ -11,7 +9,9 @@ import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.raft.Ledger;
 import com.tidewell.tideq.raft.Story;
 import com.tidewell.tideq.raft.Trio;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** When a leader is replaced, and when it is not. Each story begins after a calm. */
 class FailingLeaderTest {
