@@ -1,10 +1,17 @@
 # A retried receive on a smaller node gets only some of its messages
 
-**Open.** No fix was built.
+**Fixed,** unless the cluster's smallest node becomes smaller between the two attempts.
 
 **Found by** an independent test of clients. A node of 2,048 MB claimed ten messages of 250 KB, and the retry on one of 256 MB got five. The others stayed hidden, with a delivery spent.
 
 **Cause.** `Fetching` caps a reply at what the node may reserve, also for a replay.
+
+**Fix.** Every node caps a reply at what the smallest may reserve. It works that out from the budgets that nodes already state in the catalog, so no format changes.
+By reading, two equal small nodes could also differ: in XML the cap rose with the stored size of what a call had picked, and a replay picks less. It is now one number.
+
+**Cost.** Beside a node of 256 MB, every node returns about 1.3 MB of messages at most. A cluster of equal nodes loses nothing.
+
+**Still open.** A claim that was made before a smaller node joined, or `memoryMb` was lowered, can exceed the new cap. That node cannot hold the answer, which leaves these:
 
 | Option | Why not |
 |---|---|
@@ -12,4 +19,4 @@
 | Refuse the retry | All ten would stay hidden. |
 | Hand the others back | The shard cannot know that nobody got them. A proxy's second copy, or a reused `ReceiveRequestAttemptId`, would give a job to two workers. |
 
-**Test.** `AllowanceTest.aReplayWithLessRoomLeavesNoMessageHiddenForNobody` is expected to fail.
+**Test.** `AnswerMemoryTest.aLargeNodeClaimsNoMoreThanARetryOnTheSmallestHasRoomFor` failed before. `AllowanceTest.norDoesOneWithLessRoom` is expected to fail.

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.ClusterVersion;
 import java.util.List;
@@ -172,6 +173,9 @@ public interface Admin {
 
   /** The aliases of master keys that queues name, as far as this node's copy knows. */
   List<String> namedAliases();
+
+  /** That share of the smallest node's memory, as far as this node's copy knows. */
+  long smallestNodesBytes(NodeMemory.Share share);
 
   /** Whether the catalog has had a loss, after which a queue can be given to another account. */
   boolean mayHaveRestoredOrphans();

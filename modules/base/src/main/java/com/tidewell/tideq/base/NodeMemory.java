@@ -80,6 +80,16 @@ public record NodeMemory(long bytes) {
         + scale(share.defaultBytes - share.smallestBytes, heap - least, usual - least);
   }
 
+  /** A share of the node whose other share is known. It is never more than that node has. */
+  public static long beside(Share known, long knownBytes, Share wanted) {
+    if (knownBytes <= known.smallestBytes)
+      return scale(wanted.smallestBytes, knownBytes, known.smallestBytes);
+    if (knownBytes >= known.defaultBytes)
+      return scale(wanted.defaultBytes, knownBytes, known.defaultBytes);
+    return wanted.smallestBytes
+        + scale(wanted.defaultBytes - wanted.smallestBytes, knownBytes - known.smallestBytes, known.defaultBytes - known.smallestBytes);
+  }
+
   public OffHeap offHeap() {
     return OffHeap.of(this);
   }

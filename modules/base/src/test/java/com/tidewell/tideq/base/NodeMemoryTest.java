@@ -31,6 +31,15 @@ class NodeMemoryTest {
   }
 
   @Test
+  void oneShareTellsAnotherAtEverySize() {
+    for (long mb = 64; mb <= 1 << 18; mb += 1 + mb / 512) {
+      var memory = new NodeMemory(mb * MB);
+      assertThat(NodeMemory.beside(Share.CATALOG, memory.bytes(Share.CATALOG), Share.REQUESTS))
+          .isBetween(memory.bytes(Share.REQUESTS) - 2, memory.bytes(Share.REQUESTS));
+    }
+  }
+
+  @Test
   void defaultNodeHoldsWhatTheManualPromises() {
     var memory = new NodeMemory(4096 * MB);
     long queuesAndTenants = 60_000L * (768 + 1536 + 80) + 3_000L * 3 * 1024;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import com.tidewell.tideq.base.NodeMemory;
 import static com.tidewell.tideq.gateway.FakeCatalog.STRANGER;
 import static com.tidewell.tideq.gateway.FakeCatalog.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +62,20 @@ class AnswerMemoryTest {
     for (int left = 20 - claimed; left > 0; left--)
       assertThat(call(TENANT, "ReceiveMessage", RECEIVE).json().path("Messages")).hasSize(1);
     assertThat(call(TENANT, "ReceiveMessage", RECEIVE).json().has("Messages")).isFalse();
+  }
+
+  @Test
+  void aLargeNodeClaimsNoMoreThanARetryOnTheSmallestHasRoomFor() {
+    var large = new TestNode(256 << 20);
+    large.call("CreateQueue", "{'QueueName':'jobs'}");
+    String send = "{'QueueUrl':'jobs','MessageBody':'" + "x".repeat(250_000) + "'}";
+    for (int i = 0; i < 20; i++) for (var each : List.of(node, large)) each.call("SendMessage", send);
+    assertThat(large.call("ReceiveMessage", RECEIVE).json().path("Messages")).hasSize(10);
+    assertThat(node.call("ReceiveMessage", RECEIVE).json().path("Messages")).hasSize(5);
+
+    large.catalog.smallestNode = NodeMemory.SMALLEST;
+
+    assertThat(large.call("ReceiveMessage", RECEIVE).json().path("Messages").size()).isEqualTo(5);
   }
 
   @Test

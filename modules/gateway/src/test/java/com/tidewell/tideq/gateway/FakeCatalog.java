@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import com.tidewell.tideq.base.NodeMemory;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -406,6 +407,13 @@ final class FakeCatalog implements Directory, Admin {
 
   /** A queue as it was before a change that its topics have yet to follow. */
   @Nullable Queue amidAChange;
+
+  NodeMemory smallestNode = NodeMemory.ofProcess(4096L << 20);
+
+  @Override
+  public long smallestNodesBytes(NodeMemory.Share share) {
+    return smallestNode.bytes(share);
+  }
 
   @Override
   public boolean mayHaveRestoredOrphans() {

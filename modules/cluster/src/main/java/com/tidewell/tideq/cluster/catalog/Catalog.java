@@ -140,6 +140,7 @@ public final class Catalog {
     copy = new CatalogCopy(storage, home, tables, sizes.pageBytes());
     copy().checkFounding(topology.fingerprint());
     copy().load();
+    measure();
     var borrowing =
         new Borrowing(
             enrolment,

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.control;
 
+import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.api.Backups;
@@ -130,6 +131,11 @@ public final class LaneAdmin implements Admin {
   @Override
   public Orphans orphans() {
     return orphans;
+  }
+
+  @Override
+  public long smallestNodesBytes(NodeMemory.Share share) {
+    return NodeMemory.beside(NodeMemory.Share.CATALOG, catalog.usage().limitBytes(), share);
   }
 
   @Override

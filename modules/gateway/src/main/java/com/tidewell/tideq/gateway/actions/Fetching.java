@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.http.AnswerBudget;
+import com.tidewell.tideq.base.NodeMemory;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.Allowance;
@@ -64,13 +66,9 @@ final class Fetching {
   private CompletableFuture<Reply.Messages> askWithRoom(int neededBytes, boolean first) {
     // The messages as they come, and again as they are written.
     int copies = 1 + exchange.protocol().mostBytesPerByte();
-    long largest = charge.largestReservationBytes() / copies;
+    int largest = largestAllowanceBytes(copies);
     long wanted = first ? (long) HEADROOM * neededBytes : neededBytes;
-    int bytes =
-        Math.clamp(
-            Math.min(wanted, largest),
-            Math.min(neededBytes, Allowance.MOST_FOR_ONE),
-            Integer.MAX_VALUE - 1);
+    int bytes = (int) Math.min(wanted, largest);
     var allowance = new Allowance(bytes, !first || wanted >= largest);
     long reserved = (long) bytes * copies;
     return exchange
@@ -83,6 +81,13 @@ final class Fetching {
                 .whenComplete((reply, _) ->
                     charge.unreserve(reserved - (reply == null ? 0 : copies * bytesOf(reply)))))
         .thenCompose(this::conclude);
+  }
+
+  /** It is the same on every node and for every pick, so a retry has room for all that was claimed. */
+  private int largestAllowanceBytes(int copies) {
+    long smallestBudget = exchange.admin().smallestNodesBytes(NodeMemory.Share.REQUESTS);
+    long reservable = Math.min(charge.largestReservationBytes(), AnswerBudget.largestReservationBytes(smallestBudget));
+    return Math.clamp(reservable / copies, Allowance.MOST_FOR_ONE, Integer.MAX_VALUE - 1);
   }
 
   private CompletableFuture<Reply.Messages> conclude(Reply.Messages reply) {

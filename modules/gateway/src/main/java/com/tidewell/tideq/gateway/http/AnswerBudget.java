@@ -37,7 +37,12 @@ public final class AnswerBudget {
 
   /** So that one answer leaves room for a few more of its tenant's. */
   public long largestReservationBytes() {
-    return limitBytes / 4;
+    return largestReservationBytes(limitBytes);
+  }
+
+  /** The same, on a node with that budget. */
+  public static long largestReservationBytes(long budgetBytes) {
+    return Math.max(budgetBytes, LEAST_BYTES) / 4;
   }
 
   /** A tenant whose clients do not read is promised nothing, so all its answers are reserved. */

@@ -55,8 +55,19 @@ class AllowanceTest {
   }
 
   @Test
-  @KnownBug("A retried receive on a smaller node can get only some of its large messages")
-  void aReplayWithLessRoomLeavesNoMessageHiddenForNobody() {
+  void aReplayWithTheSameRoomLeavesNoMessageHiddenForNobody() {
+    sendCompressed(3);
+    var receive = queue.receiveCall(10, 30, 0);
+    var forTwo = new Allowance(2 * FOR_ONE + 200, true);
+    queue.call(receive.within(forTwo));
+
+    assertThat(queue.call(receive.again(0, true).within(forTwo)).messages()).hasSize(2);
+    assertThat(queue.tally()).isEqualTo(new Tally(1, 2, 0));
+  }
+
+  @Test
+  @KnownBug("A receive that is retried just as a smaller node joins can get only some of its large messages")
+  void norDoesOneWithLessRoom() {
     sendCompressed(3);
     var receive = queue.receiveCall(10, 30, 0);
     queue.call(receive);
