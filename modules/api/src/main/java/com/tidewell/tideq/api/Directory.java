@@ -137,7 +137,15 @@ public interface Directory {
   CompletableFuture<Boolean> delete(long account, String name, @Nullable CallStamp call);
 
   /** When a queue was deleted, by a node's clock, and by the clock of the client that did it. */
-  record Deletion(long seconds, long signedSeconds) {}
+  record Deletion(long seconds, long signedSeconds) {
+    /** Clocks that are kept right differ by less. */
+    private static final long CLOCK_SLACK_SECONDS = 1;
+
+    /** Whether a request that was signed in that second is older, by both clocks. */
+    public boolean follows(long requestSeconds) {
+      return requestSeconds + CLOCK_SLACK_SECONDS < Math.min(seconds, signedSeconds);
+    }
+  }
 
   /**
    * A client's last deletion of a queue of that name, by this node's copy, if it was lately. In a
@@ -169,13 +177,13 @@ public interface Directory {
 
   /**
    * Whether a later attempt at a receive has reached a queue of that name which was deleted lately.
-   * A shard that does not answer is not waited for long, and counts as knowing of none.
+   * A queue that cannot be asked, or does not answer soon, counts as reached if the receive was signed before its deletion.
    *
    * @param attemptFor gives its attempt in the queue with that first subject, during this call
    * @param stamp see {@code AttemptStamp}
    */
   CompletableFuture<Boolean> wasRetriedOnFormer(
-      long account, String name, LongUnaryOperator attemptFor, long stamp);
+      long account, String name, LongUnaryOperator attemptFor, long stamp, long signedSeconds);
 
   /**
    * Whether one of these sends may have been stored under that name, in a queue that has been

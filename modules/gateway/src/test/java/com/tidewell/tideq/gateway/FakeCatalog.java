@@ -251,7 +251,7 @@ final class FakeCatalog implements Directory, Admin {
 
   @Override
   public CompletableFuture<Boolean> wasRetriedOnFormer(
-      long account, String name, LongUnaryOperator attemptFor, long stamp) {
+      long account, String name, LongUnaryOperator attemptFor, long stamp, long signedSeconds) {
     return formerAnswer.thenApply(_ ->
         formerReceives.stream()
             .anyMatch(made ->

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.cluster.retry.NoteRow;
 import com.tidewell.tideq.api.Directory.Deletion;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
@@ -70,6 +71,10 @@ final class QueueCalls {
 
   List<FormerQueue> possibleFormerQueues(QueueName name) {
     return recent.possibleFormerQueues(name);
+  }
+
+  List<NoteRow.Note> youngDeletions(QueueName name) {
+    return recent.youngDeletions(name);
   }
 
   List<FormerQueue> formerQueues(QueueName name) {

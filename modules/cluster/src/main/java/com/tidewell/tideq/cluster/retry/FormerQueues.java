@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.retry;
 
+import com.tidewell.tideq.cluster.retry.NoteRow.Note;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
@@ -20,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Asks the shards of deleted queues, from one loop, whether a call has been there. */
 public final class FormerQueues {
   private static final long BRIEF_MILLIS = 1_000;
-  private static final Reply OVERTAKEN = new Reply.Refused(Refusal.OVERTAKEN);
 
   private final Router router;
 
@@ -61,23 +62,41 @@ public final class FormerQueues {
         });
   }
 
-  /** Every part hears of a receive's retry, so the first can speak for a wide queue. */
+  /**
+   * Whether a retry of the receive may have reached one of those queues. Where a queue cannot say,
+   * the receive's age decides: a retry there would have come before the deletion.
+   *
+   * <p>A name keeps one note more than are asked, which so stands for all that were dropped.
+   */
   public CompletableFuture<Boolean> findRetry(
-      List<FormerQueue> former, LongUnaryOperator attemptFor, long stamp) {
-    var parts =
-        former.reversed().stream()
-            .limit(NoteRow.LAST_OF_A_NAME)
-            .map(FormerQueue::first)
-            .filter(part -> !router.hasStalled(part))
-            .toList();
+      List<Note> deletions, LongUnaryOperator attemptFor, long stamp, long signedSeconds) {
+    var asked = new ArrayList<Note>();
+    int newer = 0;
+    for (var note : deletions.reversed()) {
+      if (newer++ < NoteRow.LAST_OF_A_NAME && !router.hasStalled(witness(note))) asked.add(note);
+      else if (note.asDeletion().follows(signedSeconds))
+        return CompletableFuture.completedFuture(true);
+    }
     var found = new CompletableFuture<Boolean>();
-    Gather.<Part, Reply>all(
-        parts,
-        (part, done) -> {
+    Gather.<Note, Boolean>all(
+        asked,
+        (note, done) -> {
+          var part = witness(note);
           var call = new Call.FindClaim(attemptFor.applyAsLong(part.subject()), stamp);
-          router.call(part, 0, call, BRIEF_MILLIS, done);
+          router.call(part, 0, call, BRIEF_MILLIS, reply -> done.accept(mayShowRetry(reply, note, signedSeconds)));
         },
-        replies -> found.complete(replies.contains(OVERTAKEN)));
+        answers -> found.complete(answers.contains(true)));
     return found;
+  }
+
+  /** A deleted queue that has no note of a retry refuses the route. */
+  private static boolean mayShowRetry(Reply reply, Note deletion, long signedSeconds) {
+    if (!(reply instanceof Reply.Refused(var why)) || why == Refusal.STALE_ROUTE) return false;
+    return why == Refusal.OVERTAKEN || deletion.asDeletion().follows(signedSeconds);
+  }
+
+  /** Every part hears of a receive's retry, so the first can speak for a wide queue. */
+  private static Part witness(Note deletion) {
+    return Invariant.present(deletion.deleted(), "a deleted queue").first();
   }
 }

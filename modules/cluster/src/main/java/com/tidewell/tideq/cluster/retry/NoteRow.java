@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.retry;
 
+import com.tidewell.tideq.api.Directory.Deletion;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.tidewell.tideq.api.retry.CallStamp;
@@ -76,6 +77,10 @@ public final class NoteRow {
       implements Encodable {
     boolean isOfYoungDeletion(Youth youth) {
       return deleted != null && (revision == THIS_REVISION || youth.test(revision, notedSeconds));
+    }
+
+    Deletion asDeletion() {
+      return new Deletion(notedSeconds, call.signedSeconds());
     }
 
     private boolean isOfWideQueue() {

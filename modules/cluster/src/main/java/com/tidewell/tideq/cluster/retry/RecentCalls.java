@@ -169,7 +169,7 @@ public final class RecentCalls {
     return inRow(hashOf(name))
         .reduce((_, newer) -> newer)
         .filter(note -> loop.wallMillis() / 1000 - note.notedSeconds() <= KEPT_SECONDS)
-        .map(note -> new Deletion(note.notedSeconds(), note.call().signedSeconds()))
+        .map(Note::asDeletion)
         .orElse(null);
   }
 
@@ -190,7 +190,12 @@ public final class RecentCalls {
     return formerQueues(name, note -> note.isOfYoungDeletion(this::mayBeYoung));
   }
 
-  /** Those and the older ones that a request can have been meant for while its signature lasts. */
+  /** Their notes, the oldest first. */
+  public List<Note> youngDeletions(QueueName name) {
+    return inRow(hashOf(name)).filter(note -> note.isOfYoungDeletion(this::mayBeYoung)).toList();
+  }
+
+  /** Those queues, and the older ones that a request can have been meant for while its signature lasts. */
   public List<FormerQueue> possibleFormerQueues(QueueName name) {
     return formerQueues(name, note -> isInReach(note.notedSeconds()));
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.retry;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Allowance;
@@ -42,18 +43,51 @@ class ReceiveOrderTest {
     assertThat(prompt).isCompletedWithValue(false);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {9, 10, 25})
+  void aReceiveFromBeforeMoreDeletionsThanAreAskedAboutIsStoppedAndANewOneIsNot(int deletions) {
+    long signedSeconds = wallSeconds();
+    retryAndRecreate(deletions);
+
+    assertThat(cluster.finish(askWhetherRetried(10, 1, signedSeconds))).isTrue();
+    assertThat(wasRetried(20, 1)).isFalse();
+    assertThat(cluster.finish(askWhetherRetried(20, 1, wallSeconds() - 20))).as("a slow clock's").isFalse();
+  }
+
+  @Test
+  void soIsOneWhoseFormerShardIsDown() {
+    long signedSeconds = wallSeconds();
+    var queue = retryAndRecreate(1);
+    assertThat(cluster.finish(askWhetherRetried(20, 1, signedSeconds))).as("never retried").isFalse();
+
+    killOthersOf(queue);
+
+    for (int i = 0; i < 6; i++) {
+      assertThat(cluster.finish(askWhetherRetried(10, 1, signedSeconds))).isTrue();
+      assertThat(wasRetried(20, 1)).isFalse();
+    }
+  }
+
   @Test
   @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
-  void aQueueThatWasDeletedNineTimesAgoTellsWhichReceivesWereRetried() {
+  void soIsOneWhoseClockIsAhead() {
+    long signedSeconds = wallSeconds() + 60;
+    retryAndRecreate(9);
+
+    assertThat(cluster.finish(askWhetherRetried(10, 1, signedSeconds))).isTrue();
+  }
+
+  @CanIgnoreReturnValue
+  private Queue retryAndRecreate(int deletions) {
     var queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(2_000);
     long attempt = queue.parts().getFirst().subject() + 10;
     cluster.finish(cluster.call(1, queue, receive(attempt, 2, 0)));
-    for (int i = 0; i < 9; i++) {
+    for (int i = 0; i < deletions; i++) {
       cluster.on(1, node -> node.directory().delete(TestCluster.ACCOUNT, "jobs", null));
       cluster.create(3, "jobs");
     }
-
-    assertThat(wasRetried(10, 1)).isTrue();
+    return queue;
   }
 
   @ParameterizedTest
@@ -97,11 +131,19 @@ class ReceiveOrderTest {
   }
 
   private CompletableFuture<Boolean> askWhetherRetried(long call, long stamp) {
+    return askWhetherRetried(call, stamp, wallSeconds());
+  }
+
+  private long wallSeconds() {
+    return cluster.node(3).backend(0).loop().wallMillis() / 1000;
+  }
+
+  private CompletableFuture<Boolean> askWhetherRetried(long call, long stamp, long signedSeconds) {
     return cluster.begin(
         3,
         node ->
             node.directory()
-                .wasRetriedOnFormer(TestCluster.ACCOUNT, "jobs", subject -> subject + call, stamp));
+                .wasRetriedOnFormer(TestCluster.ACCOUNT, "jobs", subject -> subject + call, stamp, signedSeconds));
   }
 
   private static Call.Receive receive(long attempt, long stamp, int waitMillis) {

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Creating, finding, purging and deleting a queue. */
 final class QueueActions {
-  private static final int CLOCK_SLACK_SECONDS = 1;
 
   private QueueActions() {}
 
@@ -152,9 +151,8 @@ final class QueueActions {
         && exchange.wallSeconds() - deletion.seconds()
             <= AttemptTag.lockOutSeconds(key.attempt())) {
       // Another copy may have been told that there is no queue, and that leaves no trace.
-      long signedSeconds = exchange.invocation().signedSeconds() + CLOCK_SLACK_SECONDS;
       if (AttemptTag.isAnonymous(key.attempt())
-          || signedSeconds < Math.min(deletion.seconds(), deletion.signedSeconds()))
+          || deletion.follows(exchange.invocation().signedSeconds()))
         return completedFuture(Trace.UNKNOWN);
     }
     // A first attempt may have been overtaken, and any clock may be wrong. The former queues know.
