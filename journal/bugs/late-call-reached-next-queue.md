@@ -12,7 +12,7 @@ The signed time now serves only against a proxy's repeat, and must also precede 
 
 **What we dropped.** To compare the arrival with the creation itself would refuse every call of the new queue's first two seconds.
 
-**Tests.** `RetriesTest.aCallThatHasWaitedInAPausedNodeDoesNotReachAQueueThatWasMadeAgain` and `aClientWithASlowClockCanPurgeAQueueThatItHasMadeAgain`,
+**Tests.** `RetriedPurgeTest.aCallThatHasWaitedInAPausedNodeDoesNotReachAQueueThatWasMadeAgain` and `aClientWithASlowClockCanPurgeAQueueThatItHasMadeAgain`,
 and `RetriedChangeTest.aNameStaysFreeUntilEveryOlderCallCanBeToldByItsAge`. Each failed before.
 
 **Cost.** Except [on a lone node](../a-retry-undoes-nothing.md#the-wait-at-a-re-creation), `CreateQueue` takes 3 s if the name was deleted in the last 30 minutes. In that time a call that is held up for 3 s before it finds its route must be retried.

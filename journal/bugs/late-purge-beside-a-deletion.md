@@ -9,7 +9,7 @@ The network held boto3's first attempt for 3.5 s. Its retry succeeded, and the q
 
 **Fix.** It asks about every call with an ID. For those, no client's clock now decides that a purge may go ahead.
 
-**Test.** `RetriesTest.aFirstAttemptFromTheSecondOfADeletionSparesTheNextQueue` failed before. Its first form failed for the wrong reason: its fake catalog knew of no former purge, so no fix could have passed it.
+**Test.** `RetriedPurgeTest.aFirstAttemptFromTheSecondOfADeletionSparesTheNextQueue` failed before. Its first form failed for the wrong reason: its fake catalog knew of no former purge, so no fix could have passed it.
 
 **Cost.** For 315 s after a deletion, every purge of that name takes one more commit, and gets 503 while the deleted queue's shard is down.
 If that shard's loss was accepted, it cannot say, and the purge is refused for that long.

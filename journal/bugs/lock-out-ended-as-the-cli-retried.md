@@ -10,6 +10,6 @@
 
 **What cannot be fixed.** A retry with no ID is the same bytes as a new call. If every such call were refused for ever, a queue could be purged only once. `LatePurgeTest.aPurgeWithNoIdIsANewCallAfterItsLockOut` shows it.
 
-**Test.** `RetriesTest.aLockOutWithNoIdOutlastsTheClientsOwnRetries` failed for all three before.
+**Test.** `RetriedPurgeTest.aLockOutWithNoIdOutlastsTheClientsOwnRetries` failed for all three before.
 
 **Cost.** With those clients a second purge of a queue that is not empty, or a second deletion of a name, is refused for 315 s, not 60. Newer releases send an ID, and are never held up.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a number above 1 marks a retry. With no number, the deleted queue is asked whether it had that purge.
 
-**Test.** `RetriesTest.aPurgeWithAnIdAndNoNumberIsRefusedOnlyIfTheDeletedQueueHadIt` failed before.
+**Test.** `RetriedPurgeTest.aPurgeWithAnIdAndNoNumberIsRefusedOnlyIfTheDeletedQueueHadIt` failed before.
 
 **Cost.** Such a purge takes one more commit, and needs the deleted queue's shard.

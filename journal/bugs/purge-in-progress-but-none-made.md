@@ -11,4 +11,4 @@ And every "may have" was answered with an error that means "has". A bar, a forgo
 
 **Cost.** Some purges get 503 in place of that error: a retry after five minutes, since a record does not say whether its purge was made or barred, and one with no ID soon after its queue was created again.
 
-**Tests.** `RetriesTest.aRetriedPurgeThatNoDeletedQueueHasHadIsMade` and `aPurgeThatMayHaveBeenMeantForADeletedQueueSparesItsSuccessor` failed before. The second used to demand the wrong answer.
+**Tests.** `RetriedPurgeTest.aRetriedPurgeThatNoDeletedQueueHasHadIsMade` and `aPurgeThatMayHaveBeenMeantForADeletedQueueSparesItsSuccessor` failed before. The second used to demand the wrong answer.

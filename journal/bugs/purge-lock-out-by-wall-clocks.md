@@ -8,7 +8,7 @@
 
 **Fix.** Every purge asks the queues of its name that were deleted in the last 35 minutes, which covers two clocks that are each 15 minutes out. Their marks end by log time.
 
-**Tests.** `LatePurgeTest.aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueAndAnOldOnesShardIsNotNeeded` and `RetriesTest.aPurgeWithNoIdThatTheDeletedQueueLocksOutIsRefusedWhateverTheWallClockSays` failed before.
+**Tests.** `LatePurgeTest.aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueAndAnOldOnesShardIsNotNeeded` and `RetriedPurgeTest.aPurgeWithNoIdThatTheDeletedQueueLocksOutIsRefusedWhateverTheWallClockSays` failed before.
 
 **What that missed.** Past 315 s by the wall clock, a deleted queue that did not answer within a second was passed over, or its shard would have stopped purges for 35 minutes. So a wrong clock together with that outage let one through.
 Now a deletion's note has its revision, and it counts as old only once the node has known that for 315 s by its monotonic clock. `aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueWhoseShardIsDown` failed before.

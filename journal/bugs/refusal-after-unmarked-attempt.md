@@ -1,7 +1,7 @@
 # A refusal can follow an unmarked attempt that took effect
 
 **Fixed** for visibility changes, and for a send with an invocation ID whose queue or grant has gone. The last cases came with [the rework](../a-retry-undoes-nothing.md), which overtook the tables below for wide queues, doubtful IDs and lost rights.
-A send with a dedup ID was at first left out, as a new call with that ID finds the same key. But 503 is true of both, so its owner gets that too: `RetriesTest.norIsOneWithADedupIdThoughOnlyItsOwnerLearnsOfThat`. Another account would learn from it what the owner has sent.
+A send with a dedup ID was at first left out, as a new call with that ID finds the same key. But 503 is true of both, so its owner gets that too: `RefusedRepeatTest.norIsOneWithADedupIdThoughOnlyItsOwnerLearnsOfThat`. Another account would learn from it what the owner has sent.
 With no ID, a partner's dedup ID or a lost key, and for other calls to a deleted queue, it is one of the [limits](../../docs/guarantees.md#retries): a repeat and a new call meet the same state.
 
 **Found by** ourselves, in [refusals after a repeat](../refusals-after-a-repeat.md). We later showed it for a send on real processes.
@@ -28,6 +28,6 @@ Before a send is told that there is no queue, the name's last queue is asked for
 But a full row of deleted names grew from 4.5 KB to 13 KB at 8 parts and 77 KB at 64. A row is written whole for any tenant's change that falls into it, and 1,024 of them are kept with no budget.
 That is too much to turn a true "no such queue" into a 503. We took it out, until the number of such notes was bounded.
 
-**Tests.** `LateChangeTest.unmarkedRepeatOfAChangeThatLetAnotherWorkerInIsNotRefused` and `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue` failed before. `SendToDeletedQueueTest` has the shard's side.
+**Tests.** `LateChangeTest.unmarkedRepeatOfAChangeThatLetAnotherWorkerInIsNotRefused` and `RefusedRepeatTest.anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue` failed before. `SendToDeletedQueueTest` has the shard's side.
 
 **Cost.** Up to 23 bytes stay in the record of a message whose visibility was changed. For 315 s after a deletion, a send's refusal can take one more commit.

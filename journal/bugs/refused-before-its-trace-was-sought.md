@@ -9,17 +9,24 @@
 | The queue, its policy or its tenant's standing, for a send with only a dedup ID | Only an invocation ID led to a look-up. | The owner's dedup ID does too. |
 | A setting that makes the send invalid | Only "no queue" and "denied" led to one. | Any refusal but a quota's does. |
 | What a change of the catalog names, such as its dead-letter queue | That was checked before the call had a stamp. | `Exchange.expectChange` has the note looked for. |
-| The key was revoked | Nothing was known of the key. | 503, if the request was signed in a second before this node saw it go. |
+| The key was revoked, or has expired | Nothing was known of the key. | 503, if the request was signed no later than the second in which it ended. |
+| A setting that refuses one entry of a batch, or the storage quota | A first attempt was taken to have no earlier copy. | Under a unique ID it is looked up like a retry, and gets its original's ID. |
+
+**The key's last second** was first left out, since a new call in it must get the plain refusal. Now `RevokeKey`, `RotateKey` and `RemoveTenant` answer only in the next second, so no call that follows them is signed in it.
 
 **Rejected.** Keeping a revoked key's secret, so that its calls could look for their traces. That is exact, but a leaked key would go on spending its tenant's quota and asking for dedup IDs.
 Also 503 for every forgotten receipt after a purge: each worker that held a purged message would retry in vain, to spare a repeat whose message is gone either way.
 
-**Open.** A repeat still gets the plain refusal if:
-- its key has expired, or was revoked in the second of its signature, or before the node started, or the client's clock is ahead;
-- it is a partner's send with a dedup ID, since the answer would tell any stranger what the owner has sent;
-- it is a receive, delete, change of visibility or purge whose queue or record has gone;
-- it is one entry of a batch that a changed setting refuses.
+**Open.** A repeat still gets the plain refusal in these cases. In each, it has the same bytes as a new call, and meets the same state or may not ask for it. So 503 for the one is 503 for the other.
 
-**Cost.** For 315 s after a queue's change, an invalid send can take one more commit.
+| Case | Who would get 503 for ever, or learn too much |
+|---|---|
+| Its key has ended, and its clock is ahead, or the node has started since the revocation | Every holder of a revoked key |
+| Its signature has expired | Every slow clock, and SDKs correct theirs by that 403 |
+| It is throttled | Every throttled first attempt. SDKs retry that 4xx anyway. |
+| It is a receive, delete, change of visibility or purge whose queue or record has gone | Every worker of a deleted or purged queue. The first copy's effect has gone too. |
+| It is a partner's send with a dedup ID | Any stranger could ask what the owner has sent. |
 
-**Tests.** In `RetriesTest`, `aDedupIdIsTraceEnoughWithNoInvocationId` and the three that begin with `aRepeat` failed before. `soIsARepeatFromTheSecondOfTheRevocation` is expected to fail.
+**Cost.** For 315 s after a queue's change, an invalid send can take one more commit. So does each send under a unique ID that a setting or the storage quota refuses. Those three admin actions take up to a second longer.
+
+**Tests.** In `RefusedRepeatTest`, `aDedupIdIsTraceEnoughWithNoInvocationId`, `norForAQuotaThatHasFilledSince` and those that begin with `aRepeatOf` or `aRepeatThat` failed before. `aRepeatIsInDoubtThoughItsClockIsAheadOfTheRevocation` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** In both, the group's key wins. If both are there, the other is another group's message.
 
-**Test.** `RetriesTest.aResendKeepsItsIdThoughAnotherGroupHasUsedItsDedupIdInTheWiderScope` fails without it.
+**Test.** `DedupScopeTest.aResendKeepsItsIdThoughAnotherGroupHasUsedItsDedupIdInTheWiderScope` fails without it.
 
 **Cost.** None.

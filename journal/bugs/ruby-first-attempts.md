@@ -11,6 +11,6 @@ If it was earlier, those releases get 503 for a refusal, as before. From 3.248.0
 
 **Not chosen.** Never adding 1 needs no version, but then a first retry of every older release would be refused with a 4xx although its first attempt took effect.
 
-**Test.** `RetriesTest.rubysFirstAttemptGetsThePlainRefusalAndItsRetryDoesNot` failed for the new release. The tester's script passes. No current release was run.
+**Test.** `RefusedRepeatTest.rubysFirstAttemptGetsThePlainRefusalAndItsRetryDoesNot` failed for the new release. The tester's script passes. No current release was run.
 
 **Cost.** As for [.NET](dotnet-unnumbered-repeats.md). Ruby's legacy mode already paid it.

@@ -8,7 +8,7 @@
 
 **Fix.** A purge that was signed between those two times asks the deleted queue whether it had that purge.
 
-**Test.** `RetriesTest.aDeletersSlowClockDoesNotLetARepeatedPurgeReachTheNextQueue` failed before.
+**Test.** `RetriedPurgeTest.aDeletersSlowClockDoesNotLetARepeatedPurgeReachTheNextQueue` failed before.
 
 **Cost.** Such a purge takes one more commit, and needs the deleted queue's shard.
 

@@ -45,4 +45,4 @@ The first test of age passed without the fix: a queue's newest 64 claims are nev
 
 **Cost.** Meanwhile each send with an ID asks its shard, 8 at a time on a loop, and those past 256 in line get 503. A node that starts cannot tell a suspension's age, and begins the count again.
 
-**Tests.** `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotRefusedForItsTenantsSuspension` failed before, and those after it cover the other actions. `SendToDeletedQueueTest` has the cluster's side and the old claim, and `QueueMemoryTest` the spent share.
+**Tests.** `RefusedRepeatTest.anUnmarkedRepeatOfAStoredSendIsNotRefusedForItsTenantsSuspension` failed before, and those after it cover the other actions. `SendToDeletedQueueTest` has the cluster's side and the old claim, and `QueueMemoryTest` the spent share.

@@ -10,6 +10,6 @@
 
 **Fix.** A deletion's note names the queue's first part, whose marks outlive the queue. A purge that may be such a repeat first looks for its key there.
 
-**Tests.** `RetriesTest.anUnnumberedRepeatOfAPurgeSparesTheNextQueueAndANewPurgeDoesNot` fails if the gateway does not ask. `LatePurgeTest` has the look-up itself.
+**Tests.** `RetriedPurgeTest.anUnnumberedRepeatOfAPurgeSparesTheNextQueueAndANewPurgeDoesNot` fails if the gateway does not ask. `LatePurgeTest` has the look-up itself.
 
 **Cost.** For 315 s after a deletion, those SDKs' purges of that name take one more commit, and need the deleted queue's shard. Since then [every purge asks](purge-lock-out-by-wall-clocks.md).

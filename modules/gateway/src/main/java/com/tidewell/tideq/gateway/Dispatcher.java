@@ -211,14 +211,17 @@ final class Dispatcher implements HttpService {
         });
   }
 
-  /** A request from before its key's revocation may repeat one that took effect. */
   private Throwable explainMissingKey(SignedCall signed, Throwable failure) {
-    var signature = signed.signature;
     return Refusals.is(failure, Refusal.NO_SUCH_KEY)
-            && Invocation.hasId(signed.call.headers())
-            && signature.signedSeconds() < backend.tenants().revokedSeconds(signature.keyId())
+            && mayRepeatOneUntil(backend.tenants().revokedSeconds(signed.signature.keyId()), signed)
         ? Refusals.explain(Refusal.NO_SUCH_KEY).afterUnansweredAttempt()
         : failure;
+  }
+
+  /** A request that was signed while its key still worked may repeat one that took effect. */
+  private static boolean mayRepeatOneUntil(long keysLastSeconds, SignedCall signed) {
+    return Invocation.hasId(signed.call.headers())
+        && signed.signature.signedSeconds() <= keysLastSeconds;
   }
 
   /** Checks the signature first, so that naming a tenant's key gets nobody into its line. */
@@ -227,7 +230,7 @@ final class Dispatcher implements HttpService {
     try {
       checker.verify(signed.signature, call.bodyArray(), call.bodyLength(), caller.secret());
       call.markSigned(caller.account());
-      checkStanding(call, caller);
+      checkStanding(signed, caller);
     } catch (RuntimeException e) {
       turnAway(signed, e);
       return;
@@ -241,13 +244,17 @@ final class Dispatcher implements HttpService {
   }
 
   /** A call that may repeat one from before its tenant's suspension is refused by its action. */
-  private void checkStanding(HttpCall call, Caller caller) {
+  private void checkStanding(SignedCall signed, Caller caller) {
     try {
       gate.checkStanding(caller);
     } catch (SqsException refusal) {
+      if (refusal.error() == SqsError.UNKNOWN_KEY
+          && !caller.isAdmin()
+          && mayRepeatOneUntil(caller.key().expiresSeconds(), signed))
+        throw refusal.afterUnansweredAttempt();
       if (refusal.error() != SqsError.ACCESS_DENIED
           || caller.isActive()
-          || Invocation.isRetry(call.headers())
+          || Invocation.isRetry(signed.call.headers())
           || !backend.tenants().wasSuspendedLately(caller.account())) throw refusal;
     }
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Scope;
@@ -84,6 +85,12 @@ final class Guards {
           "ExpireOtherAdminKeys",
           "UseMasterKey");
 
+  /** Those of them that can end a tenant's key. */
+  private static final Set<String> ENDING_A_KEY = Set.of("RevokeKey", "RotateKey", "RemoveTenant");
+
+  /** Timers do not go by the wall clock, and both are rounded. */
+  private static final long TIMER_SLACK_MILLIS = 20;
+
   private Guards() {}
 
   /** An action that is listed nowhere here needs the right to manage. */
@@ -110,6 +117,7 @@ final class Guards {
             actions,
             (name, plain) -> {
               var action = ON_EVERY_NODE.contains(name) ? onEveryNode(plain) : plain;
+              if (ENDING_A_KEY.contains(name)) action = untilNextSecond(action);
               if (DIAGNOSING.contains(name)) return action;
               var checked = WITHOUT_CATALOG.contains(name) ? action : withCurrentKey(action);
               return withCopy(READING.contains(name) ? checked : Audit.of(checked));
@@ -127,6 +135,19 @@ final class Guards {
                   .awaitEveryNode(gone)
                   .thenApply(silent -> withSilentNodes(result, silent)));
     };
+  }
+
+  /**
+   * A request from a key's last second may be a repeat, and gets 503. With this wait, one that is
+   * signed after the answer gets the plain refusal.
+   */
+  private static Action untilNextSecond(Action action) {
+    return exchange -> action.run(exchange).thenCompose(result -> {
+      var later = new CompletableFuture<Result>();
+      long waitMillis = 1_000 - exchange.wallMillis() % 1_000 + TIMER_SLACK_MILLIS;
+      exchange.backend().loop().schedule(waitMillis, () -> later.complete(result));
+      return later;
+    });
   }
 
   private static Result withSilentNodes(Result result, List<Integer> silent) {

@@ -83,9 +83,9 @@ public final class Invocation {
     return unique() && !isSurelyFirst();
   }
 
-  /** Whether it has an ID, and need not be its call's first attempt. */
-  public boolean mayBeRepeat() {
-    return hasId() && !isSurelyFirst();
+  /** Under a unique ID even a first attempt may, as a proxy's copy. Under others that is a new send. */
+  public boolean mayRepeatAStoredSend() {
+    return unique() || (hasId() && !isSurelyFirst());
   }
 
   /** See {@link AttemptStamp}. With no ID, a request is a call of its own. */

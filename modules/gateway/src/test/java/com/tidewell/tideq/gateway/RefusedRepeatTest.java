@@ -1,0 +1,331 @@
+package com.tidewell.tideq.gateway;
+
+import static com.tidewell.tideq.gateway.SdkRequests.JOBS;
+import static com.tidewell.tideq.gateway.SdkRequests.SEND;
+import static com.tidewell.tideq.gateway.SdkRequests.BOTO;
+import static com.tidewell.tideq.gateway.SdkRequests.CPP;
+import static com.tidewell.tideq.gateway.SdkRequests.RUBY;
+import static com.tidewell.tideq.gateway.SdkRequests.NEW_RUBY;
+import static com.tidewell.tideq.gateway.SdkRequests.DOTNET;
+import static com.tidewell.tideq.gateway.SdkRequests.PHP;
+import static com.tidewell.tideq.gateway.SdkRequests.KOTLIN;
+import static com.tidewell.tideq.gateway.SdkRequests.BOTO_2021;
+import static com.tidewell.tideq.gateway.SdkRequests.NO_ID;
+import static com.tidewell.tideq.gateway.SdkRequests.attempt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.retry.AttemptStamp;
+import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.gateway.settings.SettingsEditor;
+import com.tidewell.tideq.simkit.KnownBug;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A call takes effect, something changes, and an unmarked copy of it would now be refused. */
+class RefusedRepeatTest {
+  private final TestNode node = new TestNode();
+
+  @BeforeEach
+  void createQueue() {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {BOTO, KOTLIN, CPP})
+  void anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue(String agent) {
+    String send = node.request("SendMessage", SEND, attempt(agent, 1));
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    deleteWithItsSends();
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+    assertThat(
+            node.call("SendMessage", "{'QueueUrl':'jobs','MessageBody':'new'}", attempt(agent, 1))
+                .status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void norIsAPartnersOnceItsGrantHasBeenWithdrawn() {
+    String grant =
+        "{'QueueUrl':'jobs','Label':'a','AWSAccountIds':['444455556666'],'Actions':['*']}";
+    node.call("AddPermission", grant);
+    Function<String, String> send =
+        body ->
+            node.request(
+                FakeCatalog.STRANGER,
+                "AmazonSQS.SendMessage",
+                "{'QueueUrl':'http://host/111122223333/jobs','MessageBody':'" + body + "'}",
+                attempt(BOTO, 1));
+    assertThat(node.exchange(send.apply("stored")).status()).isEqualTo(200);
+    node.catalog.formerSends = node.shards.sentKeys();
+    node.call("RemovePermission", grant);
+
+    assertThat(node.exchange(send.apply("stored")).status()).isEqualTo(503);
+    assertThat(node.exchange(send.apply("new")).status()).isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"queue", "messageGroup"})
+  void norIsOneWithADedupIdThoughOnlyItsOwnerLearnsOfThat(String scope) {
+    var attributes =
+        "{'FifoQueue':'true','ContentBasedDeduplication':'true','DeduplicationScope':'%s'}"
+            .formatted(scope);
+    node.call("CreateQueue", "{'QueueName':'a.fifo','Attributes':" + attributes + "}");
+    String queue = "{'QueueUrl':'http://host/111122223333/a.fifo'";
+    String byContent = queue + ",'MessageGroupId':'g','MessageBody':'hello'}";
+    var sends = List.of(byContent, byContent.replace("}", ",'MessageDeduplicationId':'hello'}"));
+    for (String send : sends)
+      assertThat(node.call("SendMessage", send, attempt(BOTO, 1)).status()).isEqualTo(200);
+    node.catalog.formerSends = node.shards.sentKeys();
+    node.call("DeleteQueue", queue + "}");
+
+    for (String send : sends) {
+      String strangers =
+          node.request(FakeCatalog.STRANGER, "AmazonSQS.SendMessage", send, attempt(BOTO, 1));
+      String fresh = send.replace("hello", "new");
+      assertThat(node.call("SendMessage", send, attempt(BOTO, 1)).status()).isEqualTo(503);
+      assertThat(node.call("SendMessage", fresh, attempt(BOTO, 1)).status()).isEqualTo(400);
+      assertThat(node.exchange(strangers).status()).isEqualTo(400);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DeleteQueue", "SetQueueAttributes", "suspension"})
+  void aDedupIdIsTraceEnoughWithNoInvocationId(String event) {
+    String send = SEND.replace("}", ",'MessageDeduplicationId':'hello'}");
+    assertThat(node.call("SendMessage", send).status()).isEqualTo(200);
+    node.catalog.formerSends = node.shards.sentKeys();
+    String deny =
+        "{'Statement':[{'Effect':'Deny','Principal':'*','Action':'sqs:SendMessage'}]}"
+            .replace("'", "\\'");
+    if (event.equals("suspension")) suspend();
+    else
+      assertThat(
+              node.call(event, "{'QueueUrl':'jobs','Attributes':{'Policy':'" + deny + "'}}")
+                  .status())
+          .isEqualTo(200);
+
+    assertThat(node.call("SendMessage", send).status()).isEqualTo(503);
+    assertThat(node.call("SendMessage", send.replace("hello", "new")).status()).isBetween(400, 403);
+    assertThat(node.call("SendMessage", SEND).status()).isBetween(400, 403);
+  }
+
+  @Test
+  void withNoIdItIsANewCallAndIsToldSo() {
+    String send = node.request("SendMessage", SEND);
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    deleteWithItsSends();
+
+    assertThat(node.exchange(send).status()).isEqualTo(400);
+  }
+
+  private void deleteWithItsSends() {
+    node.catalog.formerSends = node.shards.sentKeys();
+    node.call("DeleteQueue", JOBS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({RUBY + ", 0", NEW_RUBY + ", 1"})
+  void rubysFirstAttemptGetsThePlainRefusalAndItsRetryDoesNot(String agent, int first) {
+    String toNowhere = SEND.replace("jobs", "absent");
+
+    assertThat(node.call("SendMessage", toNowhere, attempt(agent, first)).status()).isEqualTo(400);
+    assertThat(node.call("SendMessage", toNowhere, attempt(agent, first + 1)).status())
+        .isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SendMessage, /MessageId", "SendMessageBatch, /Successful/0/MessageId"})
+  void aRepeatOfAStoredSendIsNotRefusedForASettingThatHasChangedSince(String action, String id) {
+    String body = "'MessageBody':'" + "x".repeat(2_000) + "'";
+    String fields = "{'QueueUrl':'jobs',%s,'Entries':[{'Id':'a',%s}]}".formatted(body, body);
+    String send = node.request(action, fields, attempt(BOTO, 1));
+    String original = node.exchange(send).text(id);
+    node.call(
+        "SetQueueAttributes", "{'QueueUrl':'jobs','Attributes':{'MaximumMessageSize':'1024'}}");
+
+    assertThat(node.exchange(send).text(id)).isNotEmpty().isEqualTo(original);
+    assertThat(node.call(action, fields.replace('x', 'y'), attempt(BOTO, 1)).body())
+        .contains("InvalidParameterValue")
+        .doesNotContain("earlier attempt");
+  }
+
+  @Test
+  void norForAQuotaThatHasFilledSince() {
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    String original = node.exchange(send).text("/MessageId");
+    node.tenants.change(FakeCatalog.TENANT, tenant -> tenant.withFull(true));
+
+    assertThat(node.exchange(send).text("/MessageId")).isNotEmpty().isEqualTo(original);
+    assertThat(node.call("SendMessage", SEND.replace("hello", "new"), attempt(BOTO, 1)).code())
+        .isEqualTo("OverLimit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CreateQueue", "SetQueueAttributes"})
+  void aRepeatOfAChangeIsNotRefusedForADeadLetterQueueThatHasGoneSince(String action) {
+    node.call("CreateQueue", "{'QueueName':'dead'}");
+    String policy =
+        "{'deadLetterTargetArn':'arn:aws:sqs:x:111122223333:dead','maxReceiveCount':1}"
+            .replace("'", "\\'");
+    String change =
+        node.request(
+            action,
+            "{'QueueUrl':'jobs','QueueName':'new','Attributes':{'RedrivePolicy':'" + policy + "'}}",
+            attempt(BOTO, 1));
+    assertThat(node.exchange(change).status()).isEqualTo(200);
+    var made =
+        List.copyOf(action.equals("CreateQueue") ? node.catalog.creations : node.catalog.stamps);
+    node.call("DeleteQueue", "{'QueueUrl':'dead'}");
+
+    assertThat(node.exchange(change).status()).as("with no note").isEqualTo(400);
+    node.tenants.noted = made;
+    assertThat(node.exchange(change).status()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1000, true", "0, false", "1000, false"})
+  void aRepeatThatWasSignedBeforeItsKeyEndedIsInDoubtAndANewCallIsRefused(int gapMillis, boolean expires) {
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    node.loop.runFor(gapMillis);
+    if (expires) node.tenants.expire(FakeCatalog.TENANT, node.loop.wallMillis() / 1000);
+    else revoke();
+    node.loop.runFor(1_000);
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+    assertThat(node.call("SendMessage", SEND, attempt(BOTO, 1)).status()).isEqualTo(403);
+    assertThat(node.shards.sentKeys()).hasSize(1);
+  }
+
+  @Test
+  void aCallThatFollowsTheAnswerToARevocationIsPlainlyRefused() {
+    node.tenants.revokedSeconds = node.loop.wallMillis() / 1000;
+    String fields = "{'accessKey':'" + FakeCatalog.TENANT.id() + "'}";
+    var socket = node.connect();
+    socket.write(node.request(Gateway.adminKey(TestNode.SECRET), "TideqAdmin.RevokeKey", fields));
+
+    Answer answer = socket.read();
+    for (int millis = 0; answer == null && millis < 2_000; millis++) {
+      node.loop.runFor(1);
+      answer = socket.read();
+    }
+
+    assertThat(answer.status()).isEqualTo(200);
+    assertThat(node.call("SendMessage", SEND, attempt(BOTO, 1)).status()).isEqualTo(403);
+  }
+
+  @Test
+  @KnownBug("A proxy's repeat can get a 4xx though its first copy took effect")
+  void aRepeatIsInDoubtThoughItsClockIsAheadOfTheRevocation() {
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    node.exchange(send);
+    revoke();
+    node.tenants.revokedSeconds -= 5;
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+  }
+
+  private void revoke() {
+    node.tenants.revokedSeconds = node.loop.wallMillis() / 1000;
+    var _ = node.tenants.revokeKey(FakeCatalog.TENANT.id());
+  }
+
+  @Test
+  void anUnmarkedRepeatOfAStoredSendIsNotRefusedForItsTenantsSuspension() {
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    var sent = List.copyOf(node.shards.sentKeys());
+    node.catalog.formerSends = sent;
+    suspend();
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+    String other = "{'QueueUrl':'jobs','MessageBody':'new'}";
+    assertThat(node.call("SendMessage", other, attempt(BOTO, 1)).status()).isEqualTo(403);
+    assertThat(node.shards.sentKeys()).isEqualTo(sent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CreateQueue",
+        "DeleteQueue",
+        "SetQueueAttributes",
+        "TagQueue",
+        "UntagQueue",
+        "AddPermission"
+      })
+  void aSuspendedTenantsChangeIsNotMadeAndIsRefusedOnlyIfItHasNoNote(String action) {
+    String fields =
+        "{'QueueUrl':'jobs','QueueName':'new','Attributes':{'DelaySeconds':'1'},'Tags':{'a':'b'},"
+            + "'TagKeys':['a'],'Label':'a','AWSAccountIds':['444455556666'],'Actions':['*']}";
+    String change = node.request(action, fields, attempt(BOTO, 1));
+    assertThat(node.exchange(change).status()).isEqualTo(200);
+    var stamps = action.equals("CreateQueue") ? node.catalog.creations : node.catalog.stamps;
+    var made = List.copyOf(stamps);
+    suspend();
+
+    assertThat(node.exchange(change).status()).isEqualTo(403);
+    node.tenants.noted = made;
+    assertThat(node.exchange(change).status()).isEqualTo(503);
+    assertThat(stamps).isEqualTo(made);
+  }
+
+  @Test
+  void aSuspendedTenantsReceiveIsRefusedUnlessItsFirstCopyHasClaimed() {
+    String receive = node.request("ReceiveMessage", JOBS, attempt(BOTO, 1));
+    assertThat(node.exchange(receive).status()).isEqualTo(200);
+    var made = node.shards.callsOf(Call.Receive.class);
+    suspend();
+
+    assertThat(node.exchange(receive).status()).isEqualTo(403);
+    node.catalog.claimant = made.getFirst().attempt();
+    assertThat(node.exchange(receive).status()).isEqualTo(503);
+    assertThat(node.call("ReceiveMessage", JOBS, NO_ID).status()).isEqualTo(403);
+    assertThat(node.shards.callsOf(Call.Receive.class)).isEqualTo(made);
+  }
+
+  @Test
+  void aSuspendedTenantDeletesNoQueue() {
+    suspend();
+
+    assertThat(node.call("DeleteQueue", JOBS, attempt(BOTO, 1)).status()).isEqualTo(403);
+    assertThat(node.catalog.stamps).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DeleteMessage, 503",
+    "ChangeMessageVisibilityBatch, 503",
+    "PurgeQueue, 503",
+    "StartMessageMoveTask, 503",
+    "ListQueues, 403",
+    "GetQueueUrl, 403",
+    "ReceiveMessage, 403"
+  })
+  void aSuspendedTenantsOtherCallsAreInDoubtIfTheyWriteAndHaveAnId(String action, int status) {
+    suspend();
+
+    var answer = node.call(action, JOBS, attempt(BOTO, 1));
+
+    assertThat(answer.status()).isEqualTo(status);
+    assertThat(answer.body()).contains("AccessDenied", "suspended");
+    assertThat(node.call(action, JOBS, NO_ID).status()).isEqualTo(403);
+  }
+
+  private void suspend() {
+    node.tenants.change(FakeCatalog.TENANT, tenant -> tenant.with(Tenant.State.SUSPENDED));
+  }
+
+}
