@@ -11,8 +11,17 @@
 That left every published message open. From version 8 a publish therefore lists, inside the encrypted form, the other accounts that it is addressed to, with those of its fallbacks. `SearchMessages` applies the same rule, or it would tell whether such a message holds a text.
 Asking the catalog at the receive was rejected: a copy rightly outlives its subscription and its topic.
 
-**Still open.** A message with no list passes: one published before version 8, or to over 64 other tenants. Each copy holds the list, so 2,000 tenants would add over 20 MB to one publish.
-Any message passes in a cluster whose catalog has had a loss. By reading, such a writer could also put a grant into the catalog's pages, which no key protects.
+**Two more gaps, since closed.** A publish to over 64 other tenants had no list, to save room. It now has one: by arithmetic, 2,000 tenants add 12 KB to each copy, and 24 MB to the publish.
+And any message passed once the catalog had had a loss. But an orphan goes to another tenant only if its own is not known. So a message now passes only if its account, or one on its list, has no tenant from before the first loss. A search, which checked nothing after a loss, has the same rule.
+
+**Still open.** In both cases a rightful message and a moved one are the same bytes in the same queue, so refusing one loses the other.
+
+| Passes | The rightful history |
+|---|---|
+| A message that was published before version 8, until it expires | Its queue was subscribed then, and has left since. |
+| After a loss, a message of a removed or newer tenant | An operator gave its orphan away. 0.3.0 kept no record of that. |
+
+By reading, such a writer could also put a grant into the catalog's pages, which no key protects.
 
 **Test.** `MovedCopyTest` and `EncryptedQueueTest.anotherTenantsMessageIsServedOnlyIfItsQueueMayHaveBeenAnOrphan`. `norIsAPublishedOneThatListsNoReaders` is expected to fail.
 

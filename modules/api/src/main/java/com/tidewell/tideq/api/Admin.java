@@ -1,8 +1,8 @@
 package com.tidewell.tideq.api;
 
-import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.base.NodeMemory;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -177,6 +177,9 @@ public interface Admin {
   /** That share of the smallest node's memory, as far as this node's copy knows. */
   long smallestNodesBytes(NodeMemory.Share share);
 
-  /** Whether the catalog has had a loss, after which a queue can be given to another account. */
-  boolean mayHaveRestoredOrphans();
+  /**
+   * Whether a loss of the catalog can have let an operator give one of that account's queues to
+   * another. Any thread may ask.
+   */
+  boolean mayHaveLeftOrphans(long account);
 }

@@ -177,7 +177,8 @@ public interface Directory {
 
   /**
    * Whether a later attempt at a receive has reached a queue of that name which was deleted lately.
-   * A queue that cannot be asked, or does not answer soon, counts as reached if the receive was signed before its deletion.
+   * A queue that cannot be asked, or does not answer soon, counts as reached if the receive was
+   * signed before its deletion.
    *
    * @param attemptFor gives its attempt in the queue with that first subject, during this call
    * @param stamp see {@code AttemptStamp}

@@ -87,7 +87,10 @@ public record NodeMemory(long bytes) {
     if (knownBytes >= known.defaultBytes)
       return scale(wanted.defaultBytes, knownBytes, known.defaultBytes);
     return wanted.smallestBytes
-        + scale(wanted.defaultBytes - wanted.smallestBytes, knownBytes - known.smallestBytes, known.defaultBytes - known.smallestBytes);
+        + scale(
+            wanted.defaultBytes - wanted.smallestBytes,
+            knownBytes - known.smallestBytes,
+            known.defaultBytes - known.smallestBytes);
   }
 
   public OffHeap offHeap() {

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway;
 
-import com.tidewell.tideq.base.NodeMemory;
 import static com.tidewell.tideq.gateway.FakeCatalog.STRANGER;
 import static com.tidewell.tideq.gateway.FakeCatalog.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.gateway.TestNode.Socket;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -69,7 +69,8 @@ class AnswerMemoryTest {
     var large = new TestNode(256 << 20);
     large.call("CreateQueue", "{'QueueName':'jobs'}");
     String send = "{'QueueUrl':'jobs','MessageBody':'" + "x".repeat(250_000) + "'}";
-    for (int i = 0; i < 20; i++) for (var each : List.of(node, large)) each.call("SendMessage", send);
+    for (int i = 0; i < 20; i++)
+      for (var each : List.of(node, large)) each.call("SendMessage", send);
     assertThat(large.call("ReceiveMessage", RECEIVE).json().path("Messages")).hasSize(10);
     assertThat(node.call("ReceiveMessage", RECEIVE).json().path("Messages")).hasSize(5);
 

@@ -165,8 +165,9 @@ class EncryptedQueueTest {
     String id = send("jobs", "own").text("/MessageId");
     replaceWithAStrangers();
 
+    node.catalog.lostAccount = 7;
     assertThat(receive("jobs").code()).isEqualTo("KMS.InvalidStateException");
-    node.catalog.hasHadALoss = true;
+    node.catalog.lostAccount = FakeCatalog.STRANGER.account();
     assertThat(node.call("GetMessage", "{" + URL + "jobs','MessageId':'" + id + "'}").status())
         .isEqualTo(200);
   }

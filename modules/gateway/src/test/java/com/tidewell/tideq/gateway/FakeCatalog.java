@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway;
 
-import com.tidewell.tideq.base.NodeMemory;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -25,6 +24,7 @@ import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -403,7 +403,7 @@ final class FakeCatalog implements Directory, Admin {
     return CompletableFuture.completedFuture(List.of());
   }
 
-  boolean hasHadALoss;
+  long lostAccount;
 
   /** A queue as it was before a change that its topics have yet to follow. */
   @Nullable Queue amidAChange;
@@ -416,7 +416,7 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public boolean mayHaveRestoredOrphans() {
-    return hasHadALoss;
+  public boolean mayHaveLeftOrphans(long account) {
+    return account == lostAccount;
   }
 }

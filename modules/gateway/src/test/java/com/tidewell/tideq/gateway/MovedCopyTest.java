@@ -9,10 +9,14 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Matcher.Result;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.topic.Publication;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.topic.Subscription;
+import com.tidewell.tideq.gateway.topic.Subscriptions;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +63,44 @@ class MovedCopyTest {
   }
 
   @Test
+  void norCanItIfVeryManyOthersWereAddressed() {
+    var settings = node.catalog.queue(STRANGER.account(), "inbox").join().settings();
+    var others =
+        LongStream.rangeClosed(1, 100)
+            .mapToObj(account -> node.catalog.create(account, "inbox", settings).join())
+            .toList();
+    for (var queue : others) {
+      var subscription = Subscription.of(TENANT.account(), QueueName.of(queue));
+      node.catalog
+          .update(
+              TENANT.account(),
+              Topics.entryName("events"),
+              topic -> Subscriptions.put(topic, subscription, List.of(queue)),
+              null)
+          .join();
+    }
+    node.connect()
+        .write(node.request(TENANT, "AmazonSNS.Publish", "{" + TOPIC + ",'Message':'invoice'}"));
+    node.loop.runFor(1_000);
+    putTheCopyInTheStrangersQueue();
+
+    assertThat(asStranger("ReceiveMessage", "'QueueUrl':'inbox'").code())
+        .isEqualTo("KMS.InvalidStateException");
+    assertThat(search()).isEqualTo(Result.UNREADABLE);
+  }
+
+  @Test
+  void afterALossItIsOpenOnlyIfAQueueThatItWasMeantForMayHaveBeenGivenAway() {
+    publishTo(TENANT.account(), /* raw= */ true);
+    putTheCopyInTheStrangersQueue();
+
+    node.catalog.lostAccount = 7;
+    assertThat(search()).isEqualTo(Result.UNREADABLE);
+    node.catalog.lostAccount = TENANT.account();
+    assertThat(search()).isEqualTo(Result.MATCH);
+  }
+
+  @Test
   void aSearchDoesNotSeeANotificationsListOfReaders() {
     publishTo(TENANT.account(), /* raw= */ false);
     var publication = new Publication(node.shards.stored().getFirst().payload());
@@ -66,7 +108,7 @@ class MovedCopyTest {
     node.call("SearchMessages", "{'QueueUrl':'inbox','Attributes':{'~To':''}}");
 
     assertThat(
-            new PayloadMatcher(new Keyring(TestNode.SECRET))
+            new PayloadMatcher(new Keyring(TestNode.SECRET), node.catalog::mayHaveLeftOrphans)
                 .compile(node.shards.callsOf(Call.Search.class).getLast().criteria())
                 .apply(publication.payloadOfCopy(publication.addressee(0), 64, 1)))
         .isEqualTo(Result.NO_MATCH);
@@ -104,7 +146,7 @@ class MovedCopyTest {
     asStranger("SearchMessages", "'QueueUrl':'inbox','Text':'invoice'");
     var search = node.shards.callsOf(Call.Search.class).getLast();
     var copy = node.shards.callsOf(Call.Send.class).getLast().messages().getFirst();
-    return new PayloadMatcher(new Keyring(TestNode.SECRET))
+    return new PayloadMatcher(new Keyring(TestNode.SECRET), node.catalog::mayHaveLeftOrphans)
         .compile(search.criteria())
         .apply(copy.payload());
   }

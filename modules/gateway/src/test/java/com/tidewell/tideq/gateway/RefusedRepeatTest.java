@@ -1,35 +1,25 @@
 package com.tidewell.tideq.gateway;
 
-import static com.tidewell.tideq.gateway.SdkRequests.JOBS;
-import static com.tidewell.tideq.gateway.SdkRequests.SEND;
 import static com.tidewell.tideq.gateway.SdkRequests.BOTO;
 import static com.tidewell.tideq.gateway.SdkRequests.CPP;
-import static com.tidewell.tideq.gateway.SdkRequests.RUBY;
-import static com.tidewell.tideq.gateway.SdkRequests.NEW_RUBY;
-import static com.tidewell.tideq.gateway.SdkRequests.DOTNET;
-import static com.tidewell.tideq.gateway.SdkRequests.PHP;
+import static com.tidewell.tideq.gateway.SdkRequests.JOBS;
 import static com.tidewell.tideq.gateway.SdkRequests.KOTLIN;
-import static com.tidewell.tideq.gateway.SdkRequests.BOTO_2021;
+import static com.tidewell.tideq.gateway.SdkRequests.NEW_RUBY;
 import static com.tidewell.tideq.gateway.SdkRequests.NO_ID;
+import static com.tidewell.tideq.gateway.SdkRequests.RUBY;
+import static com.tidewell.tideq.gateway.SdkRequests.SEND;
 import static com.tidewell.tideq.gateway.SdkRequests.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Tenant;
-import com.tidewell.tideq.api.retry.AttemptStamp;
-import com.tidewell.tideq.api.retry.DedupKey;
-import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.gateway.settings.SettingsEditor;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call takes effect, something changes, and an unmarked copy of it would now be refused. */
@@ -196,7 +186,8 @@ class RefusedRepeatTest {
 
   @ParameterizedTest
   @CsvSource({"0, true", "1000, true", "0, false", "1000, false"})
-  void aRepeatThatWasSignedBeforeItsKeyEndedIsInDoubtAndANewCallIsRefused(int gapMillis, boolean expires) {
+  void aRepeatThatWasSignedBeforeItsKeyEndedIsInDoubtAndANewCallIsRefused(
+      int gapMillis, boolean expires) {
     String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
     assertThat(node.exchange(send).status()).isEqualTo(200);
     node.loop.runFor(gapMillis);
@@ -327,5 +318,4 @@ class RefusedRepeatTest {
   private void suspend() {
     node.tenants.change(FakeCatalog.TENANT, tenant -> tenant.with(Tenant.State.SUSPENDED));
   }
-
 }

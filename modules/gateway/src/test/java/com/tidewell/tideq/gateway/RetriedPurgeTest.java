@@ -1,35 +1,25 @@
 package com.tidewell.tideq.gateway;
 
-import static com.tidewell.tideq.gateway.SdkRequests.JOBS;
-import static com.tidewell.tideq.gateway.SdkRequests.SEND;
 import static com.tidewell.tideq.gateway.SdkRequests.BOTO;
-import static com.tidewell.tideq.gateway.SdkRequests.CPP;
-import static com.tidewell.tideq.gateway.SdkRequests.RUBY;
-import static com.tidewell.tideq.gateway.SdkRequests.NEW_RUBY;
-import static com.tidewell.tideq.gateway.SdkRequests.DOTNET;
-import static com.tidewell.tideq.gateway.SdkRequests.PHP;
-import static com.tidewell.tideq.gateway.SdkRequests.KOTLIN;
 import static com.tidewell.tideq.gateway.SdkRequests.BOTO_2021;
+import static com.tidewell.tideq.gateway.SdkRequests.CPP;
+import static com.tidewell.tideq.gateway.SdkRequests.DOTNET;
+import static com.tidewell.tideq.gateway.SdkRequests.JOBS;
 import static com.tidewell.tideq.gateway.SdkRequests.NO_ID;
+import static com.tidewell.tideq.gateway.SdkRequests.SEND;
 import static com.tidewell.tideq.gateway.SdkRequests.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Tenant;
-import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How purges are told from their retries, and what keeps a late call from a name's next queue. */
@@ -224,5 +214,4 @@ class RetriedPurgeTest {
 
     assertThat(node.shards.callsOf(Call.Purge.class).getLast().mayBegin()).isFalse();
   }
-
 }

@@ -26,5 +26,4 @@ final class SdkRequests {
       "attempt=" + number + "; max=3"
     };
   }
-
 }

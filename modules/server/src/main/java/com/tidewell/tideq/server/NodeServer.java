@@ -104,7 +104,7 @@ public final class NodeServer implements AutoCloseable {
             config.replaceAfterMillis(),
             Weighing.DEFAULT,
             ViewCaps.DEFAULT,
-            () -> new PayloadMatcher(keyring),
+            () -> new PayloadMatcher(keyring, this::mayHaveLeftOrphans),
             Audience::admits);
     var raftSettings = ShardSizes.raft(spec);
     var joined = new CompletableFuture<Mesh>();
@@ -269,5 +269,9 @@ public final class NodeServer implements AutoCloseable {
 
   static long cpuMillis() {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+  }
+
+  private boolean mayHaveLeftOrphans(long account) {
+    return node.backend(0).admin().mayHaveLeftOrphans(account);
   }
 }

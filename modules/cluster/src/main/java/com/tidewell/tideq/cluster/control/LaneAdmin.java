@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.control;
 
-import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.api.Backups;
@@ -11,11 +10,13 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.cluster.recovery.OrphanSearch;
 import com.tidewell.tideq.cluster.recovery.UnsafeRecovery;
 import com.tidewell.tideq.cluster.retry.RecentCalls;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -139,8 +140,8 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
-  public boolean mayHaveRestoredOrphans() {
-    return topology.hasGaps();
+  public boolean mayHaveLeftOrphans(long account) {
+    return OrphanSearch.mayLackTenant(catalog, account);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.cluster.retry.NoteRow;
 import com.tidewell.tideq.api.Directory.Deletion;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
@@ -10,6 +9,7 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.retry.ChangeAttempt;
 import com.tidewell.tideq.cluster.retry.FormerQueue;
+import com.tidewell.tideq.cluster.retry.NoteRow;
 import com.tidewell.tideq.cluster.retry.RecentCalls;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;

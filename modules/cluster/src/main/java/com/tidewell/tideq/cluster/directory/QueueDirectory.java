@@ -167,7 +167,8 @@ record QueueDirectory(
   @Override
   public CompletableFuture<Boolean> wasRetriedOnFormer(
       long account, String name, LongUnaryOperator attemptFor, long stamp, long signedSeconds) {
-    return former.findRetry(calls.youngDeletions(new QueueName(account, name)), attemptFor, stamp, signedSeconds);
+    return former.findRetry(
+        calls.youngDeletions(new QueueName(account, name)), attemptFor, stamp, signedSeconds);
   }
 
   @Override

@@ -119,15 +119,23 @@ public final class OrphanSearch {
     return new Orphan(
         parts.stream().map(Held::part).toList(),
         owner,
-        owner == null ? "" : tenantOf(owner.account(), first.subject()),
+        owner == null
+            ? ""
+            : tenantSince(catalog, owner.account(), QueueEntry.revisionOf(first.subject())),
         first.rules());
   }
 
-  /** Empty unless a tenant has had the account ever since the subject was made. */
-  private String tenantOf(long account, long subject) {
+  /** Whether an orphan of that account can be, or have been, of no known tenant. */
+  public static boolean mayLackTenant(Catalog catalog, long account) {
+    if (!catalog.topology().hasGaps()) return false;
+    long lastKept = catalog.tables().gaps.sorted().values().stream().min(Long::compare).orElse(0L);
+    return tenantSince(catalog, account, lastKept + 1).isEmpty();
+  }
+
+  /** Empty unless a tenant has had the account ever since before that revision. */
+  private static String tenantSince(Catalog catalog, long account, long revision) {
     var tenant = catalog.tables().accounts.get(account);
     if (tenant == null || tenant.state() == Tenant.State.REMOVED) return "";
-    long since = catalog.tables().tenants.revisionOf(tenant.name());
-    return since < QueueEntry.revisionOf(subject) ? tenant.name() : "";
+    return catalog.tables().tenants.revisionOf(tenant.name()) < revision ? tenant.name() : "";
   }
 }

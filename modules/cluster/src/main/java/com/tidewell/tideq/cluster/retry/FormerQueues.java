@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster.retry;
 
-import com.tidewell.tideq.cluster.retry.NoteRow.Note;
-import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
@@ -9,6 +7,8 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.cluster.retry.NoteRow.Note;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.wide.WideCalls;
@@ -83,7 +83,12 @@ public final class FormerQueues {
         (note, done) -> {
           var part = witness(note);
           var call = new Call.FindClaim(attemptFor.applyAsLong(part.subject()), stamp);
-          router.call(part, 0, call, BRIEF_MILLIS, reply -> done.accept(mayShowRetry(reply, note, signedSeconds)));
+          router.call(
+              part,
+              0,
+              call,
+              BRIEF_MILLIS,
+              reply -> done.accept(mayShowRetry(reply, note, signedSeconds)));
         },
         answers -> found.complete(answers.contains(true)));
     return found;

@@ -1,8 +1,8 @@
 package com.tidewell.tideq.cluster.retry;
 
-import com.tidewell.tideq.api.Directory.Deletion;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.tidewell.tideq.api.Directory.Deletion;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;

@@ -195,7 +195,10 @@ public final class RecentCalls {
     return inRow(hashOf(name)).filter(note -> note.isOfYoungDeletion(this::mayBeYoung)).toList();
   }
 
-  /** Those queues, and the older ones that a request can have been meant for while its signature lasts. */
+  /**
+   * Those queues, and the older ones that a request can have been meant for while its signature
+   * lasts.
+   */
   public List<FormerQueue> possibleFormerQueues(QueueName name) {
     return formerQueues(name, note -> isInReach(note.notedSeconds()));
   }

@@ -60,6 +60,23 @@ class TailOfTheCatalogTest {
     assertThat(cluster.drain(5, cluster.lookUp(5, "found"))).containsExactly(lost.name());
   }
 
+  @Test
+  void onlyAnAccountWithNoTenantFromBeforeALossCanHaveLeftOrphansToOthers() {
+    var cluster = new TestCluster(1, 6, 2);
+    var key = new TenantKey("older", Bytes.utf8("sealed"), 4_711, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(1, node -> node.tenants().create(new Tenant("older", key.account()), key));
+    assertThat(cluster.node(4).backend(0).admin().mayHaveLeftOrphans(4_712)).isFalse();
+
+    new LostCatalog(cluster).acceptTheLosses();
+
+    var admin = cluster.node(4).backend(0).admin();
+    assertThat(admin.mayHaveLeftOrphans(key.account())).isFalse();
+    assertThat(admin.mayHaveLeftOrphans(4_712)).isTrue();
+    var newer = new TenantKey("newer", Bytes.utf8("sealed"), 4_712, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(4, node -> node.tenants().create(new Tenant("newer", newer.account()), newer));
+    assertThat(admin.mayHaveLeftOrphans(newer.account())).isTrue();
+  }
+
   private static List<Queue> strangersQueues(LostCatalog loss) {
     return loss.cluster.on(4, node -> node.directory().list(STRANGER, "", "", 100));
   }

@@ -1,8 +1,8 @@
 package com.tidewell.tideq.cluster.retry;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
@@ -51,14 +51,18 @@ class ReceiveOrderTest {
 
     assertThat(cluster.finish(askWhetherRetried(10, 1, signedSeconds))).isTrue();
     assertThat(wasRetried(20, 1)).isFalse();
-    assertThat(cluster.finish(askWhetherRetried(20, 1, wallSeconds() - 20))).as("a slow clock's").isFalse();
+    assertThat(cluster.finish(askWhetherRetried(20, 1, wallSeconds() - 20)))
+        .as("a slow clock's")
+        .isFalse();
   }
 
   @Test
   void soIsOneWhoseFormerShardIsDown() {
     long signedSeconds = wallSeconds();
     var queue = retryAndRecreate(1);
-    assertThat(cluster.finish(askWhetherRetried(20, 1, signedSeconds))).as("never retried").isFalse();
+    assertThat(cluster.finish(askWhetherRetried(20, 1, signedSeconds)))
+        .as("never retried")
+        .isFalse();
 
     killOthersOf(queue);
 
@@ -143,7 +147,8 @@ class ReceiveOrderTest {
         3,
         node ->
             node.directory()
-                .wasRetriedOnFormer(TestCluster.ACCOUNT, "jobs", subject -> subject + call, stamp, signedSeconds));
+                .wasRetriedOnFormer(
+                    TestCluster.ACCOUNT, "jobs", subject -> subject + call, stamp, signedSeconds));
   }
 
   private static Call.Receive receive(long attempt, long stamp, int waitMillis) {

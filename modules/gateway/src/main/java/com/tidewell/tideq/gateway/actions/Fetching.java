@@ -1,7 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.http.AnswerBudget;
-import com.tidewell.tideq.base.NodeMemory;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.Allowance;
@@ -10,6 +8,8 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.NodeMemory;
+import com.tidewell.tideq.gateway.http.AnswerBudget;
 import com.tidewell.tideq.gateway.http.AnswerCharge;
 import java.util.concurrent.CompletableFuture;
 
@@ -83,10 +83,14 @@ final class Fetching {
         .thenCompose(this::conclude);
   }
 
-  /** It is the same on every node and for every pick, so a retry has room for all that was claimed. */
+  /**
+   * It is the same on every node and for every pick, so a retry has room for all that was claimed.
+   */
   private int largestAllowanceBytes(int copies) {
     long smallestBudget = exchange.admin().smallestNodesBytes(NodeMemory.Share.REQUESTS);
-    long reservable = Math.min(charge.largestReservationBytes(), AnswerBudget.largestReservationBytes(smallestBudget));
+    long reservable =
+        Math.min(
+            charge.largestReservationBytes(), AnswerBudget.largestReservationBytes(smallestBudget));
     return Math.clamp(reservable / copies, Allowance.MOST_FOR_ONE, Integer.MAX_VALUE - 1);
   }
 

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Scope;
@@ -10,6 +9,7 @@ import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Says which right each SQS action needs, and which actions are audited. */
 final class Guards {
@@ -142,12 +142,15 @@ final class Guards {
    * signed after the answer gets the plain refusal.
    */
   private static Action untilNextSecond(Action action) {
-    return exchange -> action.run(exchange).thenCompose(result -> {
-      var later = new CompletableFuture<Result>();
-      long waitMillis = 1_000 - exchange.wallMillis() % 1_000 + TIMER_SLACK_MILLIS;
-      exchange.backend().loop().schedule(waitMillis, () -> later.complete(result));
-      return later;
-    });
+    return exchange ->
+        action
+            .run(exchange)
+            .thenCompose(result -> {
+              var later = new CompletableFuture<Result>();
+              long waitMillis = 1_000 - exchange.wallMillis() % 1_000 + TIMER_SLACK_MILLIS;
+              exchange.backend().loop().schedule(waitMillis, () -> later.complete(result));
+              return later;
+            });
   }
 
   private static Result withSilentNodes(Result result, List<Integer> silent) {

@@ -85,8 +85,11 @@ final class MessageWriter {
     }
     payload.read(stored, expandedBody);
     if (account != owner
-        && !Readers.mayInclude(owner, attributes.open(payload.attributes))
-        && !exchange.admin().mayHaveRestoredOrphans()) throw PayloadCipher.changed();
+        && !Readers.mayInclude(
+            owner,
+            account,
+            attributes.open(payload.attributes),
+            exchange.admin()::mayHaveLeftOrphans)) throw PayloadCipher.changed();
   }
 
   /**

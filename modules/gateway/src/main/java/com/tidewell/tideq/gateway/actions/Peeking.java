@@ -78,9 +78,7 @@ final class Peeking {
   static OnRoute<Result> search(Exchange exchange) {
     Guards.checkVersion(exchange);
     var asked = Criteria.of(exchange.params());
-    boolean checksOwner =
-        exchange.backend().version().atLeast(ClusterVersion.V8)
-            && !exchange.admin().mayHaveRestoredOrphans();
+    boolean checksOwner = exchange.backend().version().atLeast(ClusterVersion.V8);
     var criteria =
         (checksOwner ? asked.inQueueOf(exchange.queueName().account()) : asked).toBytes();
     return paged(

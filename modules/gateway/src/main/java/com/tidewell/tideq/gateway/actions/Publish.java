@@ -110,10 +110,8 @@ final class Publish extends Send {
     var payload = draft.payload;
     draft.addAttribute(Notification.TOPIC, Slice.utf8(TopicName.of(route.queue()).arn(region)));
     var addressees = address(entry, payload);
-    if (draft.masterKey != null && exchange().backend().version().atLeast(ClusterVersion.V8)) {
-      var readers = Readers.among(addressees, draft.owner);
-      if (readers != null) draft.addAttribute(Readers.ATTRIBUTE, readers);
-    }
+    if (draft.masterKey != null && exchange().backend().version().atLeast(ClusterVersion.V8))
+      draft.addAttribute(Readers.ATTRIBUTE, Readers.among(addressees, draft.owner));
     long group = payload.groupId.isEmpty() ? 0 : exchange().context().keys().group(payload.groupId);
     draft.tag = Publication.tagFor(addressees);
     long key =

@@ -171,7 +171,12 @@ final class Receive extends MessageAction {
         followsADeletion
             ? exchange()
                 .directory()
-                .wasRetriedOnFormer(queue.account(), queue.name(), this::attemptIn, stamp, exchange().invocation().signedSeconds())
+                .wasRetriedOnFormer(
+                    queue.account(),
+                    queue.name(),
+                    this::attemptIn,
+                    stamp,
+                    exchange().invocation().signedSeconds())
             : completedFuture(false);
     var inFormerPart =
         followsAWidening ? wide().wasRetriedBeforeWidening() : completedFuture(false);

@@ -93,7 +93,9 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     var draft = draft(entry);
     var payload = draft.payload;
     entry.mayBeResent =
-        draft.hasGivenDedupId || dedupsByContent(route) || exchange.invocation().mayRepeatAStoredSend();
+        draft.hasGivenDedupId
+            || dedupsByContent(route)
+            || exchange.invocation().mayRepeatAStoredSend();
     var noKey = chooseKey(draft, route);
     entry.obstacle = entry.sizeBytes > route.maxMessageBytes() ? tooLong(route) : noKey;
     // No settings admit it, so a message under its dedup ID is another call's.

@@ -83,7 +83,9 @@ public final class Invocation {
     return unique() && !isSurelyFirst();
   }
 
-  /** Under a unique ID even a first attempt may, as a proxy's copy. Under others that is a new send. */
+  /**
+   * Under a unique ID even a first attempt may, as a proxy's copy. Under others that is a new send.
+   */
   public boolean mayRepeatAStoredSend() {
     return unique() || (hasId() && !isSurelyFirst());
   }

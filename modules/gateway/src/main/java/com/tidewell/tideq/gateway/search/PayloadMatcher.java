@@ -19,16 +19,17 @@ import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tests stored payloads against {@link Criteria}. It takes no memory between searches. */
-public record PayloadMatcher(Keyring keyring) implements Matcher {
+public record PayloadMatcher(Keyring keyring, LongPredicate mayHaveLeftOrphans) implements Matcher {
   @Override
   public Function<Bytes, Result> compile(Bytes criteria) {
     return new Test(Criteria.decode(new Decoder(criteria)), new PayloadCipher(keyring));
   }
 
-  private static final class Test implements Function<Bytes, Result> {
+  private final class Test implements Function<Bytes, Result> {
     /** Reading leaves it untouched, so all loops can share it. */
     private static final Compression UNUSED = new Compression();
 
@@ -66,17 +67,19 @@ public record PayloadMatcher(Keyring keyring) implements Matcher {
     }
 
     private Payload open(Decoder stored) {
-      boolean isForeign = false;
+      long account = owner.orElse(0);
       if (PayloadCipher.isEncrypted(stored)) {
-        long account = cipher.decrypt(stored, decrypted);
-        isForeign = account != owner.orElse(account);
+        account = cipher.decrypt(stored, decrypted);
         stored.borrow(decrypted);
       }
       var payload = new Payload(UNUSED);
       payload.read(stored, expanded);
-      if (isForeign
-          && !Readers.mayInclude(owner.getAsLong(), new Attributes().open(payload.attributes)))
-        throw PayloadCipher.changed();
+      if (account != owner.orElse(account)
+          && !Readers.mayInclude(
+              owner.getAsLong(),
+              account,
+              new Attributes().open(payload.attributes),
+              mayHaveLeftOrphans)) throw PayloadCipher.changed();
       return payload;
     }
 

@@ -66,7 +66,8 @@ class AllowanceTest {
   }
 
   @Test
-  @KnownBug("A receive that is retried just as a smaller node joins can get only some of its large messages")
+  @KnownBug(
+      "A receive that is retried just as a smaller node joins can get only some of its large messages")
   void norDoesOneWithLessRoom() {
     sendCompressed(3);
     var receive = queue.receiveCall(10, 30, 0);
