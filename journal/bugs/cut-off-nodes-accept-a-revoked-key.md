@@ -10,7 +10,17 @@
 Nodes 4 to 6 get the same messages in both, so they answer alike. In the first the key is good, and they must serve it for as long as the outage lasts: a shard without a majority refuses, and the others keep serving. So they serve it in the second too.
 Any key may be the revoked one, so a bound of any length shuts out every tenant once an outage has lasted that long.
 
-**Options.** None was built.
+**Tried.** [A lease](../key-lease.patch): a shard's host refuses signed calls 30 s after it last heard from the catalog. In simulation, node 6 of six made one send a second for 120 s, to a shard on nodes 4 to 6.
+
+| Fault | Key | Served without a bound | With the lease |
+|---|---|--:|--:|
+| Nodes 1 to 3 are cut off, and revoke it | Revoked | 120 | 29 |
+| Nodes 1 and 2 crash | Good | 120 | 30 |
+| Nodes 1 to 3 crash | Good | 120 | 30 |
+
+So the bound holds, and stops a sound shard just as soon. The first test below passed and the second failed. It was taken out, as it breaks `KEEPS_SERVING` for every tenant in an ordinary outage.
+
+**Options.**
 
 | A node serves only while | Why not |
 |---|---|

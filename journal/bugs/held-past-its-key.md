@@ -32,6 +32,16 @@ Since [such retries are refused](two-sends-one-stored.md), the refusal leaves th
 | Over 8,192 retries at a shard in 35 minutes | The table is bounded, so that a client which marks every send cannot fill the memory. |
 | A queue that is widened in between | Its former widths are dropped after 315 s. See below. |
 
+**Tried for an unmarked copy.** Both were taken out.
+
+| Attempt | Result |
+|---|---|
+| [Keep every first attempt's key](../every-key-kept.patch) in the second table | That test passed. But plain sends fill the table: after 8,200 of them a retried send was stored twice, which is safe without the change. With no bound, keys take 6.7 times the memory, so by arithmetic a node of 256 MB would refuse sends past 900 a second, not 6,000. |
+| [Answer 503](../old-sends-refused.patch) to a first attempt that was signed over 300 s ago | On a real node, boto3 with a clock six minutes slow took 22.6 s for 40 sends, against 0.4 s on 0.3.0. With retries off, 0 of 40 were stored, against 40. The manual allows 15 minutes. A copy from a clock that is ahead would pass anyway. |
+
+There is no third way. A node that has forgotten the key sees the same bytes and state for the copy as for a slow clock's new send. So it stores both, refuses both, or keeps every key for 35 minutes. Storing both loses nothing.
+Keeping the older keys on disk alone, in an index that only old signatures consult, would spare the memory. That is a new structure in the stream, and was not built.
+
 **Tried for a widening.** We kept the former widths for 35 minutes, and `WideningTest.aFirstAttemptThatIsHeldPastAWideningIsNotStoredAgain` passed. But sends then need the former parts for as long.
 With the first of four shards down, 400 s after the widening, 60 of 60 sends failed, of which only 12 belonged to it. A queue that is still too hot would also wait 35 minutes for its next widening.
 We took it out, with its test. Moving the retried keys to the new parts would cost neither, and was not built.

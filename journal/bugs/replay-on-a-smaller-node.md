@@ -9,6 +9,8 @@
 **Fix.** Every node caps a reply at what the smallest may reserve. It works that out from the budgets that nodes already state in the catalog, so no format changes.
 By reading, two equal small nodes could also differ: in XML the cap rose with the stored size of what a call had picked, and a replay picks less. It is now one number.
 
+On real processes, 0.3.0 again claimed ten and replayed five. This build claimed five and replayed five.
+
 **Cost.** Beside a node of 256 MB, every node returns about 1.3 MB of messages at most. A cluster of equal nodes loses nothing.
 
 **Still open.** A claim that was made before a smaller node joined, or `memoryMb` was lowered, can exceed the new cap. That node cannot hold the answer, which leaves these:
