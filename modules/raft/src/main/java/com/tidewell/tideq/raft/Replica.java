@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.raft.election.Succession;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +132,12 @@ public interface Replica<W extends Waiter> {
    * and takes no part in its group. Safe for any thread.
    */
   boolean hasDiverged();
+
+  /**
+   * Whether a replica that has left its group may be dropped: it has compared its past with a
+   * leader's, and has not diverged. Until then each call asks these nodes for their leader's.
+   */
+  boolean isSpare(List<Integer> hosts);
 
   /** Ties it to a replica on the same loop, without whose state its own cannot be read. */
   void pairWith(Replica<?> twin);

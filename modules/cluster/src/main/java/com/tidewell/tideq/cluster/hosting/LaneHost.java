@@ -17,12 +17,13 @@ import com.tidewell.tideq.cluster.routing.ShardTransport;
 import com.tidewell.tideq.queue.QueueEngine;
 import com.tidewell.tideq.queue.Workspace;
 import com.tidewell.tideq.raft.RaftNode;
-import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.ReplicatedStateStore;
 import com.tidewell.tideq.stream.ReplicatedStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
 
@@ -50,6 +51,9 @@ public final class LaneHost {
 
   /** Any thread may set it. */
   volatile boolean declinesLeads;
+
+  /** Shards that have moved, whose replicas here may have the last copy of something. */
+  private final Set<Integer> strays = new TreeSet<>();
 
   private Map<Integer, Integer> standIns = Map.of();
   private long standInsEndMillis;
@@ -91,6 +95,7 @@ public final class LaneHost {
       each.tick(catalog.topology().placement(shard), standIn, declinesLeads || raft.isSlow(), now);
       each.replicas.forEach(eras::note);
     });
+    if (!strays.isEmpty()) List.copyOf(strays).forEach(this::drop);
   }
 
   void followStandIns(Map<Integer, Integer> byShard, long forMillis) {
@@ -126,7 +131,7 @@ public final class LaneHost {
 
   /** The founders are empty for a replica that joins groups which exist already. */
   void start(int shard, List<Integer> founders) {
-    if (hasDiverged(shard)) return;
+    if (strays.remove(shard)) return;
     hosted.put(
         shard,
         shard == Groups.CATALOG_SHARD ? startCatalog(founders) : startShard(shard, founders));
@@ -136,14 +141,15 @@ public final class LaneHost {
   /** Also for data that an earlier run left behind. */
   void drop(int shard) {
     if (!hosted.containsKey(shard)) start(shard, List.of());
-    if (hasDiverged(shard)) return;
-    Invariant.present(hosted.remove(shard), "the replica").stopAndDrop();
-  }
-
-  /** Such replicas stay wherever the shard goes, since they may have the last copy of something. */
-  private boolean hasDiverged(int shard) {
-    var found = hosted.get(shard);
-    return found != null && found.replicas.values().stream().anyMatch(Replica::hasDiverged);
+    var stray = Invariant.present(hosted.get(shard), "the replica");
+    var hosts = catalog.topology().placement(shard).hosts();
+    if (stray.replicas.values().stream().allMatch(replica -> replica.isSpare(hosts))) {
+      strays.remove(shard);
+      hosted.remove(shard);
+      stray.stopAndDrop();
+    } else {
+      strays.add(shard);
+    }
   }
 
   private Hosted startCatalog(List<Integer> founders) {

@@ -47,6 +47,40 @@ class DivergedShardTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesThatReturnAfterTheShardHasMovedKeepItOnlyIfTheyHaveServed(boolean served) {
+    var cluster = new TestCluster(1, 5, 2);
+    var queue = cluster.queueOnEachShard(1).get(SHARD);
+    cluster.send(4, queue, "before");
+    cluster.simulation.runFor(2_000);
+    for (int gone : List.of(4, 5)) {
+      for (int other : List.of(1, 2, 3)) {
+        cluster.network.cut(gone, other);
+        cluster.network.cut(other, gone);
+      }
+    }
+    if (!served) cluster.kill(5);
+    cluster.simulation.runFor(5_000);
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of(4, 5)));
+    if (served) cluster.send(4, queue, "only on 4 and 5");
+    for (int id : List.of(4, 5)) cluster.on(2, node -> node.admin().setDraining(id, true));
+    cluster.eventually(
+        180_000, () -> List.of(1, 2, 3).containsAll(cluster.node(2).placement(SHARD).hosts()));
+    cluster.kill(4);
+
+    // The catalog is heard before the shard's leader.
+    cluster.network.heal();
+    for (int group : Groups.of(SHARD)) cluster.starve(4, group);
+    cluster.start(4);
+    cluster.simulation.runFor(30_000);
+    cluster.feedAll();
+    cluster.simulation.runFor(30_000);
+
+    assertThat(cluster.node(4).divergedShards().contains(SHARD)).isEqualTo(served);
+    assertThat(cluster.node(4).replicas().containsKey(Groups.stream(SHARD))).isEqualTo(served);
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void bothItsReplicasAreKeptThoughTheShardMovesAway(long seed) {
     var cluster = new TestCluster(seed, 5, 2);

@@ -24,29 +24,21 @@ public record Lineage(List<Reign> reigns) implements Encodable {
    *
    * @param mark tells two leaders of one term apart; 0 if the term may have begun before {@code
    *     index}
-   * @param timeMillis the log time at that index
-   * @param wallMillis a time of day that had been reached by then, or 0
    */
-  public record Reign(long term, long index, long mark, long timeMillis, long wallMillis)
-      implements Encodable {
-    /** Log time stands still in an outage, so the truth may be later. */
-    long wallMillisAt(long logMillis) {
-      return wallMillis == 0 ? 0 : wallMillis + logMillis - timeMillis;
-    }
-
+  public record Reign(long term, long index, long mark) implements Encodable {
     @Override
     public void encode(Encoder out) {
-      out.number(term).number(index).fixed64(mark).number(timeMillis).signed(wallMillis);
+      out.number(term).number(index).fixed64(mark);
     }
 
     static Reign decode(Decoder in) {
-      return new Reign(in.number(), in.number(), in.fixed64(), in.number(), in.signed());
+      return new Reign(in.number(), in.number(), in.fixed64());
     }
   }
 
   /** That of a log whose past is unknown. */
   public static Lineage from(SnapshotPoint point) {
-    return new Lineage(List.of(new Reign(point.term(), point.index(), 0, point.timeMillis(), 0)));
+    return new Lineage(List.of(new Reign(point.term(), point.index(), 0)));
   }
 
   public long lastTerm() {
@@ -56,12 +48,8 @@ public record Lineage(List<Reign> reigns) implements Encodable {
   /** With the first entry of a further term. */
   public Lineage then(LogEntry first, @Nullable Epoch epoch) {
     long mark = (first.timeMillis + (epoch == null ? 0 : epoch.random())) << 1 | 1;
-    long wallMillis =
-        epoch != null && epoch.wallMillis() != 0
-            ? epoch.wallMillis()
-            : reigns.getLast().wallMillisAt(first.timeMillis);
     var longer = new ArrayList<>(reigns);
-    longer.add(new Reign(first.term, first.index, mark, first.timeMillis, wallMillis));
+    longer.add(new Reign(first.term, first.index, mark));
     if (longer.size() > MAX_REIGNS) longer.removeFirst();
     return new Lineage(List.copyOf(longer));
   }
@@ -83,19 +71,21 @@ public record Lineage(List<Reign> reigns) implements Encodable {
         || (own.mark != 0 && theirs.mark != 0 && own.mark != theirs.mark);
   }
 
-  /** A time of day that had been reached at that entry, or 0. */
-  public long wallMillisAt(long index, long logMillis) {
-    var reign = at(index);
-    return reign == null ? 0 : reign.wallMillisAt(logMillis);
+  /**
+   * Whether a log with that entry, which ends in {@code lastTerm}, may have been better than the
+   * one from which this went on after an accepted loss. It is the rule of an election.
+   */
+  public boolean mayHaveGivenUp(long index, long term, long lastTerm) {
+    var own = at(index);
+    if (own == null) return beginsAfterEraOf(lastTerm) || term > reigns.getFirst().term;
+    return own.term != term
+        && reigns.stream()
+            .noneMatch(later -> later.term > lastTerm && Terms.sameEra(later.term, lastTerm));
   }
 
-  /** The time of day at which an accepted loss ended that term's era, if one is known to have. */
-  public long endOfEraMillis(long term) {
-    for (var reign : reigns) {
-      if (reign.term > term && !Terms.sameEra(reign.term, term) && reign.wallMillis != 0)
-        return reign.wallMillis;
-    }
-    return Long.MAX_VALUE;
+  /** If so, it cannot tell where that era ended. */
+  public boolean beginsAfterEraOf(long term) {
+    return Terms.firstOfEra(reigns.getFirst().term) > term;
   }
 
   private @Nullable Reign at(long index) {

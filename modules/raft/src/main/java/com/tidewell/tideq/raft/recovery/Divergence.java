@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds out whether this replica holds committed entries that its leader lacks. That takes a
- * majority which forgot them, or which an operator gave up while it could still serve.
+ * majority which forgot them, or which an operator gave up unseen.
  *
  * <p>Invariant: <b>a replica that has diverged changes no more,</b> unless an operator makes its
  * log the truth. It may have the last copy of acknowledged sends.
@@ -32,8 +32,10 @@ public final class Divergence implements Encodable {
   private final Group group;
   private final RaftLog log;
   private Lineage lineage;
+
+  /** No applied entry after this one is a command. */
   private long commandIndex;
-  private long commandMillis;
+
   private volatile boolean diverged;
   private @Nullable Divergence twin;
   private @Nullable Ancestry heard;
@@ -64,28 +66,43 @@ public final class Divergence implements Encodable {
 
   /** Whether the twin may be about to learn that both must stay as they are. */
   public boolean awaitsTwin() {
-    if (twin == null || twin.diverged || twin.log.appliedIndex() == 0) return false;
+    if (twin == null || twin.diverged || twin.log.lastIndex() == 0) return false;
     return twin.core.rollCall.isOpen() || twin.awaitsLeader() || twin.awaitsEra();
   }
 
   /** A witness's greeting deposes a leader that was rolled back, so the roll call finds none. */
   private boolean awaitsLeader() {
-    return core.rollCall.hasJustMetOtherTerm()
-        && isTellable()
-        && core.leadership() == null
-        && (heard == null || heard.term() != core.term());
+    return core.rollCall.hasJustMetOtherTerm() && isTellable() && lacksLeadersLineage();
   }
 
   private boolean awaitsEra() {
     return core.suspicion.isOfEarlierEra()
-        && commandIndex > 0
+        && log.lastIndex() > 0
         && isTellable()
-        && (heard == null || !Terms.sameEra(heard.lineage().lastTerm(), core.term()));
+        && (heard == null || !showsEra(heard));
+  }
+
+  /** Whether the leader has yet to commit its era's first entry, and so to show what it gave up. */
+  public boolean awaitsVerdict() {
+    return heard != null && heard.term() == core.term() && awaitsEra();
+  }
+
+  private boolean showsEra(Ancestry ancestry) {
+    return Terms.sameEra(ancestry.lineage().lastTerm(), core.term());
+  }
+
+  /** See {@code Replica.isSpare}. */
+  public boolean isSpare() {
+    if (diverged || awaitsEra()) return false;
+    return log.lastIndex() == 0 || !isTellable() || !lacksLeadersLineage();
+  }
+
+  private boolean lacksLeadersLineage() {
+    return core.leadership() == null && (heard == null || heard.term() != core.term());
   }
 
   public void appliedCommand(LogEntry entry) {
     commandIndex = entry.index;
-    commandMillis = entry.timeMillis;
   }
 
   /** Each term begins with such an entry. */
@@ -119,7 +136,7 @@ public final class Divergence implements Encodable {
 
   public void onAncestry(Ancestry ancestry) {
     heard = ancestry;
-    if (lacksOwnEntries(ancestry.lineage(), ancestry.appliedIndex())) diverge();
+    if (lacksOwnEntries(ancestry)) diverge();
   }
 
   /** Whether this replica can follow a leader of its era with that entry. If not, it diverges. */
@@ -133,8 +150,8 @@ public final class Divergence implements Encodable {
         heard != null && heard.term() == core.term()
             ? heard.lineage().upTo(point)
             : Lineage.from(point);
-    commandIndex = 0;
-    commandMillis = 0;
+    commandIndex = point.index();
+    markedIndex = commandIndex;
   }
 
   /**
@@ -151,13 +168,25 @@ public final class Divergence implements Encodable {
     commandIndexAtTick = commandIndex;
   }
 
-  private boolean lacksOwnEntries(Lineage leaders, long leadersIndex) {
-    if (Terms.sameEra(log.appliedTerm(), core.term()))
-      return lineage.differsAt(Math.min(log.appliedIndex(), leadersIndex), leaders);
-    // The operator gave up what there was then, and not what has been acknowledged since.
-    return lineage.wallMillisAt(commandIndex, commandMillis)
-            > leaders.endOfEraMillis(log.appliedTerm())
-        && lineage.differsAt(Math.min(commandIndex, leadersIndex), leaders);
+  private boolean lacksOwnEntries(Ancestry leader) {
+    if (!core.suspicion.isOfEarlierEra()) return differsUpTo(log.appliedIndex(), leader);
+    // Only clocks could tell whether a command came before the operator's word, so all count.
+    return showsEra(leader)
+        && (differsUpTo(commandIndex, leader) || mayHaveLostLastCommand(leader.lineage()));
+  }
+
+  private boolean differsUpTo(long index, Ancestry leader) {
+    return lineage.differsAt(Math.min(index, leader.appliedIndex()), leader.lineage());
+  }
+
+  /** This replica need not have heard that it was committed. */
+  private boolean mayHaveLostLastCommand(Lineage leaders) {
+    var entry = new LogEntry();
+    for (long index = log.lastIndex(); index > log.appliedIndex(); index--) {
+      if (entry.read(log.unapplied(index)).kind == LogEntry.Kind.COMMAND)
+        return leaders.mayHaveGivenUp(index, entry.term, log.lastTerm());
+    }
+    return commandIndex > 0 && leaders.beginsAfterEraOf(log.lastTerm());
   }
 
   private void diverge() {
@@ -180,16 +209,15 @@ public final class Divergence implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.bool(diverged).number(commandIndex).number(commandMillis).value(lineage);
+    out.bool(diverged).number(commandIndex).value(lineage);
   }
 
   /** The pages of earlier releases end before this. */
   public void restore(Decoder in) {
-    lineage = Lineage.from(log.appliedPoint());
+    loaded(log.appliedPoint());
     if (in.remaining() == 0) return;
     diverged = in.bool();
     commandIndex = in.number();
-    commandMillis = in.number();
     markedIndex = commandIndex;
     lineage = Lineage.decode(in);
     if (diverged) report();

@@ -106,6 +106,12 @@ public final class RollCall {
             .anyMatch(held -> lastTerm < held.lastTerm() || lastIndex < held.lastIndex());
   }
 
+  /** Only a leader answers with one. */
+  public void askForAncestry(int node) {
+    if (node == group.self) return;
+    group.sendUrgent(node, new Hail(core.term(), false, core.log.lastTerm(), core.log.lastIndex()));
+  }
+
   public void onHail(int node, Hail hail) {
     var log = core.log;
     var trust = core.suspicion.trust();

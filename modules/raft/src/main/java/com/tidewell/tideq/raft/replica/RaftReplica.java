@@ -223,6 +223,13 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public boolean isSpare(List<Integer> hosts) {
+    if (core.divergence.isSpare()) return true;
+    if (!hasDiverged()) hosts.forEach(core.rollCall::askForAncestry);
+    return false;
+  }
+
+  @Override
   public void pairWith(Replica<?> twin) {
     core.divergence.pairWith(((RaftReplica<?>) twin).core.divergence);
   }

@@ -85,7 +85,8 @@ public final class SnapshotPuller {
   }
 
   public void onOffer(Offer offer) {
-    if (core.following.agreedIndex() >= offer.neededIndex() || core.divergence.awaitsTwin()) return;
+    if (core.following.agreedIndex() >= offer.neededIndex()) return;
+    if (core.divergence.awaitsTwin() || core.divergence.awaitsVerdict()) return;
     ticksSinceOffer = 0;
     urgent = offer.urgent();
     if (stage != Stage.IDLE || restTicks > 0 || !group.node.snapshotSlots().tryAcquire()) return;

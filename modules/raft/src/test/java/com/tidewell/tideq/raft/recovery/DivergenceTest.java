@@ -3,6 +3,7 @@ package com.tidewell.tideq.raft.recovery;
 import static com.tidewell.tideq.raft.Trio.numbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Story;
 import com.tidewell.tideq.raft.Trio;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -106,10 +107,9 @@ class DivergenceTest {
     for (int node : List.of(1, 2)) assertKeeps(trio, node, numbers(1, 10));
   }
 
-  @Test
-  @KnownBug("What nodes acknowledge after they were named as gone can be dropped unreported")
-  void soDoThoseThatWereOnlyCutOff() {
-    var trio = new Trio(1);
+  @Story
+  void soDoThoseThatWereOnlyCutOff(long seed) {
+    var trio = new Trio(seed);
     trio.write(1, 5);
     trio.read(3);
     trio.nodes.isolate(3);
@@ -126,6 +126,50 @@ class DivergenceTest {
     trio.simulation.runFor(10_000);
 
     assertKeeps(trio, 1, numbers(1, 10));
+  }
+
+  @Story
+  void soDoThoseThatDiedAsTheyAcknowledged(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    trio.read(3);
+    trio.nodes.isolate(3);
+    trio.simulation.runFor(5_000);
+    assertThat(trio.replica(3).acceptLoss(1)).isTrue();
+    trio.simulation.runFor(2_000);
+    trio.nodes.crash(3);
+    trio.write(6, 6);
+    List.of(1, 2).forEach(trio.nodes::powerCut);
+
+    trio.nodes.heal();
+    List.of(3, 1).forEach(trio.nodes::restart);
+    trio.simulation.runFor(10_000);
+
+    assertThat(trio.replica(1).hasDiverged()).isTrue();
+    trio.nodes.crash(3);
+    assertThat(trio.replica(1).acceptLoss(2)).isTrue();
+    assertThat(trio.read(1)).isEqualTo(numbers(1, 6));
+  }
+
+  @Story
+  void tailThatALaterLeaderLackedIsGivenUpAtALoss(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    int deposed = trio.leader();
+    trio.nodes.isolate(deposed);
+    assertThat(trio.propose(deposed, 99)).isNotInstanceOf(Proposal.Applied.class);
+    trio.write(6, 6);
+    int survivor = trio.leader();
+    for (int node : Trio.FOUNDERS) {
+      if (node != survivor) trio.nodes.crash(node);
+    }
+    trio.nodes.heal();
+    trio.simulation.runFor(5_000);
+
+    assertThat(trio.replica(survivor).acceptLoss(1)).isTrue();
+    trio.nodes.restart(deposed);
+
+    assertThat(trio.read(deposed)).isEqualTo(numbers(1, 6));
   }
 
   /**

@@ -208,7 +208,7 @@ class SuspicionTest {
   }
 
   @Story
-  void replicaThatReturnsAfterAnAcceptedLossIsOverwritten(long seed) {
+  void replicaThatReturnsWithWhatALossGaveUpRejoinsOnlyOnceItIsWiped(long seed) {
     var trio = new Trio(seed);
     trio.write(1, 5);
     int survivor = trio.follower(0);
@@ -223,6 +223,10 @@ class SuspicionTest {
     trio.write(6, 10);
 
     for (int node : lost) {
+      trio.nodes.restart(node);
+      trio.simulation.runUntil(() -> trio.replica(node).hasDiverged());
+      assertThat(trio.read(survivor)).isEqualTo(numbers(1, 10));
+      trio.nodes.wipe(node);
       trio.nodes.restart(node);
       assertThat(trio.read(node)).isEqualTo(numbers(1, 10));
     }
