@@ -25,6 +25,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Topics](topics.md), their [filter policies](filter-policies.md) and their [cost](topic-costs.md)
 - [Fair queues](fair-queues.md)
 - [Long delays](long-delays.md)
+- [Sifting the messages behind a FIFO delay](sifting-behind-delays.md)
 - [Finding one message, and removing it by its ID](finding-one-message.md)
 - [Import and export](import-and-export.md)
 - [Denials and conditions in policies](denials-and-conditions.md)

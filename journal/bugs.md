@@ -32,9 +32,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - Seed 4000088 once failed its bound on stalls: a healthy node dropped one send as too old, as a node woke that had been suspended just after its start. Probably [the rule for nodes that were started apart](../docs/internals/placement.md#deadlines); not traced.
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
 - When most nodes are near the limit of their links, [leads can keep moving for minutes](toward-100000-seeds.md#shares-that-all-fall). `BalancingTest`'s case of full links fails with one of 8 seeds.
-- [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
 - [A FIFO source that was created again amid a move task got its letters out of order](bugs/recreated-source-got-letters-out-of-order.md)
-- [Every delete restarted a FIFO queue's search](bugs/deletes-restarted-the-fifo-search.md)
 
 ## Limits
 
@@ -152,6 +150,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A move task took what had been in flight, past the first 128](bugs/task-took-what-was-in-flight.md)
 - [A move task ended short while a worker held its messages for a moment](bugs/task-ended-during-a-look.md)
 - [A FIFO move task took hidden messages behind its own](bugs/task-took-a-groups-tail.md)
+- [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
+- [Every delete restarted a FIFO queue's search](bugs/deletes-restarted-the-fifo-search.md)
 - [One FIFO receive after a lowered delay spent its tenant's memory](bugs/lowered-delay-spent-the-memory.md)
 - [Metrics counted a message that its target had deleted](bugs/metrics-counted-a-moved-message.md)
 - [A topic could outgrow its nodes and its backups](bugs/topics-had-no-size-limit.md)

@@ -1,6 +1,6 @@
 # Every delete restarted a FIFO queue's search
 
-**Fixed in part.** It came with [the fix for a lowered delay](lowered-delay-spent-the-memory.md), and no release had it.
+**Fixed**, at the second attempt. It came with [the fix for a lowered delay](lowered-delay-spent-the-memory.md), and no release had it.
 
 **Found by** an independent test of that fix. 100,000 groups waited behind their own delays, while eight workers served a few new groups a second. On busy cores, polls of 1 s got 503 after 11 s in four runs of six.
 
@@ -12,4 +12,8 @@
 
 **Test.** `QueueMemoryTest.deletesOfOtherGroupsDoNotRestartTheSearchBehindDelays`. Before the fix an empty receive after a delete took as long as the first search.
 
-**Open, with no test.** A second test deleted messages whose delays had just ended. That still restarts the search, and with 200,000 groups polls got 503 after 11 s.
+**What went wrong next.** A second test deleted messages whose delays had just ended. That still restarted the search, and with 200,000 groups polls got 503 after 11 s.
+
+**Second fix.** In [the new search](../sifting-behind-delays.md) only the end of a delay that held a message calls for another round, and a receive waits for one whole round, not for the last.
+
+**Test.** `QueueMemoryTest.receivesAreAnsweredWhileTheDelaysBeforeVeryManyGroupsEnd`.

@@ -21,3 +21,5 @@ It first ends the round that it is in, so that neither old nor new messages star
 A group with a visible, a delayed and another visible message is still kept, and the search still waits while its tenant is past its share.
 
 **Test.** `QueueMemoryTest.fifoGroupsBehindTheirOwnDelaysTakeLittleMemoryOrTime`. Before the fix its first case got nothing, and its second took 11.7 simulated seconds. Both now take under one.
+
+**Since then** [a new search](../sifting-behind-delays.md) has replaced this one.

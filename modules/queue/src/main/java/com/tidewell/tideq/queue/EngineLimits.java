@@ -25,13 +25,19 @@ public record EngineLimits(
   public static final int WAITING_RECEIVE_BYTES = 1024;
 
   /** For an engine that shares its calls and bodies with no other. */
-  EngineLimits(int receives, int otherCalls, long bodyBytes, int loadSteps, QueueMemory memory) {
+  EngineLimits(
+      int receives,
+      int otherCalls,
+      long bodyBytes,
+      int loadSteps,
+      QueueMemory memory,
+      ViewCaps caps) {
     this(
         receives,
         new SharedQuota(otherCalls, 1),
         new BodyMemory(bodyBytes * 3 / 2, bodyBytes / 2, 1),
         loadSteps,
         memory,
-        ViewCaps.DEFAULT);
+        caps);
   }
 }

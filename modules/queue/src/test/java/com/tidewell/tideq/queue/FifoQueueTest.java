@@ -214,6 +214,9 @@ class FifoQueueTest {
     simulation.runFor(21_000);
     assertThat(queue.drain()).containsExactly("soon", "next");
     simulation.runFor(900_000);
+    var first = queue.receiveOne(3_600);
+    assertThat(queue.drain()).isEqualTo(Collections.nCopies(delayedGroups - 1, "late"));
+    queue.changeVisibility(first, 0);
     assertThat(bodies(queue.receive(2, 30))).containsExactly("late", "behind");
   }
 

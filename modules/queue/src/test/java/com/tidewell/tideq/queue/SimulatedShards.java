@@ -11,6 +11,7 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.queue.topic.Hold;
 import com.tidewell.tideq.queue.view.QueueMemory;
 import com.tidewell.tideq.raft.Replica;
@@ -184,8 +185,13 @@ public final class SimulatedShards {
   private final Map<Integer, QueueMemory> memories = new TreeMap<>();
 
   /** What the limits of each boot are made from. */
-  public record Sizes(int receives, int loadSteps, IntToLongFunction memoryBytesOfNode) {
+  public record Sizes(
+      int receives, int loadSteps, IntToLongFunction memoryBytesOfNode, ViewCaps caps) {
     static final Sizes AMPLE = new Sizes(200_000, 8192, _ -> 256 << 20);
+
+    public Sizes(int receives, int loadSteps, IntToLongFunction memoryBytesOfNode) {
+      this(receives, loadSteps, memoryBytesOfNode, ViewCaps.DEFAULT);
+    }
   }
 
   public SimulatedShards(long seed) {
@@ -202,7 +208,8 @@ public final class SimulatedShards {
                   new QueueMemory(sizes.memoryBytesOfNode.applyAsLong(node.id()), accounts);
               memories.put(node.id(), memory);
               var limits =
-                  new EngineLimits(sizes.receives, 50_000, 32 << 20, sizes.loadSteps, memory);
+                  new EngineLimits(
+                      sizes.receives, 50_000, 32 << 20, sizes.loadSteps, memory, sizes.caps);
               var work = new Workspace(2 << 20, Matcher.RAW);
               return List.of(build(node, 0, limits, work), build(node, 1, limits, work));
             });

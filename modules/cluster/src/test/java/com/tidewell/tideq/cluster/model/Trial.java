@@ -39,7 +39,8 @@ final class Trial {
             oneOf(0, 1, 2),
             oneOf(1, 2, 4),
             oneOf(1, 2, 4),
-            oneOf(4, 8),
+            oneOf(2, 8),
+            seed % 3 == 0 ? 8192 : 4,
             oneOf(1, 2, 4),
             oneOf(1, 2));
     cluster.start(1, 2, 3);

@@ -128,7 +128,6 @@ public final class Sweeper {
     long idleMillis =
         stores.isLeader() ? lead(view, releases, budget) : follow(view, releases, budget);
     idleMillis = Math.min(idleMillis, forgetOldAttempts(view));
-    idleMillis = Math.min(idleMillis, view.dropGroupHeadsIfIdle());
     view.dropSleepersIfNone();
     view.dropOverflowIfEmpty();
     view.dropFairOrderIfIdle();

@@ -56,6 +56,12 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   private boolean searching;
   private long lastMoved;
 
+  /** The view's {@link QueueView#sortedAsOfMillis} at its last try. */
+  private long sortedAsOfMillis;
+
+  /** When it first found nothing after a barrier, or {@link SieveWaits#NONE}. */
+  private long emptySinceMillis;
+
   /** Whether its pick has stopped at a message that needs the catalog's word on its target. */
   private boolean mustAsk;
 
@@ -73,6 +79,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     attempt = head.attempt();
     waitUntilMillis = nowMillis + head.waitMillis();
     searching = false;
+    sortedAsOfMillis = QueueView.ALL_SORTED;
     lastMoved = 0;
     confirmedTarget = null;
     return this;
@@ -105,11 +112,12 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
 
   /** Whether its last try gave up to keep the turn short. */
   boolean isSearching() {
-    return searching;
+    return searching || sortedAsOfMillis != QueueView.ALL_SORTED;
   }
 
   @Override
   public void start() {
+    emptySinceMillis = shard().waitingRooms().sieveWaits.take(subject(), attempt, nowMillis());
     if (shard().bodyBytes().isSpent()) refuse(Refusal.OVERLOADED);
     else if (replay) awaitEarlierClaims(this::enter);
     else enter();
@@ -123,14 +131,21 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   @Override
   public void confirmed(QueueView view) {
     if (tryToClaim(view)) return;
+    emptySinceMillis = Math.min(emptySinceMillis, nowMillis());
     if (isPastShare(view)) {
       refuse(Refusal.MEMORY_SHARE_SPENT);
     } else if (!tryToWait(view)) {
       boolean full = view.inFlightCount() >= view.maxInFlight();
       if (full && !view.isFifo() && !waits) refuse(Refusal.TOO_MANY_IN_FLIGHT);
-      else if (mayMissAMessage(view)) retry();
+      else if (mayMissAMessage(view)) retryAndKeepWaiting();
       else reply(NO_MESSAGES);
     }
+  }
+
+  private void retryAndKeepWaiting() {
+    if (awaitsTheSieve())
+      shard().waitingRooms().sieveWaits.keep(subject(), attempt, emptySinceMillis, nowMillis());
+    retry();
   }
 
   /** Starts over in a task of its own, with every check. */
@@ -187,6 +202,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     var delivery = shard().workspace().deliveries.take().begin(this, view);
     if (replay) findReplays(view, delivery);
     searching = false;
+    sortedAsOfMillis = QueueView.ALL_SORTED;
     mustAsk = false;
     if (delivery.size() == 0) pick(view, delivery);
     confirmedTarget = null;
@@ -269,6 +285,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
       else putOffExhausted(view);
       if (picked.isEmpty() || mustAsk || delivery.size() > 0) {
         searching = picked.isEmpty() && view.hasMoreToSearch();
+        if (picked.isEmpty()) sortedAsOfMillis = view.sortedAsOfMillis();
         return;
       }
     }
@@ -369,7 +386,10 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
 
   private boolean isUnsettled(QueueView view) {
     if (hurried) return mayMissAMessage(view);
-    return searching || isMoving(view) || (!isWatch() && view.hasReservedVisible());
+    return searching
+        || awaitsTheSieve()
+        || isMoving(view)
+        || (!isWatch() && view.hasReservedVisible());
   }
 
   /**
@@ -380,7 +400,13 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     if (isWatch()) return false;
     long sinceMillis = waitUntilMillis + (hurried ? 0 : Call.Receive.OVERTIME_MILLIS / 2);
     return searching
+        || awaitsTheSieve()
         || (view.hasReservedVisible() && shard().deliveries().mayHoldSince(view, sinceMillis));
+  }
+
+  /** One round is enough. While delays keep ending, the search behind them is never through. */
+  private boolean awaitsTheSieve() {
+    return emptySinceMillis != SieveWaits.NONE && sortedAsOfMillis <= emptySinceMillis;
   }
 
   private boolean isMoving(QueueView view) {

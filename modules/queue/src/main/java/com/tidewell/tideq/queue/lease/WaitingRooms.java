@@ -96,6 +96,8 @@ public final class WaitingRooms {
     }
   }
 
+  final SieveWaits sieveWaits = new SieveWaits();
+
   private final Loop loop;
   private final Retention retention;
   private final BodyBudget bodyBytes;

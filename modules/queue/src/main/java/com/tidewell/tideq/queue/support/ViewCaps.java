@@ -11,8 +11,8 @@ package com.tidewell.tideq.queue.support;
  *     one from a single group
  * @param waitingGroups a search for more of one FIFO group stops once so many wait. That bounds
  *     their memory, and leaves work for as many workers.
- * @param soughtGroups of how many FIFO groups behind a delay one search finds the oldest messages;
- *     at least {@code waitingGroups}
+ * @param soughtGroups how many FIFO groups behind a delay one pass over the tags sorts
+ * @param sieveSteps how many tags such a pass reads in one turn
  * @param noisyGroups how many groups of a fair queue can have a lane. A group gets one if it comes
  *     up again before so many others have.
  * @param unusedPicks how many picks that were given up a fair queue keeps by number
@@ -23,7 +23,9 @@ public record ViewCaps(
     int remembered,
     int waitingGroups,
     int soughtGroups,
+    int sieveSteps,
     int noisyGroups,
     int unusedPicks) {
-  public static final ViewCaps DEFAULT = new ViewCaps(Long.SIZE, 5, 32, 128, 1 << 18, 128, 64);
+  public static final ViewCaps DEFAULT =
+      new ViewCaps(Long.SIZE, 5, 32, 128, 3 << 17, 8192, 128, 64);
 }

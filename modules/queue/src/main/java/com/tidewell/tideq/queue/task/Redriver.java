@@ -247,7 +247,7 @@ public final class Redriver {
   private Outcome whyNone(Job job, boolean wantsMore) {
     var view = job.view;
     var lack = job.search.walk.lack();
-    if (wantsMore && (view.hasMoreToSearch() || lack == TaskWalk.Lack.MORE_TO_READ))
+    if (wantsMore && (view.mayFindMore() || lack == TaskWalk.Lack.MORE_TO_READ))
       return Outcome.GOES_ON;
     boolean awaitsAGroup = lack == TaskWalk.Lack.GROUP_WAITS;
     if (awaitsAGroup || awaitsAShard(job)) job.search.emptySinceMillis = Long.MAX_VALUE;

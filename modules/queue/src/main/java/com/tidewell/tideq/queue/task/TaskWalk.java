@@ -113,7 +113,7 @@ final class TaskWalk {
 
   /** More hidden ones may stand before it than its group remembers. */
   private static void pickAheadOf(long own, QueueView view, int max, LongList picked) {
-    if (view.hasMoreToSearch()) return;
+    if (view.mayFindMore()) return;
     long group = groupOf(view, own);
     view.pickGroupsThrough(own, sequence -> groupOf(view, sequence) == group, max, picked);
   }

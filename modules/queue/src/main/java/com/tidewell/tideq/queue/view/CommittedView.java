@@ -543,7 +543,10 @@ abstract class CommittedView extends MessageWindow {
 
   private void removeDelayed(long sequence) {
     var delayed = delayed();
-    if (delayed != null) delayed.remove(sequence);
+    if (delayed == null || !delayed.contains(sequence)) return;
+    delayed.remove(sequence);
+    var groups = groups();
+    if (groups != null) groups.delayEnded(sequence);
   }
 
   public static long millisUntil(long dueMillis, long nowMillis) {

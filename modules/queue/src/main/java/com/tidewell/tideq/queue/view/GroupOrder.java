@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.view;
 
-import com.tidewell.tideq.queue.cleanup.SweepState;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.queue.support.SequenceSet;
@@ -8,7 +7,6 @@ import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
@@ -23,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The stream's tags are searched only as far as receives have needed, so a group is known here
  * only while it has a record or the search has passed one of its messages. A group remembers a few
  * of those. Past them it remembers only where to search again, so a deep backlog costs no memory.
- * Nor do delayed messages: the search stops at the first, and only visible ones behind it are met.
- * Of the groups that begin with a delayed one, it keeps only a few.
+ * Nor do delayed messages: the search stops at the first, and goes on with those behind it that a
+ * {@link DelaySieve} has cleared.
  */
 public final class GroupOrder {
   private static final int SEARCH_STEPS = 8192;
@@ -46,26 +44,13 @@ public final class GroupOrder {
   private long memberBytes;
   private long searchedThrough;
 
-  /** Behind a delay, every message up to this that was visible then has been met or skipped. */
-  private long scoutedThrough;
+  /** The newest message that it has taken from a sieve. */
+  private long lastCleared;
 
-  private long lastScouted;
+  /** Only while picks look for messages behind a delay. */
+  private @Nullable DelaySieve sieve;
 
-  /** The newest message as the scouting last went back. */
-  private long roundThrough;
-
-  /** For the stretch that is being scouted. */
-  private @Nullable GroupHeads heads;
-
-  private final SkippedGroups skipped = new SkippedGroups();
-
-  /** The newest message whose delay ended after it was scouted past, or 0. */
-  private long lastRipened;
-
-  /** The groups that were scouted last. One search of the delayed messages serves them all. */
-  private List<FifoGroup> scouted = List.of();
-
-  private int stepsLeft = SEARCH_STEPS;
+  private int stepsLeft;
   private int wanted;
 
   /** The newest message that the present pick may take. */
@@ -73,6 +58,7 @@ public final class GroupOrder {
 
   private LongPredicate choice = ANY;
   private boolean moreToSearch;
+  private boolean awaitsSieve;
 
   /** The group whose messages a search wants, or null if any that can be delivered will do. */
   private @Nullable FifoGroup filling;
@@ -94,6 +80,7 @@ public final class GroupOrder {
   void pick(int max, long last, LongPredicate newChoice, LongList picked) {
     pickThrough = last;
     choice = newChoice;
+    awaitsSieve = false;
     stepsLeft = SEARCH_STEPS;
     findDeliverable(max, picked);
     if (picked.size() < max && searchedThrough < last) {
@@ -101,13 +88,17 @@ public final class GroupOrder {
       search(last, true);
       findDeliverable(max, picked);
     }
-    while (picked.size() < max && stepsLeft > 0 && scout()) findDeliverable(max, picked);
     moreToSearch = stepsLeft <= 0;
     choice = ANY;
   }
 
   boolean hasMoreToSearch() {
     return moreToSearch;
+  }
+
+  /** See {@link QueueView#sortedAsOfMillis}. */
+  long sortedAsOfMillis() {
+    return awaitsSieve && sieve != null ? sieve.sortedAsOfMillis() : QueueView.ALL_SORTED;
   }
 
   /** Whether some group's oldest message may be delivered. */
@@ -129,15 +120,23 @@ public final class GroupOrder {
   void changed(long sequence, long tag) {
     var group = groupOf(tag);
     add(group, sequence);
-    if (sequence <= scoutedThrough) group.meet(sequence, searchedThrough);
     rank(group);
   }
 
-  /** The message's delay has ended. */
+  /** The message's delay has run out. */
   void ripened(long sequence) {
     // A view may hear of a delay after the search has passed its message.
-    searchedThrough = Math.min(searchedThrough, sequence - 1);
-    if (sequence <= scoutedThrough) lastRipened = Math.max(lastRipened, sequence);
+    if (sequence <= searchedThrough) {
+      searchedThrough = sequence - 1;
+      dropSieve();
+    }
+    delayEnded(sequence);
+  }
+
+  /** The message has left the delayed ones, in whatever way. */
+  void delayEnded(long sequence) {
+    if (sieve != null) sieve.delayEnded(sequence);
+    trimSieve();
   }
 
   /** A follower picks nothing, so this is where its search keeps up with its leader's. */
@@ -149,8 +148,7 @@ public final class GroupOrder {
 
   /** The same with no search, so a view that is only partly loaded may call it. */
   void remove(long sequence, long tag) {
-    skipped.noteGone(sequence, tag);
-    stopScoutingIfUndelayed();
+    if (sieve != null) sieve.remove(sequence);
     var group = groups.get(Tag.group(tag));
     if (group == null) return;
     group.members.rem(sequence);
@@ -160,9 +158,8 @@ public final class GroupOrder {
 
   /** The same for a message whose group is not known. It looks through all of them. */
   void removeUntagged(long sequence) {
-    skipped.noteAnyGone();
-    stopScoutingIfUndelayed();
-    if (sequence > Math.max(searchedThrough, lastScouted)) return;
+    if (sieve != null) sieve.remove(sequence);
+    if (sequence > Math.max(searchedThrough, lastCleared)) return;
     groups.values().stream()
         .filter(group -> group.members.contains(sequence))
         .findAny()
@@ -170,9 +167,8 @@ public final class GroupOrder {
   }
 
   void closedThrough(long last) {
-    skipped.noteAnyGone();
-    stopScoutingIfUndelayed();
     searchedThrough = Math.max(searchedThrough, last);
+    trimSieve();
     for (var group : List.copyOf(groups.values())) {
       group.members.removeIf((long member) -> member <= last);
       if (group.hasForgotten()) group.knowThrough(last);
@@ -180,12 +176,9 @@ public final class GroupOrder {
     }
   }
 
-  /** Returns how long until it should be asked again. */
-  long dropHeadsIfIdle() {
-    long leftMillis = heads == null ? 0 : heads.millisUntilIdle();
-    if (leftMillis > 0) return leftMillis;
-    heads = null;
-    return SweepState.NEVER;
+  void dropSieve() {
+    if (sieve != null) sieve.close();
+    sieve = null;
   }
 
   void rankAll() {
@@ -197,7 +190,7 @@ public final class GroupOrder {
   }
 
   long heapBytes() {
-    long bytes = skipped.heapBytes() + (heads == null ? 0 : heads.heapBytes());
+    long bytes = sieve == null ? 0 : sieve.heapBytes();
     return groups.isEmpty() ? bytes : bytes + (long) groups.size() * GROUP_BYTES + memberBytes;
   }
 
@@ -259,20 +252,28 @@ public final class GroupOrder {
       return true;
     }
     long from = searchedThrough;
+    int steps = stepsLeft;
     wanted = missing;
-    mostUnblocked = passed + view.context.caps.waitingGroups();
+    // The groups that it meets on the way stay, though no receive may come for them.
+    mostUnblocked = passed + (view.charge().hasPlenty() ? view.context.caps.waitingGroups() : 1);
     filling = group;
     if (wantsMore()) search(pickThrough, true);
     filling = null;
-    return searchedThrough > from;
+    return searchedThrough > from || stepsLeft < steps;
   }
 
   private boolean wantsMore() {
     return wanted > 0 && (filling == null || unblocked.size() < mostUnblocked);
   }
 
-  /** It stops at the first message that is delayed, and for a pick once it has what is wanted. */
+  /** For a pick it stops once it has what is wanted, and otherwise at the first delay. */
   private void search(long through, boolean forPick) {
+    searchToADelay(through, forPick);
+    trimSieve();
+    if (forPick && isAtADelay()) searchBehindTheDelay(through);
+  }
+
+  private void searchToADelay(long through, boolean forPick) {
     if (searchedThrough >= through || isAtADelay()) return;
     long from = searchedThrough;
     searchedThrough = through;
@@ -298,7 +299,7 @@ public final class GroupOrder {
     var group = groupOf(tag);
     boolean isKept = !group.hasForgotten() && hasRoom(group, sequence);
     if (isKept) add(group, sequence);
-    else group.meet(sequence, sequence - 1);
+    group.meet(sequence, isKept ? sequence : sequence - 1);
     if (isKept || sequence == group.head()) rank(group);
     if (isKept
         && (filling == null
@@ -306,72 +307,38 @@ public final class GroupOrder {
             : group.id == filling.id)) wanted--;
   }
 
-  /**
-   * Meets the next few visible messages behind the delay that has stopped the search, and returns
-   * whether there were any.
-   */
-  private boolean scout() {
-    scouted = List.of();
-    stopScoutingIfUndelayed();
-    long next =
-        isAtADelay() && view.charge().isWithinShare(QueueMemory.Margin.NONE)
-            ? nextToScout()
-            : SequenceSet.NONE;
-    if (next > view.lastSequence() || (heads != null && heads.endsBefore(next))) heads = null;
-    if (next > pickThrough) return false;
-    if (heads == null) heads = new GroupHeads(view, searchedThrough, next);
-    var found = heads;
-    stepsLeft = found.proceed(stepsLeft);
-    if (stepsLeft <= 0) return false;
-    scouted = new ArrayList<>();
-    for (int left = view.context.caps.waitingGroups();
-        left > 0 && next <= pickThrough && !found.endsBefore(next);
-        left--, stepsLeft--) {
-      var entry = view.context.stores.entry(view.subject(), next);
-      if (entry != null) meet(next, entry.tag(), found);
-      scoutedThrough = next;
-      next = view.nextVisible(next + 1);
+  private void searchBehindTheDelay(long through) {
+    if (sieve == null) {
+      if (view.nextVisible(searchedThrough + 1) > through) return;
+      sieve = new DelaySieve(view, searchedThrough);
     }
-    lastScouted = Math.max(lastScouted, scoutedThrough);
-    return true;
-  }
-
-  /** It goes back only at the end of a round, so that neither old nor new messages starve. */
-  private long nextToScout() {
-    long next = view.nextVisible(Math.max(scoutedThrough, searchedThrough) + 1);
-    boolean hasMissedSome = skipped.mayBeFree() || lastRipened > searchedThrough;
-    if (!hasMissedSome || next <= Math.min(roundThrough, pickThrough)) return next;
-    stopScouting();
-    roundThrough = view.lastSequence();
-    return view.nextVisible(searchedThrough + 1);
-  }
-
-  private void stopScoutingIfUndelayed() {
-    if (view.delayedCount() == 0) stopScouting();
-  }
-
-  private void stopScouting() {
-    scoutedThrough = 0;
-    lastRipened = 0;
-    heads = null;
-    skipped.clear();
-  }
-
-  private void meet(long sequence, long tag, GroupHeads found) {
-    long head = found.of(Tag.group(tag));
-    boolean isNew = !groups.containsKey(Tag.group(tag));
-    if (isNew && view.isDelayed(head) && groups.size() >= view.context.caps.waitingGroups()) {
-      skipped.add(head, tag);
-      return;
+    var sorted = sieve;
+    while (wantsMore() && stepsLeft > 0) {
+      long next = sorted.takeCleared(through);
+      if (next != SequenceSet.NONE) {
+        foundCleared(next);
+      } else if (sorted.hasWork(through) && !sorted.isBusy()) {
+        stepsLeft = sorted.sortSome(stepsLeft);
+      } else {
+        awaitsSieve = sorted.hasWork(through);
+        return;
+      }
     }
-    var group = groupOf(tag);
-    group.meet(sequence, isNew ? Math.max(searchedThrough, head - 1) : searchedThrough);
-    if (isNew && view.isDelayed(head)) {
-      add(group, head);
-      group.knowThrough(Math.max(head, found.secondOf(group.id) - 1));
-    }
-    rank(group);
-    scouted.add(group);
+  }
+
+  /** One in flight is found too, so that its group knows its place when it comes back. */
+  private void foundCleared(long sequence) {
+    stepsLeft--;
+    lastCleared = Math.max(lastCleared, sequence);
+    var entry = view.context.stores.entry(view.subject(), sequence);
+    if (entry != null && (view.isVisible(sequence) || view.isInFlight(sequence)))
+      found(sequence, entry.tag());
+  }
+
+  private void trimSieve() {
+    if (sieve == null) return;
+    sieve.passThrough(searchedThrough);
+    if (sieve.isPassed() || view.delayedCount() == 0) dropSieve();
   }
 
   /** Finds the group's next messages, and those of every other group that it can on the way. */
@@ -395,9 +362,6 @@ public final class GroupOrder {
           return true;
         });
     knowThrough(group, reached[0]);
-    for (int i = 0; i < scouted.size(); i++) {
-      if (mayLearn(scouted.get(i), from, reached[0])) knowThrough(scouted.get(i), reached[0]);
-    }
   }
 
   /** Whether a search that began after one message has shown the group all up to the other. */

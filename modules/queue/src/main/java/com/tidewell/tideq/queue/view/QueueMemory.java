@@ -18,6 +18,9 @@ public final class QueueMemory {
   /** Charges are rounded up to this, so that few changes reach the shared counters. */
   private static final int STEP_BYTES = 512;
 
+  /** A tenant has plenty while its share would hold so many times what it has. */
+  private static final int PLENTY_FACTOR = 16;
+
   /** How far a tenant may be over its share. The steps leave each remedy time to work. */
   public enum Margin {
     /** A leader refuses what would take more. */
@@ -34,6 +37,8 @@ public final class QueueMemory {
     }
   }
 
+  final SieveTables sieveTables;
+
   private final long limitBytes;
   private final LongUnaryOperator accountOf;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -47,6 +52,7 @@ public final class QueueMemory {
   public QueueMemory(long limitBytes, LongUnaryOperator accountOf) {
     this.limitBytes = limitBytes;
     this.accountOf = accountOf;
+    sieveTables = new SieveTables(limitBytes);
   }
 
   public long limitBytes() {
@@ -100,6 +106,11 @@ public final class QueueMemory {
 
     public boolean isWithinShare(Margin margin) {
       return isAmple() || admits(accountBytes().get(), margin);
+    }
+
+    /** Whether a view may take what it can do without. A lone tenant may up to 38% of the limit. */
+    boolean hasPlenty() {
+      return admits(accountBytes().get() * PLENTY_FACTOR, Margin.NONE);
     }
 
     public long account() {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * costs. A standard queue with a few live messages is this one object, and a call touches no other.
  */
 public final class QueueView extends CommittedView implements Prefetchable, FairOrder.Backlog {
+  /** See {@link #sortedAsOfMillis}. */
+  public static final long ALL_SORTED = Long.MAX_VALUE;
+
   /** The most that one claim usually adds to a view. */
   private static final int CLAIM_BYTES = ReceiveAttempts.ENTRY_BYTES + GroupOrder.GROUP_BYTES;
 
@@ -142,11 +145,6 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
     if (fairOrder != null && (visibleCount() == 0 || !context.stores.isLeader())) fairOrder = null;
   }
 
-  /** Frees the table of a FIFO search that no pick goes on with. Returns how long that can wait. */
-  public long dropGroupHeadsIfIdle() {
-    return groups == null ? SweepState.NEVER : groups.dropHeadsIfIdle();
-  }
-
   /** A FIFO pick among the messages up to that one, from the groups that have a chosen one. */
   public void pickGroupsThrough(long through, LongPredicate choice, int max, LongList picked) {
     ensureGroups().pick(max, Math.min(through, lastSequence()), choice, picked);
@@ -168,6 +166,19 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
   /** Whether the last pick stopped looking to keep its turn short, so that more may be found. */
   public boolean hasMoreToSearch() {
     return isBehindTime() || (groups != null && groups.hasMoreToSearch());
+  }
+
+  /**
+   * After an empty pick: it may have missed what has come free behind a FIFO delay from this time
+   * of the loop's on. {@link #ALL_SORTED} if nothing.
+   */
+  public long sortedAsOfMillis() {
+    return groups == null ? ALL_SORTED : groups.sortedAsOfMillis();
+  }
+
+  /** Whether a later pick may find more than the last, with no change to the queue. */
+  public boolean mayFindMore() {
+    return hasMoreToSearch() || sortedAsOfMillis() != ALL_SORTED;
   }
 
   public boolean hasVisibleThrough(long through) {
@@ -343,6 +354,7 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
 
   void discard() {
     discarded = true;
+    if (groups != null) groups.dropSieve();
     setCharge(0);
   }
 

@@ -14,7 +14,7 @@ import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.SimulatedShards.Sizes;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
-import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.queue.support.ViewCaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -291,19 +291,71 @@ class QueueMemoryTest {
     assertThat(shards.chargedBytes()).isLessThan(2 << 20);
   }
 
-  @Test
-  @KnownBug("Hundreds of FIFO queues with groups behind a delay can spend their tenant's memory")
-  void soDoHundredsOfThem() {
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 10", "0, 10"})
+  void soDoHundredsOfThem(int delayed, int max) {
     start(_ -> 8L << 20);
     var queues = IntStream.range(0, 400).mapToObj(_ -> greedyQueue(0, FIFO)).toList();
 
     for (var queue : queues) {
-      sendToGroups(queue, 10_000, 1, 900);
-      sendToGroups(queue, 1, 130, 0);
-      var got = queue.receive(1, 30);
-      assertThat(got).hasSize(1);
-      queue.delete(got.getFirst());
+      sendToGroups(queue, 10_000, delayed, 900);
+      sendToGroups(queue, 1, 140, 0);
+      var got = queue.receive(max, 30);
+      assertThat(got).hasSize(max);
+      queue.deleteAll(got);
     }
+
+    assertThat(shards.chargedBytes()).isLessThan(4 << 20);
+  }
+
+  @Test
+  void longSearchesOfManyQueuesAtOnceAllEndAndLeaveTheirTenantItsMemory() {
+    start(_ -> 1L << 20);
+    var queues = IntStream.range(0, 40).mapToObj(_ -> greedyQueue(0, FIFO)).toList();
+    for (var queue : queues) {
+      sendToGroups(queue, 10_000, 4_200, 900);
+      sendToGroups(queue, 1, 200, 0);
+    }
+    var replies = new ArrayList<Reply>();
+
+    for (var queue : queues) queue.start(queue.receiveCall(1, 30, 0), replies::add);
+    shards.simulation.runUntil(() -> replies.size() == queues.size());
+
+    assertThat(replies)
+        .allMatch(each -> each instanceof Reply.Messages(var got, _) && got.size() == 1);
+    assertThat(shards.chargedBytes()).isLessThan(512 << 10);
+  }
+
+  /** With the fewer steps, a round of the search outlasts one attempt at a receive. */
+  @ParameterizedTest
+  @ValueSource(ints = {8192, 512})
+  void receivesAreAnsweredWhileTheDelaysBeforeVeryManyGroupsEnd(int sieveSteps) {
+    var caps = new ViewCaps(Long.SIZE, 5, 32, 128, 3 << 17, sieveSteps, 128, 64);
+    shards = new SimulatedShards(1, new Sizes(200_000, 8192, _ -> 8L << 20, caps));
+    var queue = greedyQueue(0, FIFO);
+    // The second of each stays in flight, so that the end of the delay behind it frees nothing.
+    for (int group = 1; group <= 400; group++) queue.sendToGroup(group, numbered("held", 2));
+    var held = queue.receiveAll(HOURS);
+    long dueMillis = shards.simulation.nowMillis() + 300_100;
+    for (int group = 1; group <= 400; group++) {
+      sendToGroups(queue, group, 1, 300);
+      shards.simulation.runFor(40);
+    }
+    sendToGroups(queue, 401, 200_000, 900);
+    sendToGroups(queue, 1, 200_400, 0);
+    shards.simulation.runFor(dueMillis - shards.simulation.nowMillis());
+
+    // Each of these deletes is of a group that a delay holds.
+    for (int i = 0; i < 400; i++) {
+      var delete = new Call.Delete(List.of(TestQueue.receipt(held.get(2 * i))));
+      shards.simulation.afterMillis(40L * i, () -> queue.start(delete, _ -> {}));
+    }
+
+    assertThat(queue.receive(10, 30)).isEmpty();
+
+    assertThat(shards.simulation.nowMillis() - dueMillis).isLessThan(5_000);
+    queue.delete(held.get(1));
+    assertThat(queue.drain()).hasSize(2);
   }
 
   @Test
