@@ -22,3 +22,5 @@ A failed read now stops the start before anything is saved, also where it looks 
 In `UnreadablePagesTest`, `fileThatStaysUnreadableIsDamage` is expected to fail, and `readErrorThatPassesIsNoDamage` guards the other side. A directory stands in for the bad sector.
 
 **Cost.** None.
+
+**Only reasoned about.** A node could run empty beside its unreadable data, and go back to that once it reads again. But the empty run may have acknowledged sends by then, and [a return to an old disk](restored-with-memory.md) can lose those.

@@ -43,3 +43,8 @@ For 2 s the others gave 503 to sends to a queue that had been deleted and create
 **A test was changed.** `aShortSleepThatOnlyAWallClockShowedIsCountedByAllSleepers` demanded the leap itself. Its successor demands that all sleepers doubt their calls 120 s after such a sleep, and no new call after 136 s.
 
 **Cost.** Steps forward add up until a gap settles them, so several small ones can cost one restart.
+
+## A gap at the step
+
+**An attempt, undone.** A sleep that a step ended lies before the step, so we put the gap there and not at the restart. `ClockStepTest` then passed, and 4 of the 26 cases of `ClusterClockTest` failed.
+A request that a kernel repeats arrives after the step, and so passed for new. The gateway would have to date each request by the last answer on its connection too.

@@ -311,7 +311,9 @@ class SlowNodeTest {
   @Test
   @KnownBug(
       "A slow node goes on leading if only its links to clients are slow, or its peers are overloaded too")
-  void leadsLeaveANodeWithSlowLinksThoughItsPeersAreLate() {
+  void leadsLeaveANodeWithSlowLinksThoughItsPeersAreOverloaded() {
+    cluster.process(2).setLoad(0.9);
+    cluster.process(3).setLoad(0.9);
     throttleFor(2, 15, 32_000);
     throttleFor(3, 15, 32_000);
     cluster.simulation.runFor(2_000);
