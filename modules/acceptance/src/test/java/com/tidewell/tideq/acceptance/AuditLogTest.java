@@ -1,5 +1,10 @@
 package com.tidewell.tideq.acceptance;
 
+import com.tidewell.tideq.client.CallFailedException;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.contentOf;
+import static java.util.stream.Collectors.joining;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -105,5 +110,37 @@ class AuditLogTest {
     DevCluster.await("the line is written", () -> !done(cluster, tenant).isEmpty());
     assertThat(done(cluster, tenant).getFirst().path("forwardedFor").asString())
         .isEqualTo("192.0.2.1, 192.0.2.7");
+  }
+
+  @Test
+  void aTopicsLongPolicyIsRecordedWhole(DevCluster cluster, Tenant tenant) throws Exception {
+    String partners = LongStream.range(0, 400).mapToObj("\"%012d\""::formatted).collect(joining(","));
+    String policy =
+        """
+        {"Statement":[{"Effect":"Allow","Action":"sns:Publish","Principal":{"AWS":[%s]}}]}\
+        """.formatted(partners);
+    var key = tenant.credentials();
+    try (var sns = Publisher.sdk(cluster.endpoint(1), key.accessKey(), key.secretKey())) {
+      String topic = sns.createTopic(r -> r.name("loads")).topicArn();
+      sns.setTopicAttributes(r -> r.topicArn(topic).attributeName("Policy").attributeValue(policy));
+    }
+
+    DevCluster.await(
+        "the line is written",
+        () -> done(cluster, tenant).stream().anyMatch(line -> line.has("AttributeValue")));
+    assertThat(done(cluster, tenant).getLast().path("AttributeValue").asString()).isEqualTo(policy);
+  }
+
+  @Test
+  void aRestoreSaysWhetherItIsRehearsedAndWhoseGrantsItKeeps(DevCluster cluster, Tenant tenant) throws Exception {
+    String holder = tenant.accountId() + "=" + tenant.name();
+    assertThatExceptionOfType(CallFailedException.class)
+        .isThrownBy(() -> cluster.admin("RestoreCatalog", Map.of("page", "AAAA", "rehearse", 1, "keepGrantsOf", holder)))
+        .withMessageContaining("damaged");
+
+    String facts = "\"rehearse\":\"1\",\"keepGrantsOf\":\"" + holder;
+    DevCluster.await(
+        "the line is written",
+        () -> cluster.ids().stream().anyMatch(node -> contentOf(cluster.nodeDir(node).resolve("node.log").toFile()).contains(facts)));
   }
 }

@@ -83,6 +83,8 @@ final class Audit {
           "id",
           "peer",
           "endpoint",
+          "rehearse",
+          "keepGrantsOf",
           "shard");
 
   private static final List<String> LISTS =
@@ -248,7 +250,7 @@ final class Audit {
     try {
       return LISTS.contains(name)
           ? String.join(",", params.texts(name))
-          : params.bytesOrEmpty(name).abridged();
+          : params.bytesOrEmpty(name).abridged(MAX_GRANT_CHARACTERS);
     } catch (SqsException _) {
       return "(invalid)";
     }

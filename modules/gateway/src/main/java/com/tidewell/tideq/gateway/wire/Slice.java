@@ -123,10 +123,15 @@ public final class Slice implements Encodable {
 
   /** For a text of any length. One that is far too long for a name keeps only its two ends. */
   public String abridged() {
-    if (length <= 2 * KEPT_END_BYTES) return toString();
-    return new String(array, start, KEPT_END_BYTES, UTF_8)
+    return abridged(KEPT_END_BYTES);
+  }
+
+  /** Keeps so many bytes at each end. */
+  public String abridged(int endBytes) {
+    if (length <= 2 * endBytes) return toString();
+    return new String(array, start, endBytes, UTF_8)
         + "..."
-        + new String(array, end() - KEPT_END_BYTES, KEPT_END_BYTES, UTF_8);
+        + new String(array, end() - endBytes, endBytes, UTF_8);
   }
 
   static boolean holds(byte[] array, int at, String ascii) {
