@@ -192,6 +192,7 @@ final class FakeShards implements Queues {
       case Call.ChangeVisibility change ->
           new Reply.Verdicts(Collections.nCopies(change.changes().size(), Reply.Verdict.OK));
       case Call.Search _ -> new Reply.Matches(new Reply.Listing(List.of(), 0, 0), 0, 0);
+      case Call.Remove _ -> new Reply.Removal(Reply.Removal.Outcome.GONE);
       case Call.FindDeadLetter _ -> new Reply.Messages(List.of());
       case Call.Count _ -> new Reply.Counts(messages.size(), 0, 0, 0, 0);
       case Call.Measure _ -> new Reply.Extent(part, messages.size(), messages.size(), false, null);

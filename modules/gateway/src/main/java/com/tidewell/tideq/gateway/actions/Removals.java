@@ -57,7 +57,7 @@ final class Removals {
   static OnRoute<Result> delete(Exchange exchange) {
     var revision = Revision.of(exchange);
     var call = new Call.Remove(revision.serial, revision.number, /* redrives= */ false, null);
-    return queue -> remove(exchange, queue, revision, call);
+    return queue -> remove(exchange, queue, revision, call, /* mayDiffer= */ false);
   }
 
   static CompletableFuture<Result> redrive(Exchange exchange) {
@@ -70,32 +70,38 @@ final class Removals {
           var target = destination == null ? null : destination.parts().getFirst();
           var call =
               new Call.Remove(revision.serial, revision.number, /* redrives= */ true, target);
+          boolean mayDiffer =
+              destination != null
+                  && exchange.directory().lastDeletion(destination.account(), destination.name()) != null;
           return Routes.owned(
               exchange,
               source,
               queue -> {
                 QueueAccess.check(exchange, queue, "StartMessageMoveTask");
-                return remove(exchange, queue, revision, call);
+                return remove(exchange, queue, revision, call, mayDiffer);
               });
         });
   }
 
+  /**
+   * Asks the message's shard.
+   *
+   * @param mayDiffer whether an earlier attempt may have gone to a former queue of the destination's name. The shard takes that for another call.
+   */
   private static CompletableFuture<Result> remove(
-      Exchange exchange, Queue queue, Revision revision, Call.Remove call) {
+      Exchange exchange, Queue queue, Revision revision, Call.Remove call, boolean mayDiffer) {
     var part = Routes.partOf(queue, revision.subject);
     if (part == null) throw invalid();
-    return exchange.shards().call(queue, part, call).thenApply(Removals::answer);
+    return exchange.shards().call(queue, part, call).thenApply(reply -> answer(reply, mayDiffer));
   }
 
-  private static Result answer(Reply.Removal reply) {
+  private static Result answer(Reply.Removal reply, boolean mayDiffer) {
     var gone = SqsError.RESOURCE_NOT_FOUND.because("The message is no longer in the queue.");
+    var changed = SqsError.MESSAGE_CHANGED.because("The message has been received or changed since it was read. Read it again.");
     return switch (reply.outcome()) {
       case DONE -> Result.NONE;
-      case CHANGED ->
-          throw SqsError.MESSAGE_CHANGED
-              .because("The message has been received or changed since it was read. Read it again.")
-              .conclusively();
-      case GONE -> throw gone.conclusively();
+      case CHANGED -> throw mayDiffer ? changed : changed.conclusively();
+      case GONE -> throw mayDiffer ? gone : gone.conclusively();
       case FORGOTTEN -> throw gone;
       case NO_SOURCE ->
           throw SqsError.MISSING_PARAMETER.because(
