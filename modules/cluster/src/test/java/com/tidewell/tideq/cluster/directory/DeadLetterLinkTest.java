@@ -191,4 +191,20 @@ class DeadLetterLinkTest {
 
     assertThat(cluster.drain(3, second)).containsExactly("poison");
   }
+
+  @Test
+  void deletedDeadLetterQueueWhoseShardIsDownHoldsUpNoMessage() {
+    createSource();
+    var source = cluster.lookUp(2, "jobs");
+    int down = TestCluster.shardOf(first);
+    assertThat(TestCluster.shardOf(source)).isNotEqualTo(down);
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "dead"));
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(down)));
+    cluster.running().forEach(id -> cluster.starve(id, Groups.stream(down)));
+    cluster.simulation.runFor(5_000);
+
+    exhaustAMessage();
+
+    assertThat(cluster.drain(2, source)).containsExactly("poison");
+  }
 }

@@ -320,8 +320,8 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     return Invariant.present(view.deadLetter(), "a dead-letter rule").target();
   }
 
-  private static boolean mayTake(Part target, MessageRecord record) {
-    return !target.equals(Part.NOWHERE) && record.refusedBy() != target.subject();
+  private boolean mayTake(Part target, MessageRecord record) {
+    return !target.equals(Part.NOWHERE) && record.refusedBy() != target.subject() && !shard().names().isGone(target.subject());
   }
 
   /**
