@@ -1,17 +1,17 @@
 package com.tidewell.tideq.acceptance;
 
-import com.tidewell.tideq.client.CallFailedException;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.contentOf;
-import static java.util.stream.Collectors.joining;
-import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.client.CallFailedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
@@ -114,11 +114,13 @@ class AuditLogTest {
 
   @Test
   void aTopicsLongPolicyIsRecordedWhole(DevCluster cluster, Tenant tenant) throws Exception {
-    String partners = LongStream.range(0, 400).mapToObj("\"%012d\""::formatted).collect(joining(","));
+    String partners =
+        LongStream.range(0, 400).mapToObj("\"%012d\""::formatted).collect(joining(","));
     String policy =
         """
         {"Statement":[{"Effect":"Allow","Action":"sns:Publish","Principal":{"AWS":[%s]}}]}\
-        """.formatted(partners);
+        """
+            .formatted(partners);
     var key = tenant.credentials();
     try (var sns = Publisher.sdk(cluster.endpoint(1), key.accessKey(), key.secretKey())) {
       String topic = sns.createTopic(r -> r.name("loads")).topicArn();
@@ -132,15 +134,21 @@ class AuditLogTest {
   }
 
   @Test
-  void aRestoreSaysWhetherItIsRehearsedAndWhoseGrantsItKeeps(DevCluster cluster, Tenant tenant) throws Exception {
+  void aRestoreSaysWhetherItIsRehearsedAndWhoseGrantsItKeeps(DevCluster cluster, Tenant tenant)
+      throws Exception {
     String holder = tenant.accountId() + "=" + tenant.name();
     assertThatExceptionOfType(CallFailedException.class)
-        .isThrownBy(() -> cluster.admin("RestoreCatalog", Map.of("page", "AAAA", "rehearse", 1, "keepGrantsOf", holder)))
+        .isThrownBy(() ->
+            cluster.admin(
+                "RestoreCatalog", Map.of("page", "AAAA", "rehearse", 1, "keepGrantsOf", holder)))
         .withMessageContaining("damaged");
 
     String facts = "\"rehearse\":\"1\",\"keepGrantsOf\":\"" + holder;
     DevCluster.await(
         "the line is written",
-        () -> cluster.ids().stream().anyMatch(node -> contentOf(cluster.nodeDir(node).resolve("node.log").toFile()).contains(facts)));
+        () ->
+            cluster.ids().stream()
+                .anyMatch(node ->
+                    contentOf(cluster.nodeDir(node).resolve("node.log").toFile()).contains(facts)));
   }
 }

@@ -169,7 +169,7 @@ public final class Node {
       new PlacementController(catalog, control, spec.replaceAfterMillis(), spec.weighing(), widener)
           .start();
       var orphans = new OrphanSearch(catalog, index, routers.getFirst());
-      new OrphanWatch(home, catalog, orphans, control::noteOrphans).start();
+      new OrphanWatch(home, catalog, orphans, directories.getFirst(), control::noteOrphans).start();
       directories.getFirst().startPeriodicTasks();
     });
 

@@ -14,10 +14,14 @@ class RetriedRedriveTest {
     node.call("CreateQueue", "{'QueueName':'jobs'}");
     String arn =
         node.call("GetQueueAttributes", "{'QueueUrl':'jobs','AttributeNames':['QueueArn']}")
-            .json().at("/Attributes/QueueArn").asString();
+            .json()
+            .at("/Attributes/QueueArn")
+            .asString();
     String id =
         node.call("SendMessage", "{'QueueUrl':'failed','MessageBody':'order'}")
-            .json().path("MessageId").asString();
+            .json()
+            .path("MessageId")
+            .asString();
     String message = "'QueueUrl':'failed','MessageId':'" + id + "'";
     String revision =
         node.call("GetMessage", "{" + message + "}").json().at("/Message/Revision").asString();

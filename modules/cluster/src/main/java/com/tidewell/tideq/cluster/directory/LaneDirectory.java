@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Calls;
@@ -9,8 +10,10 @@ import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.retry.FormerQueues;
 import com.tidewell.tideq.cluster.retry.NoteMeter;
 import com.tidewell.tideq.cluster.retry.SendTraces;
@@ -18,6 +21,7 @@ import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
 import com.tidewell.tideq.wide.WideCalls;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Puts together one loop's access to the catalog, and its calls under the catalog's routes. */
@@ -135,6 +139,20 @@ public final class LaneDirectory {
                     changes.widen(job, queue, width);
                   else job.succeed(queue);
                 }));
+  }
+
+  /** Configures each queue again, unless it has changed. One that was dropped gets new parts. */
+  public void reopen(Job<?> job, List<Queue> stale, Runnable next) {
+    var byName = Maps.uniqueIndex(stale, QueueName::of);
+    ChangeSteps.forEach(
+        job,
+        byName.keySet(),
+        (name, done) ->
+            routes.refresh(
+                job,
+                Invariant.present(byName.get(name), "a queue to reopen"),
+                () -> steps.finish(job, catalog.tables().queues.get(name), done)),
+        next);
   }
 
   private void refresh(CallContext context, Consumer<Refusal> done) {

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Orphans.Orphan;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Gather;
@@ -13,10 +14,13 @@ import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -32,7 +36,12 @@ public final class OrphanSearch {
   /** For each call, so that a shard which is down leaves time for an answer. */
   static final long SHARD_MILLIS = 3_000;
 
-  record Findings(List<Orphan> orphans, List<Integer> silentShards) {}
+  /**
+   * What the shards and the catalog disagree on.
+   *
+   * @param revived the catalog's queues that their first shard lacks, as after a lost deletion
+   */
+  record Findings(List<Orphan> orphans, List<Queue> revived, List<Integer> silentShards) {}
 
   private record Held(Part part, Reply.Subject subject) {
     /** Equal for the parts of one queue. */
@@ -55,7 +64,9 @@ public final class OrphanSearch {
   void run(Job<?> job, Consumer<Findings> next) {
     var topology = catalog.topology();
     var held = new ArrayList<Held>();
+    var subjects = new LongOpenHashSet();
     var silent = new TreeSet<Integer>();
+    long asOf = catalog.revision();
     Gather.<Integer, Boolean>all(
         IntStream.range(0, topology.hasGaps() ? topology.shards() : 0).boxed().toList(),
         (shard, done) ->
@@ -63,15 +74,25 @@ public final class OrphanSearch {
                 job,
                 shard,
                 0,
-                held,
+                each -> {
+                  subjects.add(each.part.subject());
+                  if (isLacking(each)) held.add(each);
+                },
                 answered -> {
                   if (!answered) silent.add(shard);
                   done.accept(answered);
                 }),
-        _ -> catalog.sync(job, () -> next.accept(new Findings(among(held), List.copyOf(silent)))));
+        _ ->
+            catalog.sync(
+                job,
+                () ->
+                    next.accept(
+                        new Findings(
+                            among(held), revived(asOf, subjects, silent), List.copyOf(silent)))));
   }
 
-  private void list(Job<?> job, int shard, long after, List<Held> into, Consumer<Boolean> done) {
+  private void list(
+      Job<?> job, int shard, long after, Consumer<Held> into, Consumer<Boolean> done) {
     router.call(
         new Part(shard, Part.NOWHERE.subject()),
         Engine.ANY_VERSION,
@@ -83,13 +104,25 @@ public final class OrphanSearch {
                 done.accept(false);
                 return;
               }
-              subjects.stream()
-                  .map(each -> new Held(new Part(shard, each.subject()), each))
-                  .filter(this::isLacking)
-                  .forEach(into::add);
+              subjects.forEach(
+                  each -> into.accept(new Held(new Part(shard, each.subject()), each)));
               if (resumeAfter == 0) done.accept(true);
               else list(job, shard, resumeAfter, into, done);
             }));
+  }
+
+  private List<Queue> revived(long asOf, LongSet subjects, Set<Integer> silent) {
+    if (!catalog.topology().hasGaps()) return List.of();
+    return catalog.tables().queues.sorted().values().stream()
+        .filter(entry -> entry.phase() == QueueEntry.Phase.SETTLED)
+        .map(QueueEntry::queue)
+        .filter(queue -> {
+          var first = queue.parts().getFirst();
+          return queue.version() <= asOf
+              && !silent.contains(first.shard())
+              && !subjects.contains(first.subject());
+        })
+        .toList();
   }
 
   private boolean isLacking(Held held) {

@@ -3,12 +3,14 @@ package com.tidewell.tideq.cluster.recovery;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.directory.LaneDirectory;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.function.IntConsumer;
 
 /**
- * Has the catalog's leader count the orphans, for the cluster's status. It does nothing in a
- * cluster that has never lost its catalog. It belongs to the home loop.
+ * Has the catalog's leader count the orphans, for the cluster's status, and reopen the queues whose
+ * deletion was lost, which would otherwise miss their topics' copies. It does nothing in a cluster
+ * that has never lost its catalog. It belongs to the home loop.
  */
 public final class OrphanWatch {
   private static final long ROUND_MILLIS = 1_000;
@@ -20,13 +22,20 @@ public final class OrphanWatch {
   private final Loop home;
   private final Catalog catalog;
   private final OrphanSearch search;
+  private final LaneDirectory directory;
   private final IntConsumer counted;
   private long dueMillis = Long.MIN_VALUE;
 
-  public OrphanWatch(Loop home, Catalog catalog, OrphanSearch search, IntConsumer counted) {
+  public OrphanWatch(
+      Loop home,
+      Catalog catalog,
+      OrphanSearch search,
+      LaneDirectory directory,
+      IntConsumer counted) {
     this.home = home;
     this.catalog = catalog;
     this.search = search;
+    this.directory = directory;
     this.counted = counted;
   }
 
@@ -63,8 +72,10 @@ public final class OrphanWatch {
         job,
         found -> {
           counted.accept(found.orphans().size());
-          if (found.silentShards().isEmpty() && dueMillis == retryMillis) dueMillis += REST_MILLIS;
-          job.succeed(true);
+          if (found.silentShards().isEmpty()
+              && found.revived().isEmpty()
+              && dueMillis == retryMillis) dueMillis += REST_MILLIS;
+          directory.reopen(job, found.revived(), () -> job.succeed(true));
         });
   }
 }

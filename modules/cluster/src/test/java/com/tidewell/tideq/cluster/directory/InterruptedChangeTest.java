@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.BackupPage;
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
@@ -90,6 +91,27 @@ class InterruptedChangeTest {
     assertThat(failure).isSameAs(alreadySo);
     assertThat(cluster.refusal(cluster.call(leader, before, cluster.sendOf("late"))))
         .isEqualTo(Refusal.STALE_ROUTE);
+  }
+
+  @Test
+  void aQueueWhoseDeletionTheCatalogHasLostGetsPublishesThoughNobodyCallsIt() {
+    var cluster = new TestCluster(1, 6, 2);
+    var scene = new LinkedQueues(cluster);
+    var queue = cluster.lookUp(1, "spare");
+    assertThat(TestCluster.shardOf(queue)).isEqualTo(LostCatalog.SOUND_SHARD);
+    var topic = LinkedQueues.topicOf(List.of(queue));
+    cluster.on(1, node -> node.directory().update(ACCOUNT, LinkedQueues.TOPIC, _ -> topic));
+    new LostCatalog(
+            cluster, id -> cluster.on(id, node -> node.directory().delete(ACCOUNT, "spare")))
+        .acceptTheLosses();
+
+    // The first call on each finds its route stale, and a gateway would make it again.
+    cluster.on(ACTOR, node -> scene.publish(node).handle((_, _) -> true));
+    cluster.on(ACTOR, node -> scene.publish(node).thenApply(_ -> true));
+    cluster.simulation.runFor(2_000);
+    cluster.finish(cluster.call(1, queue, new Call.Check()).handle((_, _) -> true));
+
+    assertThat(cluster.drain(1, cluster.lookUp(1, "spare"))).isEqualTo(scene.acknowledged);
   }
 
   private static void afterEachWrite(Change change, Consumer<TestCluster> fault) {

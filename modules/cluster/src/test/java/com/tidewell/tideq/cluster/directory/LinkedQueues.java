@@ -89,7 +89,7 @@ final class LinkedQueues {
                     }));
   }
 
-  private CompletableFuture<?> publish(Backend node) {
+  CompletableFuture<Void> publish(Backend node) {
     String body = "published " + calls++;
     boolean isLater = isSeen;
     return call(node, TOPIC, topic -> addressed(topic.settings(), body))

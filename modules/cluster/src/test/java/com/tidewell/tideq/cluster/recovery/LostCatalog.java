@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public final class LostCatalog {
   static final long STRANGER = ACCOUNT + 1;
-  static final int SOUND_SHARD = 1;
+  public static final int SOUND_SHARD = 1;
   private static final int CREATIONS = 12;
 
   final TestCluster cluster;
@@ -38,7 +38,7 @@ public final class LostCatalog {
   }
 
   /** The task makes further changes that will be lost, through the node that it is given. */
-  LostCatalog(TestCluster cluster, IntConsumer alsoForgotten) {
+  public LostCatalog(TestCluster cluster, IntConsumer alsoForgotten) {
     this.cluster = cluster;
     assertThat(cluster.hosts(SOUND_SHARD)).containsExactly(4, 5, 6);
     cluster.create(1, "first");

@@ -72,7 +72,8 @@ final class Removals {
               new Call.Remove(revision.serial, revision.number, /* redrives= */ true, target);
           boolean mayDiffer =
               destination != null
-                  && exchange.directory().lastDeletion(destination.account(), destination.name()) != null;
+                  && exchange.directory().lastDeletion(destination.account(), destination.name())
+                      != null;
           return Routes.owned(
               exchange,
               source,
@@ -86,7 +87,8 @@ final class Removals {
   /**
    * Asks the message's shard.
    *
-   * @param mayDiffer whether an earlier attempt may have gone to a former queue of the destination's name. The shard takes that for another call.
+   * @param mayDiffer whether an earlier attempt may have gone to a former queue of the
+   *     destination's name. The shard takes that for another call.
    */
   private static CompletableFuture<Result> remove(
       Exchange exchange, Queue queue, Revision revision, Call.Remove call, boolean mayDiffer) {
@@ -97,7 +99,9 @@ final class Removals {
 
   private static Result answer(Reply.Removal reply, boolean mayDiffer) {
     var gone = SqsError.RESOURCE_NOT_FOUND.because("The message is no longer in the queue.");
-    var changed = SqsError.MESSAGE_CHANGED.because("The message has been received or changed since it was read. Read it again.");
+    var changed =
+        SqsError.MESSAGE_CHANGED.because(
+            "The message has been received or changed since it was read. Read it again.");
     return switch (reply.outcome()) {
       case DONE -> Result.NONE;
       case CHANGED -> throw mayDiffer ? changed : changed.conclusively();

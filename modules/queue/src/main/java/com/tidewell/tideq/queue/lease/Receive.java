@@ -321,7 +321,9 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   }
 
   private boolean mayTake(Part target, MessageRecord record) {
-    return !target.equals(Part.NOWHERE) && record.refusedBy() != target.subject() && !shard().names().isGone(target.subject());
+    return !target.equals(Part.NOWHERE)
+        && record.refusedBy() != target.subject()
+        && !shard().names().isGone(target.subject());
   }
 
   /**
