@@ -31,7 +31,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - While 60,000 queues were being set up on 27 nodes, one node stalled, and one call then got an immediate 503 from every node for 55 s. Not traced.
 - [A node that was suspended just after its start failed a call on another](bugs/suspended-just-after-its-start.md), which was seed 4000088
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
-- When most nodes are near the limit of their links, [leads can keep moving for minutes](toward-100000-seeds.md#shares-that-all-fall). `BalancingTest`'s case of full links fails with one of 8 seeds.
+- [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
 - [A FIFO source that was created again amid a move task got its letters out of order](bugs/recreated-source-got-letters-out-of-order.md)
 
 ## Limits
@@ -62,6 +62,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Amid a change of a queue's policy, two nodes judged a publish differently](bugs/two-nodes-two-policies.md)
 - [The checker missed a listed message whose ID nobody had learned](bugs/checker-missed-a-nameless-message.md)
 - [A refusal told of a change that was not yet in force](bugs/refusal-rested-on-a-pending-change.md)
+- [Leads kept moving for minutes when most links were nearly full](bugs/leads-kept-moving.md)
 - [A second widening could stop a queue wholly](bugs/second-widening-stops-a-queue.md)
 - [Amid a wide queue's change, a node's first sends went to the dead part](bugs/first-sends-went-to-the-dead-part.md)
 - [The cluster's tidying after a widening stopped a queue with one shard down](bugs/tidying-stopped-a-wide-queue.md)

@@ -48,14 +48,14 @@ The overload made syncs rare. Node 1 then fell from 30 ms late to 0 and node 3 s
 
 ## Shares that all fall
 
-**Open.** `BalancingTest.nodesWhoseLinksFillTakeFewerLeadsWithoutOverloadingTheRest` fails with seed 95, of 90 to 97. Its nine nodes have room for 39 leads, and carry 36.
+**[Fixed since](bugs/leads-kept-moving.md).** `BalancingTest.nodesWhoseLinksFillTakeFewerLeadsWithoutOverloadingTheRest` failed with seed 95, of 90 to 97. Its nine nodes have room for 39 leads, and carry 36.
 A trace of each node's leads, share and round trips showed three steps.
 
 1. **One cut too many.** Round trips are judged over 3 s, so they stay long for 2 s after a link has emptied. Node 3's lead took 2 s to move, the next cut was due after 4 s, and it fell to 25% when it was already relieved.
 2. **A full node is not relieved.** The balancer counts the share that a node withholds as traffic, so node 3 now looked as full as any. Node 6 kept a lead too many for 10 s, until it was ejected, and its four leads filled others.
 3. **Shares are relative.** Each relapse lengthens a probation eightfold, up to 300 s. After 98 s eight nodes offered 25%, and soon all did, which says as little as if all offered 100%. The only step left was to 0.
 
-Nothing is lost, but some node's links stay full to the end of the test. Two remedies are untried: no second cut until the first has moved a lead and been measured, and no probation while all partners are short.
+Nothing is lost, but some node's links stay full to the end of the test. Two remedies were then untried: no second cut until the first has moved a lead and been measured, and no probation while all partners are short.
 Either changes a controller that was tuned on real links, and should be measured there.
 
 ## A majority that would not vote

@@ -18,6 +18,7 @@ The other nodes cannot tell which. They must either serve the old state, which t
 That stop is unavoidable while the catalog decides the change. It would go if the queue's first shard decided, since its log orders the change with the sends. But a wide queue's other parts would then wait for that shard instead,
 and the note that makes a retry harmless could no longer be written with the change. We did not build it, so the stop is **open**.
 A shorter retention could also go without a hold, if one that commits late spared the messages that were sent meanwhile. But a queue's messages would then no longer expire in order, which its floor rests on. That is riskier than the stop.
+Nor may the shard end a hold by a timer. If the catalog's write then commits, it either takes the newer sends, or the shard must refuse it while every node shows a retention that is not in force. This too was only reasoned about.
 
 **The hold starved slow deletions.** A reviewer suspected it, and simulation showed it: with syncs of 1.5 s in the catalog, or 3 s on the way to the shard, the leader ended the hold before each of four attempts could go on.
 Now a queue that is held again within a minute is left for as long as a call lasts. `aDeletionThatIsTooSlowForItsFirstHoldIsMadeByARetry` failed before. If that second caller dies, the queue waits 11 s. With syncs of 2 s no attempt fits its 10 s.

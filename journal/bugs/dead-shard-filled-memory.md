@@ -8,6 +8,7 @@
 
 **Fix.** `LostLinks` keeps those reports. A shard also counts as stalled once most of its replicas' links were lost, and it has not answered since. That is judged at the router's next tick, within 100 ms.
 One lost link does not count, even the leader's, so a failover refuses no call that it would have served.
+On five real nodes of 256 MB, with 200 sends of 60 KB for a shard that had just been killed, 24 of 30 sends to a healthy queue were refused before, and none after. Each is one run.
 
 **What is left.** A shard that is cut off or paused looks like one with a slow sync, for as long as a sync can take. We reasoned about three ways, and built none:
 

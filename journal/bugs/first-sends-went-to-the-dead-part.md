@@ -11,4 +11,4 @@ The sends that had waited for the route so found all parts silent, which counts 
 
 Falling back to the shards that have stalled, when all parts are silent, would have been shorter. But a new part that waits for the first has not stalled, and takes no send either.
 
-**Tests.** `PartDownTest.onlyThePartThatMissedAChangeIsSilentForTheFirstCalls` and `soAreAddedPartsThatWaitForTheFirst` failed before.
+**Tests.** `PartDownTest.onlyThePartThatMissedAChangeIsSilentForTheFirstCalls` and `soAreAddedPartsThatWaitForTheFirst` failed before. On five real nodes 20 of 120 first sends failed before, and none after, in one run each.

@@ -6,14 +6,17 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.raft.RaftSettings;
+import com.tidewell.tideq.raft.health.LeadShare.ShortPartners;
 import com.tidewell.tideq.raft.health.LeadShare.Standing;
 import com.tidewell.tideq.storage.Storage;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -34,6 +37,9 @@ public final class LatencyProbes {
 
   /** A third of these must be long, which one stall of under a second does not cause. */
   private static final int SAMPLES = 30;
+
+  /** These show a link's relief, for which all the samples would take 2 s. */
+  private static final int LATEST_SAMPLES = 6;
 
   private static final long NONE_AWAITED = Long.MAX_VALUE;
   private static final long SILENT_MILLIS = 5_000;
@@ -67,6 +73,12 @@ public final class LatencyProbes {
       samplesMicros[next] = Math.max(0, micros - 2 * (lateMicros + ownLateMicros));
       next = (next + 1) % SAMPLES;
       roundTrip = RoundTrip.of(samplesMicros);
+    }
+
+    RoundTrip latestRoundTrip() {
+      var latest = new long[LATEST_SAMPLES];
+      Arrays.setAll(latest, age -> samplesMicros[Math.floorMod(next - 1 - age, SAMPLES)]);
+      return RoundTrip.of(latest);
     }
 
     /**
@@ -159,29 +171,28 @@ public final class LatencyProbes {
     heard.values().removeIf(peer -> loop.nowMillis() - peer.heardMillis > SILENT_MILLIS);
     theirLinks.keySet().retainAll(heard.keySet());
     var partners = new TreeSet<Integer>();
-    // While a zone is away every group has a silent member, and so says nothing.
-    var worst =
-        heard.values().stream()
-            .map(peer -> peer.roundTrip)
-            .reduce(RoundTrip::min)
-            .orElse(RoundTrip.NONE);
-    for (var others : groups.get()) {
-      partners.addAll(others);
-      worst =
-          worst.max(others.stream().map(this::roundTripTo).reduce(RoundTrip::min).orElse(worst));
-    }
-    link = worst;
+    var members = groups.get();
+    members.forEach(partners::addAll);
+    link = ofWorstGroup(members, peer -> peer.roundTrip);
     if (probes) probe(peers, partners, ticker.loopLateMicros());
-    judge(ticker.nodeDelays(), partners.size());
+    judge(ticker.nodeDelays(), members, partners.size());
   }
 
   private boolean isShort() {
     return share.percent() < 100;
   }
 
-  private RoundTrip roundTripTo(int node) {
-    var peer = heard.get(node);
-    return peer == null ? RoundTrip.NONE : peer.roundTrip;
+  private RoundTrip ofWorstGroup(List<List<Integer>> groups, Function<Peer, RoundTrip> figure) {
+    // While a zone is away every group has a silent member, and so says nothing.
+    var worst = heard.values().stream().map(figure).reduce(RoundTrip::min).orElse(RoundTrip.NONE);
+    for (var others : groups) {
+      var each =
+          others.stream()
+              .map(heard::get)
+              .map(peer -> peer == null ? RoundTrip.NONE : figure.apply(peer));
+      worst = worst.max(each.reduce(RoundTrip::min).orElse(worst));
+    }
+    return worst;
   }
 
   private void probe(Peers peers, Set<Integer> partners, long lateMicros) {
@@ -191,18 +202,28 @@ public final class LatencyProbes {
     partners.forEach(node -> peers.send(node, Ports.PULSE, out -> out.bool(false).fixed64(now)));
   }
 
-  private void judge(Delays own, int partners) {
+  private void judge(Delays own, List<List<Integer>> groups, int partners) {
     int before = share.percent();
-    boolean areShort =
-        heard.size() < partners || heard.values().stream().anyMatch(peer -> peer.isShort);
     heard.values().forEach(peer -> peer.compare(own, loop.nowMillis()));
-    share.review(standing(own, partners), areShort, loop.nowMillis());
+    var standing = standing(own, partners);
+    if (share.isStrained() && standing.callsForCut()) {
+      var latest = link.min(ofWorstGroup(groups, Peer::latestRoundTrip));
+      if (!standing(own.withLink(latest), partners).callsForCut()) standing = Standing.SLOWER;
+    }
+    share.review(standing, shortAmong(partners), loop.nowMillis());
     if (share.percent() < before)
       LOG.warn(
           "This node is far slower than its peers, and takes {}% of its share of leads: {}",
           share.percent(), own);
     else if (share.percent() > before)
       LOG.info("This node takes {}% of its share of leads again: {}", share.percent(), own);
+  }
+
+  /** One that is silent counts as short. But an idle node hears none, and cannot tell. */
+  private ShortPartners shortAmong(int partners) {
+    long full = heard.values().stream().filter(peer -> !peer.isShort).count();
+    if (full == 0 && !heard.isEmpty()) return ShortPartners.ALL;
+    return full < Math.max(partners, heard.size()) ? ShortPartners.SOME : ShortPartners.NONE;
   }
 
   private Standing standing(Delays own, int partners) {

@@ -21,7 +21,18 @@ public final class LeadShare {
     CONGESTED,
     FAR_SLOWER,
     /** Far slower, for a cause that its own leads cannot explain. */
-    FAULTY
+    FAULTY;
+
+    boolean callsForCut() {
+      return this != WELL && this != SLOWER;
+    }
+  }
+
+  /** How many of its partners offer less than their full shares. */
+  enum ShortPartners {
+    NONE,
+    SOME,
+    ALL
   }
 
   /** Finer steps would move leads for less than one of them weighs. */
@@ -61,16 +72,17 @@ public final class LeadShare {
     return strained;
   }
 
-  void review(Standing standing, boolean partnersAreShort, long now) {
+  void review(Standing standing, ShortPartners partners, long now) {
+    boolean partnersAreShort = partners != ShortPartners.NONE;
     boolean ejected = percent == 0;
-    if (standing == Standing.WELL || standing == Standing.SLOWER) notFarMillis = now;
+    if (!standing.callsForCut()) notFarMillis = now;
     if (now - notFarMillis > SURE_MILLIS) {
       backOff(now);
       ejected |=
           standing == Standing.FAULTY || (standing == Standing.FAR_SLOWER && !partnersAreShort);
     }
     if (strained && standing != Standing.WELL) slowerMillis = now;
-    if (now - slowerMillis >= WELL_MILLIS) recover(partnersAreShort, now);
+    if (now - slowerMillis >= WELL_MILLIS) recover(partners, now);
     percent = ejected && strained ? 0 : 100 * quarters / FULL;
     Invariant.check(percent > 0 || strained || !partnersAreShort, "a needed node is ejected");
   }
@@ -90,10 +102,13 @@ public final class LeadShare {
     stepMillis = now;
   }
 
-  private void recover(boolean partnersAreShort, long now) {
+  private void recover(ShortPartners partners, long now) {
     strained = false;
-    boolean due = now - slowerMillis >= probationMillis && now - stepMillis >= STEP_MILLIS;
-    if ((due && quarters < FULL) || (partnersAreShort && quarters == 0)) {
+    // Shares count only beside each other. If all stayed low, the only cut left would be to
+    // nothing.
+    boolean mayGrow = partners == ShortPartners.ALL || now - slowerMillis >= probationMillis;
+    boolean due = mayGrow && now - stepMillis >= STEP_MILLIS;
+    if ((due && quarters < FULL) || (partners != ShortPartners.NONE && quarters == 0)) {
       quarters++;
       stepMillis = now;
     }

@@ -6,16 +6,16 @@ import static com.tidewell.tideq.raft.health.LeadShare.Standing.SLOWER;
 import static com.tidewell.tideq.raft.health.LeadShare.Standing.WELL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.raft.health.LeadShare.ShortPartners;
 import org.junit.jupiter.api.Test;
 
 class LeadShareTest {
   private final LeadShare share = new LeadShare();
-  private boolean partnersAreShort;
+  private ShortPartners partners = ShortPartners.NONE;
   private long now;
 
   private int percentAfter(LeadShare.Standing standing, long millis) {
-    for (long end = now + millis; now < end; now += 100)
-      share.review(standing, partnersAreShort, now);
+    for (long end = now + millis; now < end; now += 100) share.review(standing, partners, now);
     return share.percent();
   }
 
@@ -29,7 +29,7 @@ class LeadShareTest {
 
   @Test
   void besideShortPartnersItGivesUpEverMoreUntilItIsWell() {
-    partnersAreShort = true;
+    partners = ShortPartners.SOME;
     assertThat(percentAfter(FAR_SLOWER, 3_000)).isEqualTo(75);
     assertThat(percentAfter(FAR_SLOWER, 3_000)).isEqualTo(50);
     assertThat(percentAfter(FAR_SLOWER, 7_000)).isZero();
@@ -43,7 +43,7 @@ class LeadShareTest {
 
   @Test
   void aFaultEjectsItAtOnceEvenBesideShortPartners() {
-    partnersAreShort = true;
+    partners = ShortPartners.SOME;
     assertThat(percentAfter(FAULTY, 500)).isZero();
   }
 
@@ -55,7 +55,23 @@ class LeadShareTest {
     }
     assertThat(percentAfter(WELL, 100_000)).isZero();
 
-    partnersAreShort = true;
+    partners = ShortPartners.SOME;
     assertThat(percentAfter(WELL, 100)).isEqualTo(25);
+  }
+
+  @Test
+  void noProbationHoldsItDownWhileAllItsPartnersAreShort() {
+    partners = ShortPartners.SOME;
+    for (int spell = 0; spell < 4; spell++) {
+      var _ = percentAfter(FAR_SLOWER, 500);
+      var _ = percentAfter(WELL, 3_000);
+    }
+    assertThat(percentAfter(WELL, 20_000)).isEqualTo(25);
+
+    partners = ShortPartners.ALL;
+    assertThat(percentAfter(WELL, 5_000)).isEqualTo(75);
+
+    partners = ShortPartners.SOME;
+    assertThat(percentAfter(WELL, 20_000)).isEqualTo(75);
   }
 }
