@@ -183,8 +183,23 @@ class LateChangeTest {
 
     var repeat = cluster.finish(cluster.call(gateway, fifo, release));
 
-    assertThat(repeat.verdicts().getFirst())
-        .isIn(Reply.Verdict.OK, Reply.Verdict.UNKNOWN, Reply.Verdict.OVERTAKEN);
+    assertThat(repeat.verdicts()).containsExactly(Reply.Verdict.OK);
+    var retry = new Call.ChangeVisibility(List.of(change), AttemptStamp.of(1 << 10, 2));
+    assertThat(cluster.finish(cluster.call(gateway, fifo, retry)).verdicts())
+        .containsExactly(Reply.Verdict.OK);
+    var another = new Call.ChangeVisibility(List.of(change), AttemptStamp.of(2 << 10, 1));
+    assertThat(cluster.finish(cluster.call(gateway, fifo, another)).verdicts())
+        .containsExactly(Reply.Verdict.LAPSED);
+    for (long call = 1; call <= 2; call++) {
+      var late = new Call.ChangeVisibility(List.of(change), AttemptStamp.of(call << 10, 3));
+      assertThat(cluster.finish(cluster.call(gateway, fifo, late)).verdicts())
+          .as("once the receipt has been refused")
+          .containsExactly(Reply.Verdict.UNKNOWN);
+    }
+    var delete = new Call.Delete(List.of(change.receipt()));
+    assertThat(cluster.finish(cluster.call(gateway, fifo, delete)).verdicts())
+        .containsExactly(Reply.Verdict.LAPSED);
+    assertThat(cluster.finish(cluster.poll(gateway, fifo, 0)).messages()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue.lease;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.retry.AttemptStamp;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.store.MessageRecord;
@@ -84,6 +85,7 @@ public final class ReceiptUse implements WriteListener {
     // Any change by its worker has cleared the attempt, and must not be undone.
     if (isOfItsReceive()) return record.attempt() == 0 ? Verdict.OVERTAKEN : Verdict.OK;
     if (visibilitySeconds != DELETE && mayBeOvertaken(record, nowMillis)) return Verdict.OVERTAKEN;
+    if (repeatsItsRelease(record)) return Verdict.OK;
     if (view.isFifo() && record.untilMillis() <= nowMillis) return Verdict.LAPSED;
     boolean tooLong = visibilitySeconds > 0 && untilMillis(nowMillis) > record.latestUntilMillis();
     return tooLong ? Verdict.PAST_LIMIT : Verdict.OK;
@@ -122,7 +124,12 @@ public final class ReceiptUse implements WriteListener {
       lease.renew(untilMillis(nowMillis), lease.attempt());
       return;
     }
-    if (visibilitySeconds != DELETE) lease.changes().add(stamp(), nowMillis);
+    if (visibilitySeconds != DELETE) {
+      lease.changes().add(stamp(), nowMillis);
+      // A refused call must not pass for the one that made the release.
+      if (verdict != Verdict.OK && repeatsItsRelease(lease))
+        lease.changes().add(AttemptStamp.NONE, nowMillis);
+    }
     if (verdict != Verdict.OK) lease.renew(lease.untilMillis(), 0);
     else if (visibilitySeconds == DELETE) lease.finish(nowMillis);
     else
@@ -155,6 +162,13 @@ public final class ReceiptUse implements WriteListener {
   void clear() {
     call = null;
     next = null;
+  }
+
+  /** Before version 8 another leader may have refused it, and a void receipt never works again. */
+  private boolean repeatsItsRelease(MessageRecord lease) {
+    return visibilitySeconds == 0
+        && lease.changes().endWithAReleaseBy(stamp())
+        && call().shard().stores().version().atLeast(ClusterVersion.V8);
   }
 
   private boolean isOfItsReceive() {

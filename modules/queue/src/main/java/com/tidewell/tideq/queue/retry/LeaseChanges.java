@@ -75,6 +75,11 @@ public final class LeaseChanges implements Encodable {
     return !timeouts.isEmpty() && timeouts.last() == 0;
   }
 
+  /** Whether an attempt at its call made that release. */
+  public boolean endWithAReleaseBy(long stamp) {
+    return endWithARelease() && AttemptStamp.areOfOneCall(stamp, stamps[0]);
+  }
+
   /** Whether another attempt at its call may have been made. Where no stamp tells, timeouts do. */
   public boolean mayHaveMade(long stamp, int seconds, long nowMillis) {
     if (stamp == AttemptStamp.NONE) return false;
