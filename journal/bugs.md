@@ -55,6 +55,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [Once all founders were replaced, a new node died at its start](bugs/new-node-knew-no-member.md)
 - [Audit lines hid a topic's grants, and did not tell a restore from its rehearsal](bugs/audit-lines-hid-grants.md)
 - [The retry of a redrive by ID was refused after its destination was created again](bugs/retried-redrive-met-a-new-destination.md)
 - [Messages set out for a dead-letter queue that had long been deleted](bugs/deleted-dead-letter-queue-took-moves.md)

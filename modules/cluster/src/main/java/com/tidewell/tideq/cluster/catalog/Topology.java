@@ -198,7 +198,7 @@ public final class Topology implements RpcExchange.AddressBook {
     return Math.max(founders.lastKey(), changed == null ? 0 : changed.getKey());
   }
 
-  /** By ID, without those that have been removed. */
+  /** By ID, without those that have been removed. A copy that is still loading may know none. */
   public List<Member> members() {
     var members = new TreeMap<>(founders);
     members.putAll(tables.members.sorted());

@@ -54,7 +54,7 @@ final class IsolationDetector {
 
   private void search() {
     var members = topology.members();
-    for (int i = 0; i < PEERS_PER_SEARCH; i++) {
+    for (int i = 0; i < PEERS_PER_SEARCH && !members.isEmpty(); i++) {
       searched = (searched + 1) % members.size();
       int node = members.get(searched).id();
       if (node != self) ping(node);
