@@ -1,7 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -132,23 +131,25 @@ public final class ChangeSteps {
   }
 
   /**
-   * Goes on once a client's change may give the queue those settings, or hold it. A wide queue's
+   * Goes on once a client's change may give the queue other settings, or hold it. A wide queue's
    * shards must all answer first, since its settings cannot be shown while only some parts have
    * them.
    */
-  void beforeOverwriting(Job<?> job, Queue queue, QueueSettings settings, Runnable next) {
+  void beforeOverwriting(Job<?> job, Queue queue, boolean keepsLinks, Runnable next) {
+    var name = QueueName.of(queue);
     if (queue.parts().size() == 1) {
-      awaitTopics(job, queue, settings, next);
+      awaitTopics(job, name, keepsLinks, next);
     } else {
       turns.stepAsideSoon(job);
-      routes.awaitShards(job, queue.parts(), () -> awaitTopics(job, queue, settings, next));
+      routes.awaitShards(job, queue.parts(), () -> awaitTopics(job, name, keepsLinks, next));
     }
   }
 
-  private void awaitTopics(Job<?> job, Queue queue, QueueSettings settings, Runnable next) {
-    if (links.existTo(QueueName.of(queue))) {
+  /** As {@link LinkSteps#prepare}. */
+  void awaitTopics(Job<?> job, QueueName name, boolean keepsLinks, Runnable next) {
+    if (links.existTo(name)) {
       turns.stepAsideSoon(job);
-      links.prepare(job, queue, settings, next);
+      links.prepare(job, name, keepsLinks, next);
     } else {
       next.run();
     }

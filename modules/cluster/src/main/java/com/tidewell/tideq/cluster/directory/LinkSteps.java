@@ -1,7 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -103,12 +102,10 @@ final class LinkSteps {
   }
 
   /**
-   * Goes on once the entry may be overwritten with those settings. A change that could not reach
-   * the queue's topics is better not begun, since the queue's later changes would wait for it.
+   * Goes on once the queue's entry may be written. A change of its links that could not reach the
+   * queue's topics is better not begun, since the queue's later changes would wait for it.
    */
-  void prepare(Job<?> job, Queue queue, QueueSettings settings, Runnable next) {
-    var name = QueueName.of(queue);
-    boolean keepsLinks = QueueLink.to(queue).actsAs(QueueLink.to(queue.withSettings(settings, 0)));
+  void prepare(Job<?> job, QueueName name, boolean keepsLinks, Runnable next) {
     var topics = keepsLinks ? List.<QueueName>of() : links.topicsOf(name);
     var parts =
         topics.stream()

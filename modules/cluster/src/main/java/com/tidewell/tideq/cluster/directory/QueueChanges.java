@@ -193,15 +193,15 @@ final class QueueChanges {
   private void place(Job<Queue> job, QueueName name, int width, Consumer<List<Part>> next) {
     long account = name.account();
     var former = recent.possibleFormerQueues(name);
-    picker.begin(
-        job,
-        former.isEmpty() ? ShardPicker.ANY : former.getLast().first().shard(),
-        width,
+    int shard = former.isEmpty() ? ShardPicker.ANY : former.getLast().first().shard();
+    Consumer<List<Part>> placed =
         parts -> {
           var markers = catalog.tables().markers.get(account);
           if (markers == null || markers < FREE_MARKERS) next.accept(parts);
           else checkRoom(job, account, parts.getFirst().shard(), () -> next.accept(parts));
-        });
+        };
+    steps.awaitTopics(
+        job, name, /* keepsLinks= */ false, () -> picker.begin(job, shard, width, placed));
   }
 
   private void checkRoom(Job<?> job, long account, int shard, Runnable next) {
@@ -299,7 +299,7 @@ final class QueueChanges {
           else if (entry.phase() == QueueEntry.Phase.HELD) steps.finish(job, entry, again);
           else write.run();
         };
-    steps.beforeOverwriting(job, old, settings, begin);
+    steps.beforeOverwriting(job, old, QueueLink.to(old).actsAs(QueueLink.to(changed)), begin);
   }
 
   /** Adds parts unasked, so the queue's settings and its time of change stay as they are. */
@@ -403,7 +403,7 @@ final class QueueChanges {
         steps.beforeOverwriting(
             job,
             entry.queue(),
-            entry.queue().settings(),
+            /* keepsLinks= */ false,
             () -> holds.whileHeld(job, asOf, entry, attempt, write, again));
     }
   }

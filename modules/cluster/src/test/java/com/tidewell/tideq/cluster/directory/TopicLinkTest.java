@@ -4,6 +4,7 @@ import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static com.tidewell.tideq.cluster.TestCluster.shardOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Admin;
@@ -20,6 +21,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -62,13 +64,8 @@ class TopicLinkTest {
   @Test
   void aQueueWhoseTopicFailsAmidANewDelayIsDeclaredButShowsNoDelayThatSendsDoNotGoBy() {
     var topic = createTopic(List.of(cluster.create(1, "billing")));
-    var directory = cluster.node(1).backend(1).directory();
     var changing = change(1, "billing", draft -> draft.delaySeconds = 9);
-    cluster.simulation.runUntil(() -> directory.known(ACCOUNT, "billing") == null);
-    for (int id : cluster.running()) {
-      cluster.starve(id, Groups.stream(shardOf(topic)));
-      cluster.starve(id, Groups.state(shardOf(topic)));
-    }
+    stopAfterWrites(1, topic);
     assertThat(cluster.refusal(changing)).isEqualTo(Refusal.UNAVAILABLE);
 
     var route = cluster.lookUp(2, "billing");
@@ -142,10 +139,10 @@ class TopicLinkTest {
   void aNewQueueIsNeitherListedNorOpenUntilItsTopicKnowsOfIt() {
     var topic = createTopic(List.of(cluster.create(1, "billing")));
     cluster.on(1, node -> node.directory().delete(ACCOUNT, "billing"));
-    stop(topic);
+    var creating = cluster.begin(1, node -> node.directory().create(ACCOUNT, "billing", SETTINGS));
+    stopAfterWrites(1, topic);
 
-    assertThat(cluster.refusal(1, node -> node.directory().create(ACCOUNT, "billing", SETTINGS)))
-        .isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(creating)).isEqualTo(Refusal.UNAVAILABLE);
     assertThat(cluster.refusal(2, node -> node.directory().queue(ACCOUNT, "billing")))
         .isEqualTo(Refusal.UNAVAILABLE);
     assertThat(listed()).isEmpty();
@@ -167,11 +164,47 @@ class TopicLinkTest {
   }
 
   @Test
-  void aDeletedQueueIsListedUntilItsTopicKnowsOfIt() {
+  void aDeletionThatCannotReachTheTopicIsNotBegunAndTheQueueServes() {
     subscribeToATopicThatGoesDown();
 
     assertThat(cluster.refusal(1, node -> node.directory().delete(ACCOUNT, "billing")))
         .isEqualTo(Refusal.UNAVAILABLE);
+    cluster.send(2, cluster.lookUp(2, "billing"), "invoice");
+
+    cluster.feedAll();
+    cluster.simulation.runFor(15_000);
+    assertThat(cluster.drain(2, cluster.lookUp(2, "billing"))).containsExactly("invoice");
+  }
+
+  @Test
+  void norIsACreation() {
+    var topic = createTopic(List.of(cluster.create(1, "billing")));
+    cluster.on(1, node -> node.directory().delete(ACCOUNT, "billing"));
+    stop(topic);
+
+    assertThat(cluster.refusal(1, node -> node.directory().create(ACCOUNT, "billing", SETTINGS)))
+        .isEqualTo(Refusal.UNAVAILABLE);
+
+    cluster.feedAll();
+    cluster.simulation.runFor(15_000);
+    assertThat(listed()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      "A queue's creation or deletion hangs while its topic's shard is down, if that fails amid it")
+  void aQueueWhoseTopicFailsAmidItsDeletionIsGoneOrServes() {
+    loseTheTopicAmidADeletion();
+    cluster.simulation.runFor(30_000);
+
+    assertThatCode(() -> listed().forEach(queue -> cluster.send(2, queue, "invoice")))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aDeletedQueueIsListedUntilItsTopicKnowsOfIt() {
+    loseTheTopicAmidADeletion();
+
     assertThat(listed()).extracting(Queue::name).containsExactly("billing");
 
     cluster.feedAll();
@@ -230,6 +263,24 @@ class TopicLinkTest {
     var send =
         new Call.Send(List.of(new Call.Outgoing(key, tag, out.raw(Bytes.utf8(body)).toBytes())));
     cluster.finish(cluster.call(1, cluster.lookUp(1, TOPIC), send));
+  }
+
+  /** The first write holds the queue, and the second deletes it. */
+  private void loseTheTopicAmidADeletion() {
+    var topic = createTopic(List.of(cluster.create(1, "billing")));
+    var deleting = cluster.begin(1, node -> node.directory().delete(ACCOUNT, "billing"));
+    stopAfterWrites(2, topic);
+    assertThat(cluster.refusal(deleting)).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  private void stopAfterWrites(int writes, Queue topic) {
+    var directory = cluster.node(1).backend(1).directory();
+    for (int i = 0; i < writes; i++) {
+      long revision = directory.revision();
+      cluster.simulation.runUntil(() -> directory.revision() > revision);
+    }
+    for (int group : Groups.of(shardOf(topic)))
+      cluster.running().forEach(id -> cluster.starve(id, group));
   }
 
   private void subscribeToATopicThatGoesDown() {
