@@ -33,7 +33,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A node that was suspended just after its start failed a call on another](bugs/suspended-just-after-its-start.md), which was seed 4000088
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
 - [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
-- [A FIFO source that was created again amid a move task got its letters out of order](bugs/recreated-source-got-letters-out-of-order.md)
 
 ## Limits
 
@@ -159,6 +158,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A FIFO move task took hidden messages behind its own](bugs/task-took-a-groups-tail.md)
 - [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
 - [Every delete restarted a FIFO queue's search](bugs/deletes-restarted-the-fifo-search.md)
+- [A FIFO source that was created again amid a move task got its letters out of order](bugs/recreated-source-got-letters-out-of-order.md)
 - [One FIFO receive after a lowered delay spent its tenant's memory](bugs/lowered-delay-spent-the-memory.md)
 - [Metrics counted a message that its target had deleted](bugs/metrics-counted-a-moved-message.md)
 - [A topic could outgrow its nodes and its backups](bugs/topics-had-no-size-limit.md)

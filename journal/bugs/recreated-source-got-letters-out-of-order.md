@@ -13,4 +13,9 @@ The test showed a second way: a batch that is already on its way to the old shar
 
 **Test.** `MoveTargetsTest.fifoSourceThatIsCreatedAgainAmidATaskGetsWhatWasPassedOverFirst`, which failed before in both ways.
 
-**Open, with no test.** The fix asks whether any move waits for the former queue's *shard*, and not for that queue. An independent test showed a task that so held up two sound sources, though no move had gone to the former queue.
+**What went wrong next.** That fix asked whether any move waits for the former queue's *shard*, and not for that queue. An independent test showed a task that so held up two sound sources, though no move had gone to the former queue.
+
+**Second fix.** The task asks whether a waiting move goes to a queue that the source has replaced. If so it passes over that source's letters alone, and starts over once that target has answered, since its batch may be back.
+A move to any deleted queue that is older than the source's new one counts as such, because a move's record has no name. That errs toward order.
+
+**Tests.** `MoveTargetsTest.fifoSourceThatOnceLivedOnASilentShardDoesNotWaitForIt` and `movesToAFifoSourcesFormerQueueHoldUpNoOtherSource`, which both failed before.

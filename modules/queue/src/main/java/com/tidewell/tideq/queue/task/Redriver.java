@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue.task;
 
-import com.google.common.collect.Sets;
+import java.util.Set;
+import java.util.HashSet;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply.Stepped.Outcome;
@@ -66,6 +67,9 @@ public final class Redriver {
 
     /** Where the FIFO letters that it has passed over were bound then. */
     final Map<Source, Part> passedTargets = new HashMap<>();
+
+    /** The targets of the FIFO moves that it has gone around. */
+    final Set<Part> passedMoves = new HashSet<>();
 
     /** Since when it has found nothing to pick, and waited for no shard or FIFO group. */
     long emptySinceMillis = Long.MAX_VALUE;
@@ -184,7 +188,7 @@ public final class Redriver {
   }
 
   private boolean awaitsOnlySilentShards(QueueView view) {
-    return view.shardsAwaitedByRedrive().stream().allMatch(memory::isSilent);
+    return view.targetsAwaitedByRedrive().stream().map(Part::shard).allMatch(memory::isSilent);
   }
 
   /** Whether the batch is still wanted, and no message is due to expire. If not, it has ended. */
@@ -207,8 +211,9 @@ public final class Redriver {
     long left = TaskScope.mostToMove(job.step()) - job.batch.begun - job.search.unreadable.size();
     int max = (int) Math.min(left, job.step().max());
     var picked = new LongArrayList();
-    var destinations = job.search.destinations;
-    var awaited = Sets.union(view.shardsAwaitedByRedrive(), destinations.silentShards());
+    var awaited = new HashSet<>(job.search.destinations.silentShards());
+    view.targetsAwaitedByRedrive().forEach(target -> awaited.add(target.shard()));
+    if (view.isFifo()) job.search.passedMoves.addAll(view.targetsAwaitedByRedrive());
     if (max > 0) job.search.walk.pick(view, awaited, max, picked);
     if (picked.isEmpty()) {
       job.search.emptySinceMillis =
@@ -279,7 +284,8 @@ public final class Redriver {
   private void address(
       Job job, List<Candidate> candidates, List<@Nullable Bytes> bodies, Runnable unreserve) {
     var view = job.view;
-    if (hasAPassedTargetChanged(job)) {
+    if (mayOvertakeWhatItPassed(job)) {
+      job.search.passedMoves.clear();
       job.search.passedTargets.clear();
       job.search.walk.startOver();
       unreserve.run();
@@ -305,9 +311,7 @@ public final class Redriver {
       var target = source == null ? job.step().destination() : successorOf(job, source);
       if (target == null) {
         hasNoSource = true;
-      } else if (!job.search.walk.avoids(target.shard())) {
-        isHeldBack = source != null && mayOvertakeAMove(view, source, target);
-        if (isHeldBack) break;
+      } else if (!job.search.walk.avoids(target.shard()) && (source == null || !mayOvertakeAMove(job, source, target))) {
         movers.add(candidate);
         targets.add(target);
       } else if (movers.isEmpty()) {
@@ -379,18 +383,20 @@ public final class Redriver {
     return names.successorOf(source.part, source.name, job.view.subject());
   }
 
-  /** A source that was created again must first get the letters that were passed over. */
-  private boolean hasAPassedTargetChanged(Job job) {
-    return job.search.passedTargets.entrySet().stream()
-        .anyMatch(passed -> !successorOf(job, passed.getKey()).equals(passed.getValue()));
+  /**
+   * A source that was created again must first get the letters that were passed over, and those that
+   * its former queue has sent back.
+   */
+  private boolean mayOvertakeWhatItPassed(Job job) {
+    return !job.view.targetsAwaitedByRedrive().containsAll(job.search.passedMoves)
+        || job.search.passedTargets.entrySet().stream()
+            .anyMatch(passed -> !successorOf(job, passed.getKey()).equals(passed.getValue()));
   }
 
-  /**
-   * Earlier letters may be on their way to the source's former queue, which will send them back.
-   */
-  private static boolean mayOvertakeAMove(QueueView view, Source source, Part target) {
-    return view.isFifo()
-        && !target.equals(source.part)
-        && view.shardsAwaitedByRedrive().contains(source.part.shard());
+  /** Earlier letters may be on their way to a former queue of the source, which sends them back. */
+  private boolean mayOvertakeAMove(Job job, Source source, Part target) {
+    return !target.equals(source.part)
+        && job.search.passedMoves.stream()
+            .anyMatch(former -> successorOf(job, new Source(former, source.name)).equals(target));
   }
 }

@@ -27,8 +27,8 @@ public final class Departures {
   /** Those that a redrive task has begun. */
   private final SequenceSet redriven = new SequenceSet();
 
-  /** The shards that those go to. */
-  private final Multiset<Integer> redriveShards = HashMultiset.create(1);
+  /** Where those go. */
+  private final Multiset<Part> redriveTargets = HashMultiset.create(1);
 
   /** Visible messages that are due to move too, and wait for the tenant to have memory for that. */
   final SequenceSet waiting = new SequenceSet();
@@ -41,12 +41,12 @@ public final class Departures {
     return sequences.isEmpty();
   }
 
-  Set<Integer> redriveShards() {
-    return redriveShards.elementSet();
+  Set<Part> redriveTargets() {
+    return redriveTargets.elementSet();
   }
 
   int redrivenCount() {
-    return redriveShards.size();
+    return redriveTargets.size();
   }
 
   long heapBytes() {
@@ -92,7 +92,7 @@ public final class Departures {
   void add(Part target, long number, long sequence, boolean isOfTask) {
     if (isOfTask && !redriven.contains(sequence)) {
       redriven.add(sequence);
-      redriveShards.add(target.shard());
+      redriveTargets.add(target);
     }
     lanes.computeIfAbsent(target, _ -> new Long2LongRBTreeMap()).put(number, sequence);
     sequences.add(sequence);
@@ -102,7 +102,7 @@ public final class Departures {
     var lane = lanes.get(target);
     if (lane != null && lane.remove(number) != 0 && lane.isEmpty()) lanes.remove(target);
     sequences.remove(sequence);
-    if (redriven.contains(sequence)) redriveShards.remove(target.shard());
+    if (redriven.contains(sequence)) redriveTargets.remove(target);
     redriven.remove(sequence);
   }
 }

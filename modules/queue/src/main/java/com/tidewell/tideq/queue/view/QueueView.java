@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.view;
 
+import com.tidewell.tideq.api.Part;
 import static com.tidewell.tideq.queue.support.SequenceSet.NONE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -151,10 +152,10 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
     recharge();
   }
 
-  /** The shards that have yet to confirm a move which a task has begun. */
-  public Set<Integer> shardsAwaitedByRedrive() {
+  /** The targets that have yet to confirm a move which a task has begun. */
+  public Set<Part> targetsAwaitedByRedrive() {
     var departures = departures();
-    return departures == null ? Set.of() : departures.redriveShards();
+    return departures == null ? Set.of() : departures.redriveTargets();
   }
 
   /** How many such moves there are. */

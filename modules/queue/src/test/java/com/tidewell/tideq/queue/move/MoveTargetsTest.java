@@ -294,6 +294,37 @@ class MoveTargetsTest {
   }
 
   @Test
+  void fifoSourceThatOnceLivedOnASilentShardDoesNotWaitForIt() {
+    var deleted = shards.queueOn(1, FIFO);
+    var dead = deadLettersInTurns(FIFO, shards.queueOn(1, FIFO), deleted, 3);
+    deleted.call(new Call.Drop());
+    var again = shards.queue(FIFO);
+    shards.successors.put(deleted.part, again.part);
+    shards.silentShards.add(1);
+
+    dead.call(new Call.StartTask(7, null, 1));
+    shards.simulation.runFor(100_000);
+
+    assertThat(again.drain()).isEqualTo(TestQueue.numbered("job ", 30));
+  }
+
+  @Test
+  void movesToAFifoSourcesFormerQueueHoldUpNoOtherSource() {
+    var deleted = shards.queueOn(1, FIFO);
+    var near = shards.queue(FIFO);
+    var dead = deadLettersInTurns(FIFO, deleted, near, 3);
+    deleted.call(new Call.Drop());
+    shards.silentShards.add(1);
+    dead.call(new Call.StartTask(7, null, 1));
+    shards.simulation.runFor(5_000);
+
+    shards.successors.put(deleted.part, shards.queue(FIFO).part);
+    shards.simulation.runFor(100_000);
+
+    assertThat(near.drain()).isEqualTo(TestQueue.numbered("job ", 30));
+  }
+
+  @Test
   void cancellationWaitsOnlyForAShardThatMayHaveTakenABatch() {
     var dead = deadLettersInTurns(STANDARD, shards.queueOn(1, STANDARD), source, 1);
     shards.silentShards.add(1);
