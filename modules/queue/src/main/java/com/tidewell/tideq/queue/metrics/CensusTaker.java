@@ -10,16 +10,19 @@ import com.tidewell.tideq.queue.call.ShardExchange;
 import com.tidewell.tideq.queue.store.Mishaps;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.support.Tour;
+import com.tidewell.tideq.queue.view.LongWalk;
+import com.tidewell.tideq.queue.view.OldMessages;
+import com.tidewell.tideq.queue.view.OldestStart;
 import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.raft.StateMachine;
 import java.util.ArrayList;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Works out queues' {@link Figures}: all for a {@link Census}, or those that a call names. */
 public final class CensusTaker {
-  private static final int MOST_WOKEN = 1_024;
-
   private final Shard shard;
   private final Stores stores;
   private final Mishaps mishaps;
@@ -33,13 +36,24 @@ public final class CensusTaker {
   public void take(Consumer<Census> done) {
     long[] subjects = shard.leads() ? shard.views().loadedSubjects() : new long[0];
     var found = new ArrayList<Figures>();
+    long untilMillis = stores.loop().nowMillis() + LongWalk.PATIENCE_MILLIS;
     Tour.of(
         stores.loop(),
         subjects.length,
-        i -> {
+        (i, visited) -> {
           var view = shard.views().ifLoaded(subjects[i]);
-          if (view != null && !view.isDropped() && isOfInterest(view))
-            found.add(figures(view, Set.of()));
+          if (view == null || view.isDropped() || !isOfInterest(view)) {
+            visited.run();
+            return;
+          }
+          measure(
+              view,
+              Set.of(),
+              untilMillis,
+              figures -> {
+                if (figures != null) found.add(figures);
+                visited.run();
+              });
         },
         () ->
             done.accept(
@@ -56,11 +70,14 @@ public final class CensusTaker {
     stores.barriers(
         exchange.ifSure(() -> {
           var page = new FiguresPage(exchange);
+          long untilMillis = stores.loop().nowMillis() + LongWalk.PATIENCE_MILLIS;
           Tour.of(
               stores.loop(),
               call.parts().size(),
-              i -> {
-                if (exchange.isOpen() && shard.leads()) read(call.parts().get(i), page);
+              (i, visited) -> {
+                if (exchange.isOpen() && shard.leads())
+                  read(call.parts().get(i), page, untilMillis);
+                visited.run();
               },
               page::answerSoon);
         }));
@@ -70,7 +87,7 @@ public final class CensusTaker {
     return view.oldest() <= view.lastSequence() || mishaps.hasAny(view.subject());
   }
 
-  private void read(Call.Identified part, FiguresPage page) {
+  private void read(Call.Identified part, FiguresPage page, long untilMillis) {
     long subject = part.subject();
     if (shard.recall().mayLackMessages(subject)) return;
     var views = shard.views();
@@ -88,20 +105,39 @@ public final class CensusTaker {
           .ask(
               view,
               _ -> true,
-              arrived ->
-                  slot.accept(
-                      arrived == null || view.isDiscarded() || !shard.leads()
-                          ? null
-                          : figures(view, arrived)));
+              arrived -> {
+                if (arrived == null || view.isDiscarded() || !shard.leads()) slot.accept(null);
+                else measure(view, arrived, untilMillis, slot);
+              });
     }
   }
 
-  /** Leaves out the moving messages that have arrived in their targets. */
-  private Figures figures(QueueView view, Set<Long> arrived) {
+  /** Leaves out the moving messages that have arrived. Gives null if the view is discarded. */
+  private void measure(
+      QueueView view, Set<Long> arrived, long untilMillis, Consumer<@Nullable Figures> done) {
     view.catchUpWithTime();
-    long subject = view.subject();
     var left = Sets.filter(arrived, view::isInFlight);
-    long ageMillis = view.oldestAgeMillis(left);
+    var oldest = OldestStart.of(view, left);
+    LongConsumer withNearing =
+        nearing ->
+            done.accept(
+                view.isDiscarded() ? null : figures(view, left, oldest.ageMillis(), nearing));
+    oldest.finishBy(
+        untilMillis,
+        () -> {
+          if (oldest.ageMillis() <= nearMillis(view) || view.isDiscarded()) {
+            withNearing.accept(0);
+            return;
+          }
+          var old = OldMessages.of(view, left, nearMillis(view));
+          old.finishBy(untilMillis, () -> withNearing.accept(old.count()));
+        });
+  }
+
+  private Figures figures(
+      QueueView view, Set<Long> left, long oldestAgeMillis, long nearingRetention) {
+    long subject = view.subject();
+    long ageMillis = oldestAgeMillis;
     long visible = view.visibleCount();
     if (view.isTopic()) {
       var backlogs = shard.fanouts().backlogs(subject);
@@ -115,7 +151,7 @@ public final class CensusTaker {
         view.inFlightCount() - left.size(),
         view.delayedCount(),
         ageMillis,
-        nearingRetention(view, left, ageMillis),
+        ageMillis > nearMillis(view) ? nearingRetention : 0,
         mishaps.lapsedLeases.of(subject),
         mishaps.refusedReceipts.of(subject),
         mishaps.expiredMessages.of(subject),
@@ -129,26 +165,8 @@ public final class CensusTaker {
     return stores.stream().last(subject) & ((1L << StateMachine.LEAP_BITS) - 1);
   }
 
-  private long nearingRetention(QueueView view, Set<Long> left, long oldestAgeMillis) {
-    long nearMillis = view.rules().retentionSeconds() * 1000L * 4 / 5;
-    if (oldestAgeMillis <= nearMillis) return 0;
-    long cutOffMillis = stores.streamMillis() - nearMillis;
-    long last = stores.stream().lastBefore(view.subject(), cutOffMillis);
-    return view.undelayedThrough(last)
-        + view.delayedThrough(last)
-        - left.stream().filter(each -> each <= last).count()
-        - wokenSince(view, left, cutOffMillis, last);
-  }
-
-  /** Their retention began only then. Past a bound, the rest are taken for old. */
-  private long wokenSince(QueueView view, Set<Long> left, long millis, long last) {
-    long woken = 0;
-    long next = view.oldest() - 1;
-    for (int step = 0; step < MOST_WOKEN; step++) {
-      next = stores.stream().sleep().nextStartedSince(view.subject(), next, millis);
-      if (next > last) break;
-      if (view.stateOf(next) != null && !left.contains(next)) woken++;
-    }
-    return woken;
+  /** The age past which a message is nearing its retention. */
+  private static long nearMillis(QueueView view) {
+    return view.rules().retentionSeconds() * 1000L * 4 / 5;
   }
 }

@@ -9,9 +9,12 @@ import com.tidewell.tideq.queue.history.Frame;
 import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.support.Tour;
+import com.tidewell.tideq.queue.view.LongWalk;
+import com.tidewell.tideq.queue.view.OldestStart;
 import com.tidewell.tideq.queue.view.QueueView;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Set;
 
 /**
  * Makes the frames of a shard's {@link History}, on its leader. A period opens when the replica
@@ -55,12 +58,22 @@ public final class Sampler {
 
   public void read(ShardExchange exchange) {
     exchange.confirmBoth(view -> {
-      var open = openPeriod();
-      var samples = new ArrayList<>(history.of(view.subject()));
-      samples.removeIf(sample -> sample.period().endMillis() > open.startMillis());
-      samples.add(sample(view, open));
-      exchange.answer(new Reply.Samples(samples));
+      var oldest = OldestStart.of(view, Set.of());
+      oldest.finishBy(
+          stores.loop().nowMillis() + LongWalk.PATIENCE_MILLIS,
+          () -> {
+            if (view.isDiscarded()) exchange.retry();
+            else answer(exchange, view, oldest);
+          });
     });
+  }
+
+  private void answer(ShardExchange exchange, QueueView view, OldestStart oldest) {
+    var open = openPeriod();
+    var samples = new ArrayList<>(history.of(view.subject()));
+    samples.removeIf(sample -> sample.period().endMillis() > open.startMillis());
+    samples.add(sample(view, open, oldest));
+    exchange.answer(new Reply.Samples(samples));
   }
 
   private void sampleAll(int mine) {
@@ -72,12 +85,23 @@ public final class Sampler {
     Tour.of(
         stores.loop(),
         subjects.length,
-        i -> {
+        (i, visited) -> {
           var view = mine == round ? shard.views().ifLoaded(subjects[i]) : null;
-          if (view == null || view.isDropped() || view.isTopic()) return;
+          if (view == null || view.isDropped() || view.isTopic()) {
+            visited.run();
+            return;
+          }
           view.catchUpWithTime();
-          frame.add(view.subject(), sample(view, period));
-          view.closePeriod();
+          var oldest = OldestStart.of(view, Set.of());
+          oldest.finishBy(
+              closedMillis + LongWalk.PATIENCE_MILLIS,
+              () -> {
+                if (mine == round && !view.isDiscarded()) {
+                  frame.add(view.subject(), sample(view, period, oldest));
+                  view.closePeriod();
+                }
+                visited.run();
+              });
         },
         () -> {
           if (mine != round) return;
@@ -101,7 +125,7 @@ public final class Sampler {
         observedMillis);
   }
 
-  private static Sample sample(QueueView view, Period period) {
+  private static Sample sample(QueueView view, Period period, OldestStart oldest) {
     return new Sample(
         period,
         Integer.toUnsignedLong(view.sentLately),
@@ -110,6 +134,6 @@ public final class Sampler {
         view.visibleCount(),
         view.inFlightCount(),
         view.delayedCount(),
-        view.oldestAgeMillis() / 1000);
+        oldest.ageMillis() / 1000);
   }
 }

@@ -15,6 +15,8 @@ import com.tidewell.tideq.queue.store.Envelope;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.store.Tag;
+import com.tidewell.tideq.queue.view.LongWalk;
+import com.tidewell.tideq.queue.view.OldestStart;
 import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
@@ -49,7 +51,7 @@ public final class Inspection {
     confirmed(
         exchange,
         view -> {
-          long ageMillis = view.oldestAgeMillis();
+          var ofAll = OldestStart.of(view, Set.of());
           long visible = view.visibleCount();
           long inFlight = view.inFlightCount();
           long delayed = view.delayedCount();
@@ -58,16 +60,17 @@ public final class Inspection {
               exchange,
               view,
               _ -> true,
-              arrived ->
-                  exchange.answer(
-                      new Reply.Counts(
-                          visible,
-                          inFlight - arrived.size(),
-                          delayed,
-                          arrived.isEmpty() || view.isDiscarded()
-                              ? ageMillis
-                              : view.oldestAgeMillis(arrived),
-                          chargedBytes)));
+              arrived -> {
+                var oldest =
+                    arrived.isEmpty() || view.isDiscarded() ? ofAll : OldestStart.of(view, arrived);
+                long here = inFlight - arrived.size();
+                oldest.finishBy(
+                    stores.loop().nowMillis() + LongWalk.PATIENCE_MILLIS,
+                    () ->
+                        exchange.answer(
+                            new Reply.Counts(
+                                visible, here, delayed, oldest.ageMillis(), chargedBytes)));
+              });
         });
   }
 

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.queue.task;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply.Stepped.Outcome;
@@ -21,8 +19,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -311,7 +311,8 @@ public final class Redriver {
       var target = source == null ? job.step().destination() : successorOf(job, source);
       if (target == null) {
         hasNoSource = true;
-      } else if (!job.search.walk.avoids(target.shard()) && (source == null || !mayOvertakeAMove(job, source, target))) {
+      } else if (!job.search.walk.avoids(target.shard())
+          && (source == null || !mayOvertakeAMove(job, source, target))) {
         movers.add(candidate);
         targets.add(target);
       } else if (movers.isEmpty()) {
@@ -384,8 +385,8 @@ public final class Redriver {
   }
 
   /**
-   * A source that was created again must first get the letters that were passed over, and those that
-   * its former queue has sent back.
+   * A source that was created again must first get the letters that were passed over, and those
+   * that its former queue has sent back.
    */
   private boolean mayOvertakeWhatItPassed(Job job) {
     return !job.view.targetsAwaitedByRedrive().containsAll(job.search.passedMoves)

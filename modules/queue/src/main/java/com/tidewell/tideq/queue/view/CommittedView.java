@@ -16,7 +16,6 @@ import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.queue.support.TimedSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -236,15 +235,6 @@ abstract class CommittedView extends MessageWindow {
     return first > lastSequence()
         ? SweepState.NEVER
         : context.stores.stream().sleep().firstStartMillis(subject, first - 1);
-  }
-
-  public long oldestAgeMillis() {
-    return oldestAgeMillis(Set.of());
-  }
-
-  /** Without those, which are on the move here and have arrived in their targets. */
-  public long oldestAgeMillis(Set<Long> left) {
-    return Math.max(0, context.stores.streamMillis() - OldestStart.amongLive(this, left));
   }
 
   /** Null if the message is gone. */

@@ -8,40 +8,74 @@ import java.util.Set;
  * Finds when a queue's oldest message began to age. After a long delay that need not be its first,
  * and the stream's index of starts also has messages that are gone but whose bodies are kept.
  */
-final class OldestStart {
-  /** Past so many the index is believed for the rest, which can only make the age too high. */
-  private static final int STEPS = 256;
+public final class OldestStart extends LongWalk {
+  private final Sleep sleep;
+  private final Set<Long> left;
 
-  private OldestStart() {}
+  /** In the stream's time, as are the next two. */
+  private final long nowMillis;
 
-  /** In the stream's time, or {@link Sleep#NEVER}. It leaves out those that have left. */
-  static long amongLive(CommittedView view, Set<Long> left) {
-    var stores = view.context.stores;
-    var sleep = stores.stream().sleep();
-    long next = nextLive(view, left, 1);
-    if (next > view.lastSequence()) return Sleep.NEVER;
-    long leastMillis = sleep.firstStartMillis(view.subject, next - 1);
-    if (leastMillis == Sleep.NEVER || !sleep.isUsedBy(view.subject)) return leastMillis;
+  /** Of the live messages before {@link #next}. */
+  private long bestMillis = Sleep.NEVER;
 
-    long least = sleep.nextStartedBefore(view.subject, next - 1, leastMillis + 1);
-    if (nextLive(view, left, least) == least) return leastMillis;
+  /** Of all in the index, gone or not. */
+  private long leastMillis = Sleep.NEVER;
 
-    long bestMillis = Sleep.NEVER;
-    for (int step = 0; step < STEPS && next != Sleep.NEVER; step++) {
-      long live = nextLive(view, left, next);
-      var entry = live == next ? stores.entry(view.subject, live) : null;
-      if (entry != null) {
-        long startMillis = entry.timeMillis() + SleepTag.seconds(entry.tag()) * 1000L;
-        bestMillis = Math.min(bestMillis, startMillis);
-      }
-      next = sleep.nextStartedBefore(view.subject, Math.max(next, live - 1), bestMillis);
-    }
-    return next == Sleep.NEVER ? bestMillis : sleep.firstStartMillis(view.subject, next - 1);
+  private long next = Sleep.NEVER;
+
+  private OldestStart(QueueView view, Set<Long> left) {
+    super(view);
+    this.left = left;
+    sleep = view.context.stores.stream().sleep();
+    nowMillis = view.context.stores.streamMillis();
   }
 
-  private static long nextLive(CommittedView view, Set<Long> left, long from) {
-    long next = view.nextAwake(from);
-    while (left.contains(next)) next = view.nextAwake(next + 1);
-    return next;
+  /** Leaves out those, which are on the move here and have arrived in their targets. */
+  public static OldestStart of(QueueView view, Set<Long> left) {
+    var walk = new OldestStart(view, left);
+    walk.askTheIndex();
+    walk.takeASlice();
+    return walk;
+  }
+
+  /** As of the walk's beginning. */
+  public long ageMillis() {
+    return Math.max(0, nowMillis - (isThrough() ? bestMillis : leastMillis));
+  }
+
+  @Override
+  boolean isThrough() {
+    return next == Sleep.NEVER;
+  }
+
+  @Override
+  void step() {
+    long live = nextLive(next);
+    var entry = live == next ? view.context.stores.entry(view.subject, live) : null;
+    if (entry != null)
+      bestMillis = Math.min(bestMillis, entry.timeMillis() + SleepTag.seconds(entry.tag()) * 1000L);
+    next = sleep.nextStartedBefore(view.subject, Math.max(next, live - 1), bestMillis);
+  }
+
+  private void askTheIndex() {
+    long first = nextLive(1);
+    if (first > view.lastSequence()) return;
+    leastMillis = sleep.firstStartMillis(view.subject, first - 1);
+    boolean isOfALiveOne =
+        leastMillis == Sleep.NEVER
+            || !sleep.isUsedBy(view.subject)
+            || isLive(sleep.nextStartedBefore(view.subject, first - 1, leastMillis + 1));
+    if (isOfALiveOne) bestMillis = leastMillis;
+    else next = first;
+  }
+
+  private boolean isLive(long sequence) {
+    return nextLive(sequence) == sequence;
+  }
+
+  private long nextLive(long from) {
+    long live = view.nextAwake(from);
+    while (left.contains(live)) live = view.nextAwake(live + 1);
+    return live;
   }
 }

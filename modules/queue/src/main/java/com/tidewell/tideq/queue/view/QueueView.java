@@ -1,9 +1,9 @@
 package com.tidewell.tideq.queue.view;
 
-import com.tidewell.tideq.api.Part;
 import static com.tidewell.tideq.queue.support.SequenceSet.NONE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Prefetchable;

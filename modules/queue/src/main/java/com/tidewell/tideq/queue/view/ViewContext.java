@@ -10,11 +10,15 @@ public final class ViewContext {
   /** Of 32 messages each, which takes some milliseconds in all. */
   private static final int DUE_BLOCKS_PER_TURN = 512;
 
+  /** Of {@link LongWalk}s, which takes about as long. */
+  private static final int WALK_SLICES_PER_TURN = 8;
+
   public final Stores stores;
   final QueueMemory memory;
   final ViewCaps caps;
   final Reservations reservations = new Reservations();
   final TurnQuota dueBlocks;
+  final TurnQuota walkSlices;
 
   private final MessageRecord record = new MessageRecord();
 
@@ -23,6 +27,7 @@ public final class ViewContext {
     this.memory = memory;
     this.caps = caps;
     dueBlocks = new TurnQuota(stores.loop(), DUE_BLOCKS_PER_TURN);
+    walkSlices = new TurnQuota(stores.loop(), WALK_SLICES_PER_TURN);
   }
 
   /** It is valid until any view of the shard reads another. */

@@ -8,7 +8,6 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.topic.CopyCounts;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -76,7 +75,6 @@ class CensusTest {
   }
 
   @Test
-  @KnownBug("While a node is down, metrics can take messages for old just after their long delays")
   void longDelaysAmongManyGoneMessagesAreYoungWhenTheyEnd() {
     var queue = shards.queueOn(0, new Rules(false, 1_100, 10_000, null));
     var dead = shards.queueOn(1, SimulatedShards.STANDARD);
@@ -96,6 +94,19 @@ class CensusTest {
         () -> assertThat(queue.tally().visible()).isEqualTo(2_000),
         () -> assertThat(ageMillis).isLessThan(100_000),
         () -> assertThat(figures.nearingRetention()).isZero());
+  }
+
+  @Test
+  void manyLongDelaysThatEndAmongOldMessagesAreNotCountedWithThem() {
+    var queue = shards.queueOn(0, new Rules(false, 1_100, 10_000, null));
+    queue.sendAll(
+        IntStream.range(0, 6_000)
+            .mapToObj(n -> queue.outgoing("m", n % 3 == 1 ? 0 : 1_000, 0))
+            .toList());
+
+    shards.simulation.runFor(1_005_000);
+
+    assertThat(census(shards.leader(0)).queues().getFirst().nearingRetention()).isEqualTo(2_000);
   }
 
   @Test
