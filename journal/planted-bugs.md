@@ -96,3 +96,7 @@ The test has a second case, with a node that holds none. That passes on the prod
 ## Two that had gone stale
 
 `epoch-only-after-a-copy` still applied, but no longer compiled. With `move-ignores-gaps`, a test of `MoveSafetyTest` waited for ever for a step that the bug skips, so the run never ended. That wait now has a limit.
+
+## One that a fix had made harmless
+
+After 0.3.0, `purged-move-arrives-late` survived. It lengthened a move's deadline, on which no promise rests any more: the target now asks the source first. So the patch now ignores the source's answer. That survives `PurgeAndMovesTest` too, probably since the deadline still stops those moves, and fails five of `DoorstepTest`'s six cases.
