@@ -94,26 +94,8 @@ class LargeTopicTest {
       var founding = cluster.clusterFile().resolveSibling("founding.yaml");
       enlargeTopic(backup, founding);
 
-      var others =
-          small.run(
-              "catalog",
-              "restore",
-              backup,
-              "--yes",
-              "--founding",
-              founding,
-              "--tenant",
-              neighbour.name());
-      var own =
-          small.run(
-              "catalog",
-              "restore",
-              backup,
-              "--yes",
-              "--founding",
-              founding,
-              "--tenant",
-              tenant.name());
+      var others = restoreOne(small, backup, founding, neighbour);
+      var own = restoreOne(small, backup, founding, tenant);
 
       assertThat(others.succeeds()).contains("1 tenant and 1 queue");
       assertThat(own.status()).isOne();
@@ -141,5 +123,11 @@ class LargeTopicTest {
     var settings =
         saved.queue().settings().with(draft -> draft.documents.put("Ballast", "x".repeat(6 << 20)));
     return new BackupPage.SavedQueue(saved.tenant(), saved.queue().withSettings(settings, 0));
+  }
+
+  private static Program restoreOne(DevCluster into, Path backup, Path founding, Tenant tenant)
+      throws Exception {
+    return into.run(
+        "catalog", "restore", backup, "--yes", "--founding", founding, "--tenant", tenant.name());
   }
 }

@@ -51,14 +51,7 @@ class RestoredGrantsTest {
   void aTopicComesBackWithOnlyItsOwnersSubscriptions() throws Exception {
     try (var ownersApp = new Publisher(owner);
         var partnersApp = new Publisher(partner)) {
-      String topic = ownersApp.createTopic("events");
-      ownersApp
-          .sns()
-          .addPermission(r ->
-              r.topicArn(topic)
-                  .label("p")
-                  .awsAccountIds(partner.accountId())
-                  .actionNames("Subscribe"));
+      String topic = createSharedTopic(ownersApp);
       owner.createQueue("billing");
       partner.createQueue("inbox");
       String own = ownersApp.subscribe(topic, "billing");
@@ -174,14 +167,7 @@ class RestoredGrantsTest {
   void aRepeatThatKeepsGrantsBringsBackThoseThatTheOwnerHasNotWithdrawnSince() throws Exception {
     try (var ownersApp = new Publisher(owner);
         var partnersApp = new Publisher(partner)) {
-      String topic = ownersApp.createTopic("events");
-      ownersApp
-          .sns()
-          .addPermission(r ->
-              r.topicArn(topic)
-                  .label("p")
-                  .awsAccountIds(partner.accountId())
-                  .actionNames("Subscribe"));
+      String topic = createSharedTopic(ownersApp);
       String admission =
           "{'Statement':{'Effect':'Allow','Principal':{'Service':'sns.amazonaws.com'},'Action':'*'}}";
       String inbox = partner.createQueue("inbox", "Policy", admission.replace('\'', '"'));
@@ -281,5 +267,17 @@ class RestoredGrantsTest {
             "--tenant",
             tenant.name());
     return target.run(Stream.concat(command, options).toArray());
+  }
+
+  private String createSharedTopic(Publisher ownersApp) {
+    String topic = ownersApp.createTopic("events");
+    ownersApp
+        .sns()
+        .addPermission(r ->
+            r.topicArn(topic)
+                .label("p")
+                .awsAccountIds(partner.accountId())
+                .actionNames("Subscribe"));
+    return topic;
   }
 }

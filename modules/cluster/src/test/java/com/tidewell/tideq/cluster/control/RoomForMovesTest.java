@@ -47,15 +47,7 @@ class RoomForMovesTest {
   @Test
   void replacementWithAnEqualDiskGetsAShardThatFillsHalfOfIt() {
     var cluster = new TestCluster(1, 3, 1);
-    cluster.kill(1, 2, 3);
-    for (int node = 1; node <= 3; node++) cluster.disk(node).setCapacity(8 << 20);
-    cluster.start(1, 2, 3);
-    cluster.awaitReady();
-    Queue queue = cluster.create(1, "orders");
-    for (int i = 0; i < 500; i++) {
-      cluster.send(1, queue, LARGE);
-      cluster.simulation.runFor(20);
-    }
+    Queue queue = fillHalfOfEachDisk(cluster);
 
     cluster.kill(3);
     cluster.join(1, 4, "");
@@ -74,15 +66,7 @@ class RoomForMovesTest {
   @ValueSource(ints = {3_000, 4_200, 4_600, 5_000, 5_500, 6_000, 7_000})
   void twoSmallReplacementsLeaveAMajorityWithRoom(int diskKb) {
     var cluster = new TestCluster(1, 3, 1);
-    cluster.kill(1, 2, 3);
-    for (int node = 1; node <= 3; node++) cluster.disk(node).setCapacity(8 << 20);
-    cluster.start(1, 2, 3);
-    cluster.awaitReady();
-    Queue queue = cluster.create(1, "orders");
-    for (int i = 0; i < 500; i++) {
-      cluster.send(1, queue, LARGE);
-      cluster.simulation.runFor(20);
-    }
+    Queue queue = fillHalfOfEachDisk(cluster);
 
     for (int old : List.of(2, 3)) {
       int fresh = old + 2;
@@ -203,5 +187,18 @@ class RoomForMovesTest {
         .filter(replica -> !replica.learner())
         .map(ClusterStatus.ReplicaStatus::node)
         .toList();
+  }
+
+  private static Queue fillHalfOfEachDisk(TestCluster cluster) {
+    cluster.kill(1, 2, 3);
+    for (int node = 1; node <= 3; node++) cluster.disk(node).setCapacity(8 << 20);
+    cluster.start(1, 2, 3);
+    cluster.awaitReady();
+    Queue queue = cluster.create(1, "orders");
+    for (int i = 0; i < 500; i++) {
+      cluster.send(1, queue, LARGE);
+      cluster.simulation.runFor(20);
+    }
+    return queue;
   }
 }

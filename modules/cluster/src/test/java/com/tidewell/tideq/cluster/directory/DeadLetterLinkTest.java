@@ -57,12 +57,7 @@ class DeadLetterLinkTest {
 
   @Test
   void wideSourceWithAPartDownKeepsItsOtherAndIsMendedLater() {
-    createSource();
-    Queue wide =
-        cluster.on(1, node -> node.directory().update(ACCOUNT, "jobs", old -> old.withWidth(2)));
-    int down = wide.parts().getLast().shard();
-    cluster.on(2, node -> node.directory().delete(ACCOUNT, "dead"));
-    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(down)));
+    leaveAWideSourceWithNoTargetAndAPartDown();
 
     var _ = cluster.begin(2, node -> node.directory().create(ACCOUNT, "dead", SETTINGS));
     cluster.simulation.runFor(30_000);
@@ -93,12 +88,7 @@ class DeadLetterLinkTest {
 
   @Test
   void sourceThatCannotBeMendedHoldsUpNoCreationAndStillUsesTheNewQueue() {
-    createSource();
-    Queue wide =
-        cluster.on(1, node -> node.directory().update(ACCOUNT, "jobs", old -> old.withWidth(2)));
-    int down = wide.parts().getLast().shard();
-    cluster.on(2, node -> node.directory().delete(ACCOUNT, "dead"));
-    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(down)));
+    leaveAWideSourceWithNoTargetAndAPartDown();
 
     var second = cluster.create(2, "dead");
     exhaustAMessage();
@@ -206,5 +196,14 @@ class DeadLetterLinkTest {
     exhaustAMessage();
 
     assertThat(cluster.drain(2, source)).containsExactly("poison");
+  }
+
+  private void leaveAWideSourceWithNoTargetAndAPartDown() {
+    createSource();
+    Queue wide =
+        cluster.on(1, node -> node.directory().update(ACCOUNT, "jobs", old -> old.withWidth(2)));
+    int down = wide.parts().getLast().shard();
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "dead"));
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(down)));
   }
 }
