@@ -106,6 +106,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`remove` said "reached no node" of a delete that it had made](bugs/cli-said-reached-no-node.md)
 - [After a cold copy was restored, no cluster file worked](bugs/cold-copy-left-no-working-cluster-file.md)
 - [The console's search and notices misled](bugs/console-search-and-notices.md)
+- [`--cluster` was ignored, and another cluster's queue purged](bugs/cluster-option-ignored.md)
 - [One tenant's policies stalled every node](bugs/costly-policies-stalled-nodes.md)
 - [A dead letter's receive count fell from 2,500 to 2,048](bugs/dead-letter-count-fell.md)
 - [A wide queue's retried receive got other messages](bugs/deposed-leader-denied-a-claim.md)

@@ -248,6 +248,23 @@ class CommandLineTest {
   }
 
   @Test
+  void theClusterOptionIsObeyedOrRefused(@TempDir Path dir) throws Exception {
+    String url = tenant.createQueue("jobs");
+    tenant.send(url, "load 7");
+    try (var other = DevCluster.start(1, "--shards", "1")) {
+      other.run("queue", "create", "jobs").succeeds();
+      String file = other.clusterFile().toString();
+
+      assertThat(tideq("--cluster", file, "queue", "purge", "jobs", "--yes").fails())
+          .contains("TIDEQ_ACCESS_KEY");
+      assertThat(tideq("env", "--cluster", file).succeeds()).contains(other.endpoint(1).toString());
+      assertThat(tideq("init", "--cluster", file, "--dir=" + dir).errors()).contains("not --cluster");
+    }
+    assertThat(tenant.counts(url)).containsExactly(1, 0, 0);
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
   void onlyANodeLogsToStandardOutput(@TempDir Path nodeDir) throws Exception {
     var debug = Map.of("TIDEQ_LOG_LEVEL", "DEBUG");
     try (var own = DevCluster.start(1, "--shards", "1")) {

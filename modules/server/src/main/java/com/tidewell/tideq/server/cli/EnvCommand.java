@@ -19,7 +19,7 @@ final class EnvCommand extends Subcommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var key = TenantSession.key(tideq());
-    var given = TenantSession.endpointFromEnvironment();
+    var given = TenantSession.endpointFromEnvironment(tideq());
     var endpoint = given.orElseGet(() -> tideq().cluster().endpoints().getFirst());
     var url = given.isEmpty() ? publicUrl().map(Endpoints::parse).orElse(endpoint) : endpoint;
     var variables =

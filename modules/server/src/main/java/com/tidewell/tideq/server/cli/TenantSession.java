@@ -34,7 +34,7 @@ final class TenantSession implements AutoCloseable {
 
   TenantSession(Tideq tideq) {
     key = key(tideq);
-    var named = endpointFromEnvironment();
+    var named = endpointFromEnvironment(tideq);
     endpoints = named.map(List::of).orElseGet(() -> tideq.cluster().endpoints());
     trust = named.isPresent() ? trustFromEnvironment() : tideq.cluster().trust();
     client = new BlockingClient(endpoints, trust, Call.DEFAULT_TIMEOUT);
@@ -48,9 +48,13 @@ final class TenantSession implements AutoCloseable {
         () -> new BlockingClient(endpoints, trust, timeout));
   }
 
-  static Optional<URI> endpointFromEnvironment() {
+  /**
+   * Empty under {@code --cluster}. The environment's key holds even then: the file's may be of
+   * another tenant, who has queues of the same names.
+   */
+  static Optional<URI> endpointFromEnvironment(Tideq tideq) {
     String endpoint = System.getenv("TIDEQ_ENDPOINT");
-    if (endpoint == null) return Optional.empty();
+    if (endpoint == null || tideq.hasClusterOption()) return Optional.empty();
     UserException.require(
         endpoint.matches("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?/?"),
         "TIDEQ_ENDPOINT must look like https://queues.example.com:9324");

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -94,8 +95,7 @@ public final class Tideq implements ClusterSource {
           "The cluster's cluster.json, or its directory (default: $$TIDEQ_CLUSTER, else "
               + DEFAULT_DIR
               + "/cluster.json).")
-  private Path clusterFile =
-      Path.of(System.getenv().getOrDefault("TIDEQ_CLUSTER", DEFAULT_DIR + "/cluster.json"));
+  private @Nullable Path clusterOption;
 
   private final AdminKeyChoice adminKeys = new AdminKeyChoice();
 
@@ -144,7 +144,13 @@ public final class Tideq implements ClusterSource {
   }
 
   Path clusterFile() {
-    return Files.isDirectory(clusterFile) ? clusterFile.resolve("cluster.json") : clusterFile;
+    String usual = System.getenv().getOrDefault("TIDEQ_CLUSTER", DEFAULT_DIR + "/cluster.json");
+    var place = clusterOption != null ? clusterOption : Path.of(usual);
+    return Files.isDirectory(place) ? place.resolve("cluster.json") : place;
+  }
+
+  boolean hasClusterOption() {
+    return clusterOption != null;
   }
 
   void update(UnaryOperator<ClusterFile> change) throws IOException {
@@ -180,8 +186,13 @@ public final class Tideq implements ClusterSource {
           "undecodable",
           new UserException(
               "the locale cannot decode an argument. Set LC_ALL=C.UTF-8. A body can also come on standard input."));
-    int status = new CommandLine.RunLast().execute(parsed);
     var last = parsed.asCommandLineList().getLast();
+    if (parsed.commandSpec().userObject() instanceof Tideq tideq
+        && tideq.hasClusterOption()
+        && last.getMixins().values().stream().anyMatch(ClusterOptions.class::isInstance))
+      throw new CommandLine.ParameterException(
+          last, "this command takes the cluster's directory as --dir, not --cluster.");
+    int status = new CommandLine.RunLast().execute(parsed);
     if ((last.isUsageHelpRequested() || last.isVersionHelpRequested())
         && !last.getParseResult().matchedPositionals().isEmpty())
       throw new CommandLine.ParameterException(
