@@ -151,6 +151,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [After a rotation of the admin key, a loss could not be accepted](bugs/rotated-admin-key-barred-recovery.md)
 - [A rotation took the master key in use off every node](bugs/rotation-dropped-the-master-key.md)
 - [A search matched the hidden name of a copy's topic](bugs/search-matched-a-hidden-topic.md)
+- [A search missed text in a notification's body](bugs/search-missed-a-notification.md)
 - [After a loss, a batch with several stale copies of one message never arrived](bugs/stale-copies-fought-for-a-note.md)
 - [Two structured publishes became one](bugs/structured-publishes-merged.md)
 - [A move task took messages that were hidden at its start, and left others](bugs/task-took-hidden-messages.md)

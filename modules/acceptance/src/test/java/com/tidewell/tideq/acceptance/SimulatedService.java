@@ -116,7 +116,7 @@ final class SimulatedService {
             600_000,
             Weighing.DEFAULT,
             ViewCaps.DEFAULT,
-            () -> new PayloadMatcher(keyring, _ -> false),
+            () -> new PayloadMatcher(keyring, SECRET, _ -> false),
             Audience::admits);
     var tap =
         new TappedPeers.Tap() {

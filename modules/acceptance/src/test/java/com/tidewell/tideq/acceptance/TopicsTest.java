@@ -59,6 +59,20 @@ class TopicsTest {
   }
 
   @Test
+  void aSearchFindsANotificationByItsBodyAndByWhatWasPublished() {
+    app.subscribe(topic, "billing", "RawMessageDelivery", "false");
+    String order = "{\"order\":\"A-1742\"}";
+    String id = app.sns().publish(r -> r.topicArn(topic).message(order.repeat(50))).messageId();
+    String body = tenant.take("billing").body();
+    app.sns().publish(r -> r.topicArn(topic).message("another"));
+
+    assertThat(List.of(id, order, body))
+        .map(text -> tenant.call("SearchMessages", Map.of("QueueUrl", "billing", "Text", text)))
+        .map(found -> found.path("Messages").size())
+        .containsExactly(1, 1, 1);
+  }
+
+  @Test
   void oneQueueGetsTheMessageItselfAndAnotherANotification() {
     tenant.createQueue("audit");
     app.subscribe(topic, "billing");

@@ -108,7 +108,8 @@ class MovedCopyTest {
     node.call("SearchMessages", "{'QueueUrl':'inbox','Attributes':{'~To':''}}");
 
     assertThat(
-            new PayloadMatcher(new Keyring(TestNode.SECRET), node.catalog::mayHaveLeftOrphans)
+            new PayloadMatcher(
+                    new Keyring(TestNode.SECRET), TestNode.SECRET, node.catalog::mayHaveLeftOrphans)
                 .compile(node.shards.callsOf(Call.Search.class).getLast().criteria())
                 .apply(publication.payloadOfCopy(publication.addressee(0), 64, 1)))
         .isEqualTo(Result.NO_MATCH);
@@ -146,7 +147,8 @@ class MovedCopyTest {
     asStranger("SearchMessages", "'QueueUrl':'inbox','Text':'invoice'");
     var search = node.shards.callsOf(Call.Search.class).getLast();
     var copy = node.shards.callsOf(Call.Send.class).getLast().messages().getFirst();
-    return new PayloadMatcher(new Keyring(TestNode.SECRET), node.catalog::mayHaveLeftOrphans)
+    return new PayloadMatcher(
+            new Keyring(TestNode.SECRET), TestNode.SECRET, node.catalog::mayHaveLeftOrphans)
         .compile(search.criteria())
         .apply(copy.payload());
   }

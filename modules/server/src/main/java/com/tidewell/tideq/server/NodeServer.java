@@ -104,7 +104,7 @@ public final class NodeServer implements AutoCloseable {
             config.replaceAfterMillis(),
             Weighing.DEFAULT,
             ViewCaps.DEFAULT,
-            () -> new PayloadMatcher(keyring, this::mayHaveLeftOrphans),
+            () -> new PayloadMatcher(keyring, config.secretBytes(), this::mayHaveLeftOrphans),
             Audience::admits);
     var raftSettings = ShardSizes.raft(spec);
     var joined = new CompletableFuture<Mesh>();

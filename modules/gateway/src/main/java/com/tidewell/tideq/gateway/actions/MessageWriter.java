@@ -11,6 +11,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.gateway.message.Attributes;
+import com.tidewell.tideq.gateway.message.MessageIds;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.topic.Notification;
@@ -52,20 +53,6 @@ final class MessageWriter {
     notification = new Notification(arrays);
   }
 
-  /** What a publish is answered with, and its notifications show. */
-  static void writeIdentity(
-      Output out, Exchange exchange, long subject, long serial, boolean fifo) {
-    exchange.context().ids().write(out, "MessageId", subject, serial, null);
-    if (fifo) writeSequenceNumber(out, "SequenceNumber", serial);
-  }
-
-  /**
-   * Rises within a group, since a FIFO queue has one part. Padded so that it also sorts as text.
-   */
-  static void writeSequenceNumber(Output out, String member, long serial) {
-    writeDigits(out, member, 1_000_000_000_000_000_000L + serial, 1);
-  }
-
   /**
    * Reads the cursor's message. It throws an SqsException if that cannot be decrypted, or cannot
    * have come to a queue of that owner.
@@ -105,7 +92,8 @@ final class MessageWriter {
     if (topicSubject != 0)
       notification.wrap(
           payload,
-          (json, ofFifo) -> writeIdentity(json, exchange, topicSubject, topicSerial, ofFifo));
+          (json, ofFifo) ->
+              exchange.context().ids().writeIdentity(json, topicSubject, topicSerial, ofFifo));
     payload.bodyMd5.write(out, "MD5OfBody");
     if (payload.escapedBody.isEmpty()) out.text("Body", payload.body);
     else out.escapedText("Body", expandedBody);
@@ -142,7 +130,7 @@ final class MessageWriter {
     }
     text(out, SystemAttribute.TRACE_HEADER, payload.traceHeader);
     if (fifo && beginEntry(out, SystemAttribute.SEQUENCE_NUMBER)) {
-      writeSequenceNumber(out, VALUE, message.serial());
+      MessageIds.writeSequenceNumber(out, VALUE, message.serial());
       out.endEntry(ATTRIBUTES);
     }
     var directory = exchange.context().backend().directory();

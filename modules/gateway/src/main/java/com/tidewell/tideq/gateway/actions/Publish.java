@@ -143,7 +143,7 @@ final class Publish extends Send {
 
   @Override
   void write(SendEntry entry, Output out) {
-    MessageWriter.writeIdentity(out, exchange(), entry.subject, entry.serial, route().isFifo());
+    exchange().context().ids().writeIdentity(out, entry.subject, entry.serial, route().isFifo());
   }
 
   @Override

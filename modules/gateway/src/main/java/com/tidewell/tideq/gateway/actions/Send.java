@@ -15,6 +15,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.gateway.http.Header;
+import com.tidewell.tideq.gateway.message.MessageIds;
 import com.tidewell.tideq.gateway.retry.SendKey;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueAttributes;
@@ -385,7 +386,7 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     entry.bodyMd5.write(out, "MD5OfMessageBody");
     entry.attributesMd5.write(out, "MD5OfMessageAttributes");
     entry.systemAttributesMd5.write(out, "MD5OfMessageSystemAttributes");
-    if (route().isFifo()) MessageWriter.writeSequenceNumber(out, "SequenceNumber", entry.serial);
+    if (route().isFifo()) MessageIds.writeSequenceNumber(out, "SequenceNumber", entry.serial);
   }
 
   @Override

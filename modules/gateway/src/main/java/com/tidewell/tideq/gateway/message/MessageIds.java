@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.auth.Crypto;
 import com.tidewell.tideq.gateway.http.Hex;
+import com.tidewell.tideq.gateway.wire.Digits;
 import com.tidewell.tideq.gateway.wire.Output;
 import java.security.GeneralSecurityException;
 import java.util.UUID;
@@ -45,6 +46,20 @@ public final class MessageIds {
     if (origin == null) write(text, subject, serial);
     else write(text, origin.idSubject(), origin.idSequence());
     out.endText(name);
+  }
+
+  /** What a publish is answered with, and its notifications show. */
+  public void writeIdentity(Output out, long subject, long serial, boolean fifo) {
+    write(out, "MessageId", subject, serial, null);
+    if (fifo) writeSequenceNumber(out, "SequenceNumber", serial);
+  }
+
+  /**
+   * Rises within a group, since a FIFO queue has one part. Padded so that it also sorts as text.
+   */
+  public static void writeSequenceNumber(Output out, String member, long serial) {
+    Digits.decimal(out.beginText(member), 1_000_000_000_000_000_000L + serial);
+    out.endText(member);
   }
 
   /** Any UUID gives some place, so the caller must check the subject. Other text gives null. */

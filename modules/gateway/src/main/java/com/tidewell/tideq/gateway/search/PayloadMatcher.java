@@ -1,7 +1,9 @@
 package com.tidewell.tideq.gateway.search;
 
+import com.google.common.base.Suppliers;
 import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Payloads;
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -10,6 +12,8 @@ import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Compression;
+import com.tidewell.tideq.gateway.message.MessageIds;
+import com.tidewell.tideq.gateway.message.MessageIds.Place;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.topic.Notification;
 import com.tidewell.tideq.gateway.topic.Readers;
@@ -20,10 +24,12 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tests stored payloads against {@link Criteria}. It takes no memory between searches. */
-public record PayloadMatcher(Keyring keyring, LongPredicate mayHaveLeftOrphans) implements Matcher {
+public record PayloadMatcher(Keyring keyring, Bytes clusterSecret, LongPredicate mayHaveLeftOrphans)
+    implements Matcher {
   @Override
   public Function<Bytes, Result> compile(Bytes criteria) {
     return new Test(Criteria.decode(new Decoder(criteria)), new PayloadCipher(keyring));
@@ -40,6 +46,9 @@ public record PayloadMatcher(Keyring keyring, LongPredicate mayHaveLeftOrphans) 
     private final OptionalLong owner;
     private final PayloadCipher cipher;
     private final JsonUnescaper unescaper = new JsonUnescaper();
+    private final Supplier<Notification> notification =
+        Suppliers.memoize(() -> new Notification(new ArrayPool(MOST_KEPT_BYTES)));
+    private final Supplier<MessageIds> ids = Suppliers.memoize(() -> new MessageIds(clusterSecret));
     private Encoder decrypted = new Encoder(0);
     private Encoder expanded = new Encoder(0);
 
@@ -54,10 +63,12 @@ public record PayloadMatcher(Keyring keyring, LongPredicate mayHaveLeftOrphans) 
     public Result apply(Bytes stored) {
       try {
         var in = new Decoder(stored);
-        boolean isNotification =
-            in.remaining() > 0 && in.array()[in.position()] == Payloads.NOTIFICATION;
-        if (isNotification) in.skip(1 + 2 * Long.BYTES);
-        return matches(open(in), isNotification) ? Result.MATCH : Result.NO_MATCH;
+        Place published = null;
+        if (in.remaining() > 0 && in.array()[in.position()] == Payloads.NOTIFICATION) {
+          in.skip(1);
+          published = new Place(in.fixed64(), in.fixed64());
+        }
+        return matches(open(in), published) ? Result.MATCH : Result.NO_MATCH;
       } catch (SqsException | MalformedException _) {
         return Result.UNREADABLE;
       } finally {
@@ -83,12 +94,12 @@ public record PayloadMatcher(Keyring keyring, LongPredicate mayHaveLeftOrphans) 
       return payload;
     }
 
-    /** A topic's message is tested as it was published. Only a notification shows its topic. */
-    private boolean matches(Payload payload, boolean isNotification) {
+    /** A topic's message is tested as it was published, and a notification also as it is shown. */
+    private boolean matches(Payload payload, @Nullable Place notified) {
       int met = 0;
       boolean hasText = hasText(payload.groupId);
       for (var each = new Attributes().open(payload.attributes); each.next(); ) {
-        if (isNotification
+        if (notified != null
             ? each.name().is(Readers.ATTRIBUTE)
             : Notification.isReserved(each.name())) continue;
         var value = each.shownValue();
@@ -96,7 +107,21 @@ public record PayloadMatcher(Keyring keyring, LongPredicate mayHaveLeftOrphans) 
         if (whole != null && value.is(Slice.utf8(whole))) met++;
         hasText = hasText || hasText(value);
       }
-      return met == wanted.size() && (hasText || hasText(bodyOf(payload)));
+      if (met != wanted.size()) return false;
+      return hasText || hasText(bodyOf(payload)) || (notified != null && shows(payload, notified));
+    }
+
+    private boolean shows(Payload payload, Place published) {
+      var wrapper = notification.get();
+      try {
+        wrapper.wrap(
+            payload,
+            (out, fifo) ->
+                ids.get().writeIdentity(out, published.subject(), published.serial(), fifo));
+        return hasText(payload.body);
+      } finally {
+        wrapper.release();
+      }
     }
 
     private boolean hasText(Slice text) {
