@@ -123,6 +123,10 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A healthy queue's `CreateQueue` got 503 for another shard's outage](bugs/healthy-queue-needed-dead-shard.md)
 - [A killed import doubled lines that had long been confirmed](bugs/import-repeated-finished-batches.md)
 - [An import exited with 0, and left lines out](bugs/import-took-another-file-for-its-own.md)
+- [An import altered lines that no export wrote](bugs/import-altered-lines.md)
+- [An export wrote its summary over its messages](bugs/export-overwrote-its-file.md)
+- [A transfer to a new target left dead letters in silence](bugs/transfer-forgot-last-receives.md)
+- [An import took a file with several split lines for another](bugs/import-refused-split-lines.md)
 - [Ctrl-C during a stall made an export double messages](bugs/interrupted-export-doubled.md)
 - [A late packet from a restarted node failed a call in a sound cluster](bugs/late-first-frame-makes-a-gap.md)
 - [A late receive claimed jobs for nobody](bugs/late-receive-claimed-for-nobody.md)

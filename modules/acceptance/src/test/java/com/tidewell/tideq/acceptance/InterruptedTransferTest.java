@@ -274,6 +274,55 @@ class InterruptedTransferTest {
   }
 
   @Test
+  void aLineThatWasNeverTriedMayBeSplitToo() throws Exception {
+    String url = tenant.createQueue("jobs");
+    Object[] words = {"import", "jobs", "--from", file, "--workers", 1};
+    write(List.of("a", REFUSED, "d", REFUSED, "g"));
+    assertThat(tideq(words).fails()).contains("line 2");
+    // As if line 4 had been the share of a worker that stopped before it.
+    var progress = dir.resolve("backlog.jobs.progress");
+    Files.writeString(progress, Files.readString(progress).replaceAll(".*\"name\":\"4\".*\n", ""));
+
+    write(List.of("a", "b", "c", "d", "e", "f", "g"));
+    tideq(words).succeeds();
+
+    assertThat(drain(url)).containsExactlyInAnyOrder("a", "b", "c", "d", "e", "f", "g");
+  }
+
+  @Test
+  void aFirstRunNamesADeadLetterWhoseLastReceiveWasAnothers() throws Exception {
+    String url = queueWithOneReceive();
+    String target = tenant.createQueue("target.fifo");
+    tenant.sqs().receiveMessage(r -> r.queueUrl(url).visibilityTimeout(1));
+
+    assertThat(named(tideq("export", "jobs.fifo", "--to", target))).hasSize(1);
+    tideq("export", "jobs.fifo", "--to", target).succeeds();
+
+    assertThat(drain(target)).isEqualTo(BODIES.subList(1, BODIES.size()));
+  }
+
+  @Test
+  void aTargetThatWasCreatedAgainGetsTheDeadLettersOfTheRunThatItRefused() throws Exception {
+    String dead = tenant.createQueue("dead");
+    String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("dead", 1));
+    String target = tenant.createQueue("target", "MaximumMessageSize", "1024");
+    String body = "x".repeat(2_000);
+    tenant.send(url, body);
+    assertThat(tideq("import", "target", "--from", url).fails()).contains("did not take");
+    Thread.sleep(Duration.ofSeconds(30));
+    DevCluster.await(
+        "it is a dead letter",
+        () -> tenant.receive(url).isEmpty() && tenant.counts(dead).getFirst() == 1);
+    tenant.sqs().deleteQueue(r -> r.queueUrl(target));
+    tenant.createQueue("target");
+
+    tideq("import", "target", "--from", url).succeeds();
+
+    assertThat(tenant.take(target).body()).isEqualTo(body);
+    assertThat(tenant.counts(dead)).containsOnly(0);
+  }
+
+  @Test
   void aMendedLineMayEqualALaterOne() throws Exception {
     String url = tenant.createQueue("jobs");
     Object[] words = {"import", "jobs", "--from", file, "--workers", 1};

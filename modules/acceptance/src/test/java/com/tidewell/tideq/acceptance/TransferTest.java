@@ -169,6 +169,36 @@ class TransferTest {
     assertThat(tideq(tenant, "import", "jobs", "--from", file).fails()).contains("other lines");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/dev/stdout > \"$1\"", "\"$1\" 2>> \"$1\""})
+  void anExportRefusesAFileThatItPrintsTo(String place, Tenant tenant) throws Exception {
+    String url = tenant.createQueue("jobs");
+    tenant.send(url, "a");
+    String script = "\"$0\" export jobs --yes --to " + place + "; echo $?";
+    var command = List.<Object>of("sh", "-c", script, DevCluster.LAUNCHER, dir.resolve("backlog"));
+
+    assertThat(Program.run(environment(tenant), "", command).succeeds()).isEqualTo("1");
+
+    assertThat(tenant.counts(url)).containsExactly(1, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'MessageAttributes':{'sum':{'DataType':'Number','StringValue':12500000.50}}",
+        "'MessageGroupId':'g'",
+        "'DelaySeconds':900"
+      })
+  void aLineThatWouldArriveAlteredIsRefused(String member, Tenant tenant) throws Exception {
+    String url = tenant.createQueue("jobs");
+    String line = ("{'Body':'a'," + member + "}").replace('\'', '"');
+    var file = Files.writeString(dir.resolve("backlog"), line);
+
+    assertThat(tideq(tenant, "import", "jobs", "--from", file).fails()).contains("line 1");
+
+    assertThat(tenant.counts(url)).containsOnly(0);
+  }
+
   private static List<Message> drain(Tenant tenant, String url) {
     var all = new ArrayList<Message>();
     for (var batch = tenant.receive(url); all.addAll(batch); batch = tenant.receive(url))

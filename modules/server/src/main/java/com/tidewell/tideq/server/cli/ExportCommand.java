@@ -1,11 +1,14 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.transfer.Crew;
 import com.tidewell.tideq.server.transfer.Drain;
 import com.tidewell.tideq.server.transfer.Progress;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -21,9 +24,17 @@ final class ExportCommand extends TransferCommand {
   private String destination = "";
 
   @Override
-  void prepare(RemoteQueue own) {
+  void prepare(RemoteQueue own) throws IOException {
+    if (!OtherEndpoint.isUrl(destination)) requireNotPrintedTo(Path.of(destination));
     confirmEmptying(
         own, OtherEndpoint.isUrl(destination) ? destination : "the file " + destination);
+  }
+
+  private static void requireNotPrintedTo(Path file) throws IOException {
+    for (var stream : List.of(Path.of("/dev/stdout"), Path.of("/dev/stderr")))
+      UserException.require(
+          !(Files.exists(file) && Files.exists(stream) && Files.isSameFile(file, stream)),
+          file + " also takes what this command prints. Give the messages a file of their own.");
   }
 
   @Override
@@ -31,7 +42,7 @@ final class ExportCommand extends TransferCommand {
     if (!OtherEndpoint.isUrl(destination))
       return progressOfDrain(own, Path.of(destination).toAbsolutePath().normalize().toString());
     try (var other = OtherEndpoint.queueAt(destination)) {
-      return progressOfDrain(own, other.identity());
+      return progressOfDrain(own, other.arn());
     }
   }
 

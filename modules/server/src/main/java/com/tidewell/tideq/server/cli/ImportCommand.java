@@ -39,7 +39,7 @@ final class ImportCommand extends TransferCommand {
   Progress openProgress(RemoteQueue own) throws IOException {
     if (OtherEndpoint.isUrl(source)) {
       try (var other = OtherEndpoint.queueAt(source)) {
-        return progressOfDrain(other, own.identity());
+        return progressOfDrain(other, own.arn());
       }
     }
     String name = queue.substring(queue.lastIndexOf('/') + 1);

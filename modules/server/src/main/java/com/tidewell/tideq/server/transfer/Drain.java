@@ -30,9 +30,10 @@ public final class Drain {
   /**
    * The header of the progress.
    *
+   * @param targetCreated empty for a file
    * @param deadLetters how many the source's dead-letter queue held at the start
    */
-  private record Header(String source, String target, long deadLetters) {}
+  private record Header(String source, String target, String targetCreated, long deadLetters) {}
 
   private final RemoteQueue from;
   private final Source source;
@@ -47,9 +48,10 @@ public final class Drain {
   private final Map<Integer, Long> unansweredNanos = new ConcurrentHashMap<>();
 
   /**
-   * Whether a receive, of this run or an earlier one, may have taken messages that have no note.
+   * Whether the dead letters have yet to be compared with the header's. A last receive that has no
+   * note may be anyone's, so this is so from the start, unless they could not be counted then.
    */
-  private volatile boolean mayHaveLostReceive;
+  private volatile boolean mustCountDeadLetters;
 
   private volatile boolean needsRescue;
   private volatile boolean hasFailed;
@@ -69,34 +71,44 @@ public final class Drain {
     var sameness = Sameness.of(from, to);
     UserException.require(sameness != Sameness.ONE, "those are one and the same queue.");
     if (sameness == Sameness.BOTH_EMPTY) return;
-    requireOwn(progress, from, to.identity());
-    new Drain(from, new QueueTarget(to, progress, crew), progress, crew).run(to.identity());
+    takeUp(progress, from, to.arn(), to.created());
+    new Drain(from, new QueueTarget(to, progress, crew), progress, crew)
+        .run(to.arn(), to.created());
   }
 
   public static void toFile(RemoteQueue from, Path file, Progress progress, Crew crew)
       throws IOException {
     String path = file.toAbsolutePath().normalize().toString();
-    requireOwn(progress, from, path);
+    takeUp(progress, from, path, "");
     try (var target = new FileTarget(file, progress)) {
-      new Drain(from, target, progress, crew).run(path);
+      new Drain(from, target, progress, crew).run(path, "");
     }
   }
 
   private static @Nullable Header headerOf(Progress progress) {
-    return progress.header(Header.class, "source", "target", "deadLetters");
+    return progress.header(Header.class, "source", "target", "targetCreated", "deadLetters");
   }
 
-  /** A target corrects the notes as it opens, so this comes first. */
-  private static void requireOwn(Progress progress, RemoteQueue from, String target) {
+  /**
+   * A target corrects the notes as it opens, so this comes first. A queue that was created again
+   * has nothing that was sent to it, but the receives at the source still count.
+   */
+  private static void takeUp(Progress progress, RemoteQueue from, String target, String created)
+      throws IOException {
     var header = headerOf(progress);
+    if (header == null) return;
     UserException.require(
-        header == null || (header.source.equals(from.identity()) && header.target.equals(target)),
+        header.source.equals(from.identity()) && header.target.equals(target),
         progress + " is of a transfer with another source or target.");
+    if (header.targetCreated.equals(created)) return;
+    progress.save(
+        new Header(header.source, target, created, header.deadLetters),
+        progress.notes(_ -> true).stream().map(note -> note.at(Note.Stage.UNSENT, 0)).toList());
   }
 
-  private void run(String targetIdentity) throws IOException {
+  private void run(String targetName, String targetCreated) throws IOException {
     try (deadLetters) {
-      var header = begin(targetIdentity);
+      var header = begin(targetName, targetCreated);
       try {
         source.deleteLeftovers();
         if (!from.isTideq())
@@ -106,19 +118,20 @@ public final class Drain {
         moveAll();
         if (!crew.isStopping()) account(header);
       } finally {
-        if (progress.notes(_ -> true).isEmpty() && (deadLetters == null || !mayHaveLostReceive))
+        if (progress.notes(_ -> true).isEmpty() && (deadLetters == null || !mustCountDeadLetters))
           progress.discard();
       }
     }
   }
 
-  private Header begin(String targetIdentity) throws IOException {
+  private Header begin(String targetName, String targetCreated) throws IOException {
     var header = headerOf(progress);
     if (header == null) {
       long dead = deadLetters == null ? DeadLetters.UNKNOWN : deadLetters.count();
-      header = new Header(from.identity(), targetIdentity, dead);
+      header = new Header(from.identity(), targetName, targetCreated, dead);
+      mustCountDeadLetters = dead != DeadLetters.UNKNOWN;
     } else {
-      mayHaveLostReceive = true;
+      mustCountDeadLetters = true;
       needsRescue = canRescue();
     }
     progress.save(header, progress.notes(_ -> true));
@@ -163,14 +176,14 @@ public final class Drain {
     unansweredNanos.put(worker, startNanos);
     try {
       return source.receive(
-          canRescue() ? OVERDUE : BlockingClient.PATIENCE, () -> mayHaveLostReceive = true);
+          canRescue() ? OVERDUE : BlockingClient.PATIENCE, () -> mustCountDeadLetters = true);
     } catch (CallFailedException e) {
-      if (e.mayHaveTakenEffect()) mayHaveLostReceive = true;
+      if (e.mayHaveTakenEffect()) mustCountDeadLetters = true;
       if (!canRescue() || !e.outcome().isRetryable()) throw from.explained(e);
       return List.of();
     } finally {
       if (System.nanoTime() - startNanos > OVERDUE.toNanos()) {
-        mayHaveLostReceive = true;
+        mustCountDeadLetters = true;
         if (canRescue()) needsRescue = true;
       }
       unansweredNanos.remove(worker);
@@ -210,8 +223,8 @@ public final class Drain {
     var strays = gone.stream().filter(this::isStray).toList();
     progress.drop(gone);
     giveUp(strays, "were taken from it by a worker, a purge or its dead-letter queue");
-    if (deadLetters == null || !mayHaveLostReceive) return;
-    mayHaveLostReceive = false;
+    if (deadLetters == null || !mustCountDeadLetters) return;
+    mustCountDeadLetters = false;
     long held = deadLetters.count();
     UserException.require(
         held != DeadLetters.UNKNOWN && (held == 0 || header.deadLetters != DeadLetters.UNKNOWN),
@@ -221,7 +234,7 @@ public final class Drain {
     if (gained > 0 && from.isTideq()) {
       giveUp(
           deadLetters.ownAfter(header.deadLetters),
-          "became dead letters meanwhile, perhaps by a receive whose answer was lost");
+          "became dead letters meanwhile, perhaps by a last receive that a worker or a transfer did not finish");
       return;
     }
     UserException.require(

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.transfer;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.transfer.Note.Stage;
@@ -13,9 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
-import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Sends a file's messages to a queue, a chunk at a time. The messages of one group go to one
@@ -91,44 +91,25 @@ public final class FileImport {
     }
   }
 
-  /**
-   * Reads the chunk that was under way. The lines that it had not sent may have been mended or
-   * taken out, and a refused one split. If any other is missing, or has moved in a way which that
-   * does not explain, this is another file, whose equal lines are other messages.
-   */
+  /** Reads the chunk that was under way, and gives its notes their present line numbers. */
   private List<Parcel> resume(MessageLines lines) throws IOException {
     var sent = new HashSet<>(start.later);
     progress.notes(note -> note.stage() != Stage.UNSENT).forEach(note -> sent.add(note.dedupId()));
     var chunk = read(lines, sent);
     var found = new ArrayList<Note>();
-    var refused = new TreeSet<Long>();
-    for (var note : progress.notes(each -> each.stage() == Stage.UNSENT))
-      refused.add(Long.parseLong(note.name()));
-    var unsent =
-        chunk.stream()
-            .filter(each -> !sent.contains(each.dedupId()))
-            .map(Parcel::message)
-            .collect(Collectors.toSet());
-    long lastLine = 0;
-    long takenOut = 0;
+    var sentLines = new SentLines<JsonNode>(start.lines + 1);
     for (var parcel : chunk) {
       var note = progress.noteOf(parcel);
       if (start.later.contains(parcel.dedupId())) {
         found.add(note.at(Stage.STORED, 0));
       } else if (sent.contains(parcel.dedupId())) {
-        long line = Long.parseLong(note.name());
+        sentLines.add(Long.parseLong(note.name()), parcel.message());
         found.add(note.named(parcel.name()));
-        // A mended line takes the name of a later equal one, which is then sent in its place.
-        if (line > lastLine && refused.lower(line) != null && unsent.contains(parcel.message()))
-          continue;
-        long movedUp = line - Long.parseLong(parcel.name());
-        require(line > lastLine, OTHER_LINES);
-        require(movedUp >= takenOut || !refused.subSet(lastLine, line).isEmpty(), OTHER_LINES);
-        lastLine = line;
-        takenOut = movedUp;
       }
     }
-    require(found.size() == sent.size(), OTHER_LINES);
+    require(
+        found.size() == sent.size() && sentLines.areKeptIn(Lists.transform(chunk, Parcel::message)),
+        OTHER_LINES);
     progress.save(start.after(start.lines, start.checksum), found);
     return chunk;
   }
@@ -168,6 +149,10 @@ public final class FileImport {
 
   private void require(boolean holds, String problem) {
     UserException.require(
-        holds, progress + " " + problem + ". Delete it to import every line anew.");
+        holds,
+        progress
+            + " "
+            + problem
+            + ". Delete it to import every line anew, even those that were sent.");
   }
 }

@@ -16,11 +16,17 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads a file that has one message a line, in JSON. */
 final class MessageLines implements Closeable {
+  /** What SendMessage takes and a line does not, since it has the form of a received message. */
+  private static final List<String> SEND_MEMBERS =
+      List.of(
+          "MessageGroupId", "MessageDeduplicationId", "DelaySeconds", "MessageSystemAttributes");
+
   private final Path file;
   private final BufferedReader reader;
   private final String run;
@@ -75,17 +81,32 @@ final class MessageLines implements Closeable {
       throw new UserException(
           label
               + " is not a JSON object with a Body. Each line needs one, in UTF-8, with no array, commas or comments around it.");
-    for (String member : List.of("Attributes", "MessageAttributes")) {
-      var value = message.path(member);
-      if (!value.isObject() && !(value.isEmpty() && value.asString("").isEmpty()))
-        throw new UserException(label + " has " + member + " that are not a JSON object.");
-    }
+    requireSendableAsWritten(message, label);
     String id = message.path("MessageId").asString("");
     if (id.isEmpty()) id = nameOf(line);
     else if (namesByContent)
       id +=
           "\n" + run + message.at("/Attributes/MessageGroupId") + message.path("MessageAttributes");
     return Parcel.of(Long.toString(count), label, id, message);
+  }
+
+  private static void requireSendableAsWritten(ObjectNode message, String label) {
+    for (String member : List.of("Attributes", "MessageAttributes")) {
+      var value = message.path(member);
+      if (!value.isObject() && !(value.isEmpty() && value.asString("").isEmpty()))
+        throw new UserException(label + " has " + member + " that are not a JSON object.");
+      for (String text : List.of("StringValue", "MessageGroupId")) {
+        if (value.findValues(text).stream().anyMatch(JsonNode::isFloatingPointNumber))
+          throw new UserException(
+              label + " has a decimal as a " + text + ". Put it in quotes, to keep its digits.");
+      }
+    }
+    for (String member : SEND_MEMBERS) {
+      if (message.hasNonNull(member))
+        throw new UserException(
+            "%s has %s, which an import does not send. A MessageGroupId or AWSTraceHeader goes in Attributes."
+                .formatted(label, member));
+    }
   }
 
   /** Not by its number, or to take a refused line out would rename those behind it. */

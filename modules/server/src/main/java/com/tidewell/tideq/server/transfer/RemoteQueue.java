@@ -64,11 +64,16 @@ public final class RemoteQueue implements AutoCloseable {
 
   /** Tells it from a queue that had its name before, through whichever node or region. */
   public String identity() {
-    return withoutRegion(setting("QueueArn", url)) + " " + setting("CreatedTimestamp", "");
+    return arn() + " " + created();
   }
 
-  /** Tideq puts the caller's partition and region in an ARN. */
-  private String withoutRegion(String arn) {
+  String created() {
+    return setting("CreatedTimestamp", "");
+  }
+
+  /** The same for all callers, though Tideq puts their partition and region in an ARN. */
+  public String arn() {
+    String arn = setting("QueueArn", url);
     return isTideq() ? arn.replaceFirst("^arn:[^:]*:sqs:[^:]*", "arn:aws:sqs:us-east-1") : arn;
   }
 
