@@ -87,6 +87,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A rotation expired the new admin key, and kept the old one](bugs/rotation-kept-the-old-admin-key.md)
 - [In a new cluster, a stranger got a removed partner's grant](bugs/stranger-got-a-removed-partners-grant.md)
 - [A survivor that had missed a rotation could not be backed up](bugs/survivor-could-not-be-backed-up.md)
+- [`catalog restore` did not use the admin key that a survivor knew](bugs/restore-skipped-the-earlier-key.md)
 - [An upgrade narrowed stored filters](bugs/upgrade-narrowed-stored-filters.md)
 - [A subscription's FIFO dead-letter queue got a group out of order](bugs/detour-broke-fifo-order.md)
 - [A command said "done" while a node used the old key](bugs/done-while-a-node-used-the-old-key.md)

@@ -258,7 +258,8 @@ class CommandLineTest {
       assertThat(tideq("--cluster", file, "queue", "purge", "jobs", "--yes").fails())
           .contains("TIDEQ_ACCESS_KEY");
       assertThat(tideq("env", "--cluster", file).succeeds()).contains(other.endpoint(1).toString());
-      assertThat(tideq("init", "--cluster", file, "--dir=" + dir).errors()).contains("not --cluster");
+      assertThat(tideq("init", "--cluster", file, "--dir=" + dir).errors())
+          .contains("not --cluster");
     }
     assertThat(tenant.counts(url)).containsExactly(1, 0, 0);
     assertThat(dir).isEmptyDirectory();

@@ -3,7 +3,6 @@ package com.tidewell.tideq.server.cli;
 import com.google.common.io.BaseEncoding;
 import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.gateway.tenancy.Vault;
@@ -248,7 +247,7 @@ final class CatalogCommand extends Subcommand {
 
   private JsonNode call(BlockingClient client, String action, Object request) {
     try {
-      return client.call(tideq().cluster().admin(), Actions.admin(action), request);
+      return tideq().admin(client, action, request);
     } catch (CallFailedException e) {
       UserException.require(
           !String.valueOf(e.getMessage()).contains("must contain the parameter page."),

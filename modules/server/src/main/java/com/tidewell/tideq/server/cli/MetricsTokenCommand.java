@@ -13,7 +13,7 @@ final class MetricsTokenCommand extends Subcommand implements Runnable {
 
   @Override
   public void run() {
-    String token = MetricsToken.of(tideq().cluster().admin().secretKey());
+    String token = MetricsToken.of(tideq().adminKey().secretKey());
     output.print(JsonMapper.shared().createObjectNode().put("token", token), _ -> token);
   }
 }

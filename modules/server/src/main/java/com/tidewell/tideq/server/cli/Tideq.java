@@ -9,6 +9,7 @@ import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.ClusterSource;
+import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.client.Endpoints;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
@@ -155,6 +156,14 @@ public final class Tideq implements ClusterSource {
 
   void update(UnaryOperator<ClusterFile> change) throws IOException {
     ClusterFileLock.update(clusterFile(), change);
+  }
+
+  /** The one that the nodes know, or the newest if none answers. */
+  Credentials adminKey() {
+    var cluster = cluster();
+    try (var client = new BlockingClient(cluster)) {
+      return adminKeys.choose(cluster, client, "NodeInfo");
+    }
   }
 
   JsonNode admin(String action, Object request) {

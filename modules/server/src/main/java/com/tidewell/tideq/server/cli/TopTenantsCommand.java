@@ -62,11 +62,12 @@ final class TopTenantsCommand implements Callable<Integer> {
   public Integer call() {
     UserException.require(seconds > 0 && limit > 0, "--seconds and --limit must be at least 1");
     var nodes = tideq().admin("ListNodes", Map.of()).path("nodes").valueStream().toList();
+    String token = MetricsToken.of(tideq().adminKey().secretKey());
     var rates = new HashMap<String, Rate>();
     var answer = JsonMapper.shared().createObjectNode();
     var silent = answer.putArray("silentNodes");
     try (var http = Readiness.httpClient(tideq().cluster().trust())) {
-      var watches = nodes.stream().map(node -> watch(http, node)).toList();
+      var watches = nodes.stream().map(node -> watch(http, node, token)).toList();
       for (int i = 0; i < nodes.size(); i++) {
         var seen = watches.get(i).join();
         if (seen.isEmpty()) silent.add(nodes.get(i).path("id"));
@@ -97,12 +98,12 @@ final class TopTenantsCommand implements Callable<Integer> {
   }
 
   /** Empty if the node does not answer. */
-  private CompletableFuture<Optional<List<Rate>>> watch(HttpClient http, JsonNode node) {
+  private CompletableFuture<Optional<List<Rate>>> watch(
+      HttpClient http, JsonNode node, String token) {
     var request =
         HttpRequest.newBuilder(
                 URI.create(node.path("endpoint").asString()).resolve("/metrics/tenants"))
-            .header(
-                "Authorization", "Bearer " + MetricsToken.of(tideq().cluster().admin().secretKey()))
+            .header("Authorization", "Bearer " + token)
             .timeout(TIMEOUT)
             .build();
     return read(http, request)

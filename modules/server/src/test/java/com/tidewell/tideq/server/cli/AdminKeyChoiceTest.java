@@ -51,6 +51,16 @@ class AdminKeyChoiceTest {
   }
 
   @Test
+  void aRestoreUsesTheEarlierKey(@TempDir Path dir) throws IOException {
+    String backup = dir.resolve("backup").toString();
+    assertThat(run(dir, "catalog", "backup", backup)).isZero();
+
+    var later = Files.createDirectory(dir.resolve("later"));
+    assertThat(run(later, "catalog", "restore", backup, "--yes")).isZero();
+    assertThat(accepted.getLast()).endsWith("RestoreCatalog");
+  }
+
+  @Test
   void aRotationGetsPastACutOffNodeThatABalancerGaveItsConnection(@TempDir Path dir)
       throws IOException {
     var cutOff = new ConcurrentHashMap<String, InetSocketAddress>();
