@@ -10,7 +10,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 ## Stalls and refusals
 
 - A move task can fail while moves wait for a dead shard. A new one to a sound destination should then move nothing.
-- A simulated survivor with an exhausted disk of 4 MiB was restarted, and had 24 KB left. `accept-loss` then got 503 six times, 20 s apart, most likely as its log waited for room. Without the restart it works. It was not tried at a real size.
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](bugs/stalls-of-earlier-builds.md).
 - `GetMessage` searches a dead-letter queue at [about 4.6 million messages a second](bugs/long-walks.md), so past some 45 million it should get 503.
 - If one loop stands still for a second while memory for requests is half spent, another may take its uploads for stalled.

@@ -93,11 +93,14 @@ public final class Following {
     }
     if (core.divergence.awaitsTwin()) return;
     boolean wrote = false;
-    for (int i = 0; i < append.entries.size(); i++) {
-      var entry = group.scratch.entry.read(append.entries.get(i));
+    int taken = 0;
+    for (; taken < append.entries.size(); taken++) {
+      var entry = group.scratch.entry.read(append.entries.get(taken));
       if (!core.divergence.admits(entry.index, entry.term)) return;
       if (holds(entry.index, entry.term)) {
         group.scratch.entryArrays.giveBack(entry.encoded());
+      } else if (entry.index <= append.commit && !hasRoomToCatchUp()) {
+        break;
       } else {
         if (entry.kind == LogEntry.Kind.COMMAND && core.machine.isHeavy(entry.command()))
           dueIndex = Math.max(dueIndex, entry.index);
@@ -105,7 +108,7 @@ public final class Following {
         wrote = true;
       }
     }
-    agreedIndex = Math.max(agreedIndex, append.previousIndex + append.entries.size());
+    agreedIndex = Math.max(agreedIndex, append.previousIndex + taken);
     append.entries.clear();
     long commit = append.commit;
     if (wrote) core.puller.discard();
@@ -129,6 +132,11 @@ public final class Following {
   /** A sync comes once a turn at most, so its acknowledgement need not wait for the turn's end. */
   public void acknowledge() {
     if (mayAnswer()) group.send(core.leader(), ack());
+  }
+
+  /** The leader goes by the last acknowledgement, and may have sent more since than fits. */
+  private boolean hasRoomToCatchUp() {
+    return !core.machine.retainsCommands() || group.storage.unspentBytes() > 0;
   }
 
   /** An index and a term name one entry, unless their leader forgot that it had written one. */
