@@ -286,7 +286,6 @@ public final class Hosting {
   }
 
   private void drop(int shard) {
-    LOG.info("Dropping the replica of {}, which has moved", Groups.describe(shard));
     present.remove(shard);
     running.remove(shard);
     onLaneWhenDurable(shard, lane -> lane.drop(shard));

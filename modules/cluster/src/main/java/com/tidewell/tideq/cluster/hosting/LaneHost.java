@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.common.collect.ImmutableSortedMap;
 import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Owner;
@@ -32,6 +34,7 @@ public final class LaneHost {
   /** Over how long a saturated loop passes its leads on. */
   static final long SPREAD_MILLIS = 4_000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(LaneHost.class);
   private static final long TICK_MILLIS = 100;
 
   private final Loop loop;
@@ -144,6 +147,7 @@ public final class LaneHost {
     var stray = Invariant.present(hosted.get(shard), "the replica");
     var hosts = catalog.topology().placement(shard).hosts();
     if (stray.replicas.values().stream().allMatch(replica -> replica.isSpare(hosts))) {
+      LOG.info("Dropping the replica of {}, which has moved", Groups.describe(shard));
       strays.remove(shard);
       hosted.remove(shard);
       stray.stopAndDrop();

@@ -1,5 +1,9 @@
 package com.tidewell.tideq.cluster.recovery;
 
+import org.junit.jupiter.api.Test;
+import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.cluster.TestCluster;
@@ -48,6 +52,48 @@ class DivergedShardTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void divergedCatalogOutranksItsNodesCopyOnlyIfThatIsAlone(boolean alone) {
+    var cluster = new TestCluster(1, 3, 1);
+    var before = cluster.create(1, "before");
+    cluster.simulation.runFor(2_000);
+    cluster.kill(1, 2);
+    cluster.simulation.runFor(3_000);
+    acceptLosses(cluster, 3, Set.of(1, 2));
+    var theirs = cluster.create(3, "only-on-3");
+    cluster.kill(3);
+    cluster.start(1, 2);
+    cluster.simulation.runFor(10_000);
+    var ours = cluster.create(1, "only-on-1-and-2");
+    cluster.send(1, ours, "order");
+    cluster.simulation.runFor(2_000);
+    cluster.start(3);
+    cluster.simulation.runFor(15_000);
+    assertThat(cluster.node(1).divergedShards()).containsExactly(Admin.CATALOG, 0);
+
+    cluster.kill(1, 2, 3);
+    cluster.wipe(2);
+    cluster.start(1);
+    if (!alone) cluster.start(2);
+    cluster.simulation.runFor(15_000);
+    acceptLosses(cluster, 1, alone ? Set.of(2, 3) : Set.of(3));
+
+    List<Queue> listed =
+        cluster.on(1, node -> node.directory().list(TestCluster.ACCOUNT, "", "", 10));
+    assertThat(listed)
+        .extracting(Queue::name)
+        .containsExactly(before.name(), (alone ? ours : theirs).name());
+    if (alone) assertThat(cluster.drain(1, ours)).containsExactly("order");
+  }
+
+  private static void acceptLosses(TestCluster cluster, int survivor, Set<Integer> gone) {
+    for (int shard : List.of(Admin.CATALOG, 0)) {
+      cluster.on(survivor, node -> node.admin().acceptLoss(shard, gone));
+      cluster.simulation.runFor(10_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void nodesThatReturnAfterTheShardHasMovedKeepItOnlyIfTheyHaveServed(boolean served) {
     var cluster = new TestCluster(1, 5, 2);
     var queue = cluster.queueOnEachShard(1).get(SHARD);
@@ -84,6 +130,33 @@ class DivergedShardTest {
   @ValueSource(longs = {1, 2, 3})
   void bothItsReplicasAreKeptThoughTheShardMovesAway(long seed) {
     var cluster = new TestCluster(seed, 5, 2);
+    var queue = divergeAndMoveAway(cluster);
+
+    assertThat(cluster.node(4).divergedShards()).containsExactly(SHARD);
+    for (int group : Groups.of(SHARD))
+      assertThat(cluster.node(4).replicas().get(group).hasDiverged()).isTrue();
+    cluster.send(4, queue, "later");
+    assertThat(cluster.drain(4, queue)).containsExactly("later");
+  }
+
+  @Test
+  @KnownBug("A diverged replica cannot be exported once its shard has moved to other nodes")
+  void theyCanBeReadOnACopy() {
+    var cluster = new TestCluster(1, 5, 2);
+    var queue = divergeAndMoveAway(cluster);
+    cluster.kill(1, 2, 3, 5);
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.simulation.runFor(15_000);
+
+    acceptLosses(cluster, 4, Set.of(2, 3, 5));
+    cluster.on(4, node -> node.admin().acceptLoss(SHARD, Set.of(2, 3, 5)));
+    cluster.simulation.runFor(40_000);
+
+    assertThat(cluster.drain(4, queue)).containsExactly("only on 4 and 5");
+  }
+
+  private static Queue divergeAndMoveAway(TestCluster cluster) {
     var queue = cluster.queueOnEachShard(1).get(SHARD);
     cluster.simulation.runFor(500);
     cluster.kill(4, 5);
@@ -104,11 +177,6 @@ class DivergedShardTest {
     cluster.simulation.runFor(10_000);
     cluster.start(4);
     cluster.simulation.runFor(10_000);
-
-    assertThat(cluster.node(4).divergedShards()).containsExactly(SHARD);
-    for (int group : Groups.of(SHARD))
-      assertThat(cluster.node(4).replicas().get(group).hasDiverged()).isTrue();
-    cluster.send(4, queue, "later");
-    assertThat(cluster.drain(4, queue)).containsExactly("later");
+    return queue;
   }
 }
