@@ -25,7 +25,7 @@
 
 **What is left.** These stay silent on the holder. A rolled-back node still logs that a peer has seen more on its disk.
 
-- Every lacking entry was committed in about the last 0.3 s before the holder died. To close that, each commit would wait for a second sync. `witnessKeepsAnEntryThatWasCommittedAsItDied` is expected to fail.
+- Every lacking entry was committed in about the last 0.3 s before the holder died. A fix [was built and turned down](../marking-every-commit.md). `witnessKeepsAnEntryThatWasCommittedAsItDied` is expected to fail.
 - The holder needs a snapshot, and the upgrade is not finalized, or the leader is over 128 terms on.
 - A leader that was restored with its memory goes on in the same term.
 

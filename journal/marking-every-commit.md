@@ -1,0 +1,24 @@
+# Marking every commit
+
+**Decision.** A write is still answered as soon as two disks have it. To answer only once two disks also say that it is committed closes [the last silent loss](bugs/committed-entries-dropped-silently.md) of its kind, but slows every write, and as built lets a slow follower hold the others back.
+
+**The problem.** Nodes 1 and 2 commit a send while node 3 is away. Node 1 dies at once, and node 2 goes back to an old disk. Node 1 returns with an entry that nothing shows to be committed, and gives it up.
+The three disks are then as if node 1 had died before it sent that entry to anyone, which an ordinary power cut brings about. So a rule that keeps the entry makes a replica diverge after power cuts. Only a write before the answer can tell the two apart.
+
+## What was built
+
+In [`marking-every-commit.patch`](marking-every-commit.patch) a leader applies an entry once every voter has it, or else once a majority has synced a `CommitMark` for it. It gives the last voter 2 ms before it asks for marks. `witnessKeepsAnEntryThatWasCommittedAsItDied` then passed on all of ten seeds.
+
+The table has the mean simulated time of a write, from 1,000 in a row on each of ten seeds of `Trio`. Nothing was measured on real nodes.
+
+| The third replica | Today | With marks |
+|---|--:|--:|
+| Is healthy | 0.97 ms | 1.17 ms |
+| Is down | 1.07 ms | 2.11 ms |
+| Has a stalled disk | 1.07 ms | 2.12 ms |
+| Is 3 ms further away | 1.07 ms | 3.98 ms |
+
+Three stories of `CatchUpTest` failed. Beside a much slower follower, 430 writes were refused where none may be. A distant follower stayed some 3,400 entries behind on 8 seeds of 10. We did not trace why.
+Four stories with scripted peers failed too, whose peers write no marks.
+
+The loss itself would remain, and only its report be gained. A further attempt should begin with those failures.
