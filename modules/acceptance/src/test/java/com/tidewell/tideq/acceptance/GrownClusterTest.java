@@ -69,7 +69,6 @@ class GrownClusterTest {
   }
 
   @Test
-  @KnownBug("A script can accept the catalog's loss without a node that nobody remembers")
   void catalogIsNotRestoredUnaskedWithoutANodeThatNobodyRemembers() throws Exception {
     try (var cluster = DevCluster.start(3, "--shards", "1")) {
       String oldFile = Files.readString(cluster.clusterFile());
