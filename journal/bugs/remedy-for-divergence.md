@@ -12,6 +12,8 @@ We first tried to say so without a new field, by recording the new term as the l
 
 **The export.** A subscribed queue answered 503 for good, and a message that had used up its receives stayed in flight. A lone voter takes no move or topic's copy. The manual now starts an empty second node beside the copy. With that step the finder's script exported all 11 messages.
 
+**The wipe.** After a rollback each group's election picks its own side, so all three nodes had diverged somewhere. The manual had them all emptied, which left no catalog to recover from. It now leaves one node of each group its data.
+
 **Open: a shard that has moved.** Found by reading. If the node was drained, its replicas are kept and reported, but `accept-loss` on the copy looks only at the shard's present hosts. Routing and steering go by the same placement, so the acceptance would have to rewrite it. No fix was tried.
 
 **Tests.** `divergedCatalogOutranksItsNodesCopyOnlyIfThatIsAlone` in `DivergedShardTest`, and a known bug there.

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

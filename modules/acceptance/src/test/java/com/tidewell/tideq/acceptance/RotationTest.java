@@ -107,7 +107,9 @@ class RotationTest {
       cluster.restart(3);
       cluster.awaitLive(3);
 
-      var accepted = cluster.run("shard", "accept-loss", "catalog", "--gone", "1,2", "--node-count=3", "--yes");
+      var accepted =
+          cluster.run(
+              "shard", "accept-loss", "catalog", "--gone", "1,2", "--node-count=3", "--yes");
 
       accepted.succeeds();
       assertThat(accepted.errors()).contains(known.accessKey(), "admin-key rotate");

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster.hosting;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.collect.ImmutableSortedMap;
 import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Owner;
@@ -28,6 +26,8 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts, steers and drops the replicas that one loop owns. It belongs to that loop. */
 public final class LaneHost {

@@ -1,15 +1,15 @@
 package com.tidewell.tideq.cluster.recovery;
 
-import org.junit.jupiter.api.Test;
-import com.tidewell.tideq.simkit.KnownBug;
-import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
