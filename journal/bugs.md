@@ -315,6 +315,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A held-up move task spent its count on newer messages](bugs/move-task-took-newer-messages.md)
 - [Move tasks ran nodes out of heap](bugs/move-tasks-stopped-nodes.md)
 - [One group kept another from catching up, and after an accepted loss a message came twice](bugs/moved-message-came-twice.md)
+- [A state store waited for its stream's appends, and after an accepted loss deleted messages returned](bugs/twin-waited-behind-appends.md)
 - [An accepted loss took messages that had moved before the upgrade was finalized](bugs/former-moves-were-lost.md)
 - [After a move, discovery and new certificates named a node's old host](bugs/moved-node-kept-old-host.md)
 - [Moves filled the disks that they went to, and then never ended](bugs/moves-filled-their-targets.md)

@@ -39,6 +39,10 @@ public final class Divergence implements Encodable {
   private volatile boolean diverged;
   private @Nullable Divergence twin;
   private @Nullable Ancestry heard;
+
+  /** The term whose leader has been asked for its lineage since the last tick, or 0. */
+  private long askedTerm;
+
   private long commandIndexAtTick;
   private long markedIndex;
 
@@ -67,7 +71,21 @@ public final class Divergence implements Encodable {
   /** Whether the twin may be about to learn that both must stay as they are. */
   public boolean awaitsTwin() {
     if (twin == null || twin.diverged || twin.log.lastIndex() == 0) return false;
-    return twin.core.rollCall.isOpen() || twin.awaitsLeader() || twin.awaitsEra();
+    return twin.core.rollCall.isOpen() || twin.awaitsLineage();
+  }
+
+  /**
+   * The lineage that comes with this group's appends may be held up with them, and the twin must
+   * not fall behind for that. The answer to a question is urgent, as the heartbeat was.
+   */
+  public void onHeartbeat(int leader) {
+    if (twin == null || askedTerm == core.term() || !awaitsLineage()) return;
+    askedTerm = core.term();
+    core.rollCall.askForAncestry(leader);
+  }
+
+  private boolean awaitsLineage() {
+    return awaitsLeader() || awaitsEra();
   }
 
   /** A witness's greeting deposes a leader that was rolled back, so the roll call finds none. */
@@ -166,6 +184,7 @@ public final class Divergence implements Encodable {
       new CommitMark(log.appliedIndex(), log.appliedTerm()).appendTo(group.storage);
     }
     commandIndexAtTick = commandIndex;
+    askedTerm = 0;
   }
 
   private boolean lacksOwnEntries(Ancestry leader) {

@@ -132,6 +132,7 @@ final class Inbox {
       case Heartbeat heartbeat -> {
         core.election.onHeartbeat(heartbeat);
         core.succession.onHeartbeat(heartbeat);
+        core.divergence.onHeartbeat(leader);
         core.following.onHeartbeat(leader, heartbeat);
       }
       case Commit commit -> core.following.learnCommit(commit.index());
