@@ -19,3 +19,5 @@ So whatever held up one group's appends held up both groups, and a loss took mor
 | **Ask for it on a heartbeat, while the twin waits** | Chosen, and the only one built. The rule for waiting is the same. It costs such a replica at most one question a tick and term. |
 
 **Test.** `ReturningTwinsTest`, whose three seeds gave a deleted message again. The fix shifts the stories of the simulator's seeds. So we also replayed each at `342fae93` with the fix switched on only as its last cut healed. The lead changed at the same moment, and all three passed.
+
+**A late answer.** Answers can arrive after a newer lineage that came with a chunk, and the fix makes more of them. The older replaced the newer, so the snapshot was installed without its past. Now the newer stays. Reading found that, and `OvertakenLineageTest` shows it.

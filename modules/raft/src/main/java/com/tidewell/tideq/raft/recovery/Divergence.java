@@ -153,8 +153,16 @@ public final class Divergence implements Encodable {
   }
 
   public void onAncestry(Ancestry ancestry) {
-    heard = ancestry;
+    if (!isOvertaken(ancestry)) heard = ancestry;
     if (lacksOwnEntries(ancestry)) diverge();
+  }
+
+  /** Answers come by another link than appends and chunks. */
+  private boolean isOvertaken(Ancestry ancestry) {
+    return heard != null
+        && heard.term() == ancestry.term()
+        && heard.appliedIndex() > ancestry.appliedIndex()
+        && !heard.lineage().differsAt(ancestry.appliedIndex(), ancestry.lineage());
   }
 
   /** Whether this replica can follow a leader of its era with that entry. If not, it diverges. */
