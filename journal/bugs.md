@@ -11,6 +11,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
+- [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
 - [A purge needs the shard of its name's former queue](bugs/purge-needs-the-former-shard.md)
 - [A repeat was refused before its trace was looked for](bugs/refused-before-its-trace-was-sought.md)
 - [A retried receive on a smaller node gets only some of its messages](bugs/replay-on-a-smaller-node.md)
@@ -71,7 +72,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A recovered shard acknowledged stale receipts while it waited for another](bugs/held-recovery-took-stale-receipts.md)
 - [A new node was given the addresses at which removed founders began](bugs/joined-where-founders-began.md)
 - [A restore into a new cluster lost every grant](bugs/new-cluster-lost-every-grant.md)
-- [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
 - [A queue created after a loss took sends, but delivered nothing](bugs/new-queue-waited-for-a-recovery.md)
 - [A restore through a node of 0.3.0 revived a grant](bugs/old-node-restored-unscreened.md)
 - [A shard that recovered beside a dead one doubled and missed moved messages](bugs/loss-beside-an-outage.md)

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.acceptance;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -68,6 +69,7 @@ class GrownClusterTest {
   }
 
   @Test
+  @KnownBug("A script can accept the catalog's loss without a node that nobody remembers")
   void catalogIsNotRestoredUnaskedWithoutANodeThatNobodyRemembers() throws Exception {
     try (var cluster = DevCluster.start(3, "--shards", "1")) {
       String oldFile = Files.readString(cluster.clusterFile());

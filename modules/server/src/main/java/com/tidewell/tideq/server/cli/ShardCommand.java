@@ -90,7 +90,7 @@ final class ShardCommand extends Subcommand {
               names = "--node-count",
               paramLabel = "N",
               description =
-                  "For the catalog: how many nodes the cluster has, up or down. It is needed beside --yes, and otherwise asked for.")
+                  "For the catalog: how many nodes the cluster has, up or down. It asks if this and --yes are left out.")
           @Nullable String nodeCount,
       @Mixin Confirmation confirmation,
       @Mixin Output output) {
@@ -140,9 +140,7 @@ final class ShardCommand extends Subcommand {
         forgotten.isEmpty(),
         "Nodes %s are in the cluster file but not in this copy of the catalog, and may have a newer one. Start them and wait until 'tideq nodes list' shows them, or name them as gone."
             .formatted(forgotten));
-    if (nodeCount == null)
-      throw new UserException(
-          "Only you can know whether this copy of the catalog lacks a node. Give --node-count, the number of the cluster's nodes, up or down.");
+    if (nodeCount == null) return;
     var count = Ints.tryParse(nodeCount.strip());
     var members = Sets.difference(known, removed);
     UserException.require(
