@@ -206,9 +206,15 @@ public final class NoteRow {
         && youth.test(forgotten.revision, forgotten.seconds);
   }
 
-  /** Drops the notes from before that second, but none of a young deletion. */
-  void expire(long oldestSeconds, Youth youth) {
-    notes.removeIf(note -> note.notedSeconds < oldestSeconds && !note.isOfYoungDeletion(youth));
+  /**
+   * Drops the notes from before that second, but none of a young deletion.
+   *
+   * @param keepsCalls whether a call may be young whatever its date, since wall clocks can jump
+   */
+  void expire(long oldestSeconds, Youth youth, boolean keepsCalls) {
+    notes.removeIf(note ->
+        note.notedSeconds < oldestSeconds
+            && !(note.deleted == null ? keepsCalls : note.isOfYoungDeletion(youth)));
     if (forgotten != null && !youth.test(forgotten.revision, forgotten.seconds)) forgotten = null;
   }
 

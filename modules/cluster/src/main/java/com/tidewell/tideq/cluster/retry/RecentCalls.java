@@ -267,7 +267,10 @@ public final class RecentCalls {
     for (var note : notes) {
       int number = rowOf(note.call().hash());
       var row = changed.computeIfAbsent(number, this::read);
-      row.expire(oldestSeconds, inReach());
+      row.expire(
+          oldestSeconds,
+          inReach(),
+          catalog.ages().mayBeYoung(rows.revisionOf(number), loop.nowMillis()));
       if (note.deleted() != null) row.merge(note.call().hash(), this::isRecordedByName);
       else if (turnsPages && row.calls().size() >= NotePage.NOTES) edits.add(turnPage(number, row));
       row.add(note, turnsPages ? NotePage.NOTES : shelf.notesPerOldRow, inReach());

@@ -56,6 +56,20 @@ class RetriedChangeTest {
   }
 
   @Test
+  void aClockThatHasJumpedMakesNoRetriedDeleteANewOne() {
+    cluster.create(1, "jobs");
+    cluster.finish(delete(1, unique(1)));
+    cluster.send(2, cluster.create(2, "jobs"), "newer");
+    cluster.process(2).jumpWallClock(86_400_000);
+    long inItsRow = 1 + (1 << 20);
+    cluster.finish(retain(2, 345_600, unique(inItsRow)));
+
+    cluster.finish(delete(3, unique(1)));
+
+    assertThat(cluster.drain(3, cluster.lookUp(3, "jobs"))).containsExactly("newer");
+  }
+
+  @Test
   void aFewChangesThatAreRepeatedWithNoIdMakeNoRetriedDeleteANewOne() {
     cluster.create(1, "jobs");
     cluster.finish(delete(1, unique(1)));
