@@ -1,10 +1,14 @@
 package com.tidewell.tideq.harness.check;
 
+import com.google.common.collect.Sets;
 import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.Fingerprint;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks counts and listings. Each must include the messages that were present throughout the call,
@@ -87,6 +91,34 @@ final class CensusCheck {
     for (int i = 0; i < listings.size(); i++) {
       checkListing(listings.get(i), required[i], requiredNameless[i]);
     }
+    for (Message message : queue.messages()) {
+      if (message.id() == Fingerprint.NONE && message.lifetime().existsBy() != Call.NEVER) {
+        checkOneIdFits(message, listings);
+      }
+    }
+  }
+
+  /** Some unknown ID must be in every listing that needs the message, and in none before it. */
+  private void checkOneIdFits(Message message, List<Event.Listing> listings) {
+    var fitting =
+        listings.stream()
+            .filter(listing -> listing.complete() && mustList(listing, message))
+            .map(listing -> strangersIn(listing.pages().stream()))
+            .reduce((some, others) -> Sets.intersection(some, others).immutableCopy());
+    var earlier =
+        listings.stream()
+            .flatMap(listing -> listing.pages().stream())
+            .filter(page -> page.call().endNanos() < message.firstSentNanos());
+    if (fitting.isPresent() && strangersIn(earlier).containsAll(fitting.get())) {
+      queue.report(Promise.EXACT_LISTINGS, message, "no listed ID can be its");
+    }
+  }
+
+  private Set<Long> strangersIn(Stream<Event.Page> pages) {
+    return pages
+        .flatMap(page -> page.messageIds().longStream().boxed())
+        .filter(id -> queue.withId(id) == null)
+        .collect(Collectors.toSet());
   }
 
   private void checkListing(Event.Listing listing, int required, int requiredNameless) {

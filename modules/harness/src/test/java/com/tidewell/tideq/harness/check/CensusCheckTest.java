@@ -142,6 +142,21 @@ class CensusCheckTest {
     assertThat(story.broken()).containsOnly(Promise.EXACT_LISTINGS);
   }
 
+  @Test
+  void anIdThatWasListedBeforeASendDoesNotStandInForIt() {
+    story.send(unknown(0, 1), 9).list(page(ok(2, 3), 1, 2, 9));
+    story.with(new Event.Send(ok(4, 5), 8, 8, 0, 0, Fingerprint.NONE));
+    story.list(page(ok(6, 7), 1, 2, 9));
+    assertThat(story.broken()).containsOnly(Promise.EXACT_LISTINGS);
+  }
+
+  @Test
+  void norDoTwoIdsInTurn() {
+    storeWithNoId(8).send(unknown(0, 1), 9).list(page(ok(2, 3), 1, 2, 8));
+    story.list(page(ok(4, 5), 1, 2, 9));
+    assertThat(story.broken()).containsOnly(Promise.EXACT_LISTINGS);
+  }
+
   /** A refusal can say that a send is stored, and not give its ID. */
   private Story storeWithNoId(long key) {
     return story.with(new Event.Send(ok(0, 1), key, key, 0, 0, Fingerprint.NONE));
