@@ -8,6 +8,6 @@
 
 **Cause.** The fix for long parameters cut every text to 2 KiB before the log saw it, and what was left was no document. The restore's two parameters were not on the list of those that are written.
 
-**Fix.** The log reads as much as a policy can hold, and writes `rehearse` and `keepGrantsOf`. What a restore created is still told only by the command's own table.
+**Fix.** The log reads as much as a policy can hold, and writes `rehearse` and `keepGrantsOf`. A test of that fix found that with `--founding` only a third, `barActive`, tells whether grants are kept, so it is written too. What a restore created is still told only by the command's own table.
 
 **Tests.** In `AuditLogTest`, `aTopicsLongPolicyIsRecordedWhole` and `aRestoreSaysWhetherItIsRehearsedAndWhoseGrantsItKeeps`.

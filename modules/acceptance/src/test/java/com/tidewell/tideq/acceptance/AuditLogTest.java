@@ -140,10 +140,11 @@ class AuditLogTest {
     assertThatExceptionOfType(CallFailedException.class)
         .isThrownBy(() ->
             cluster.admin(
-                "RestoreCatalog", Map.of("page", "AAAA", "rehearse", 1, "keepGrantsOf", holder)))
+                "RestoreCatalog",
+                Map.of("page", "AAAA", "rehearse", 1, "keepGrantsOf", holder, "barActive", 1)))
         .withMessageContaining("damaged");
 
-    String facts = "\"rehearse\":\"1\",\"keepGrantsOf\":\"" + holder;
+    String facts = "\"rehearse\":\"1\",\"keepGrantsOf\":\"" + holder + "\",\"barActive\":\"1";
     DevCluster.await(
         "the line is written",
         () ->

@@ -267,9 +267,10 @@ final class QueueChanges {
     // An entry of 0.3.0 may be larger, and must still be able to shrink.
     if (settings.storedBytes()
         > Math.max(QueueSettings.MAX_STORED_BYTES, old.settings().storedBytes())) {
-      job.reject(
-          "A topic's attributes, tags and subscriptions may take %d bytes in all.",
-          QueueSettings.MAX_STORED_BYTES);
+      String limit =
+          "A topic's attributes, tags and subscriptions may take %d bytes in all."
+              .formatted(QueueSettings.MAX_STORED_BYTES);
+      steps.finish(job, entry, () -> job.reject("%s", limit));
       return;
     }
     // With no ID a retry is a new call, but for the one change that destroys messages.

@@ -85,6 +85,7 @@ final class Audit {
           "endpoint",
           "rehearse",
           "keepGrantsOf",
+          "barActive",
           "shard");
 
   private static final List<String> LISTS =
