@@ -135,10 +135,7 @@ public final class Leadership {
       case Ack ack -> onAck(follower, ack);
       case Reject reject -> replication.onReject(follower, reject);
       case Submit submit -> onSubmit(follower, submit);
-      case Pull pull -> {
-        core.divergence.tell(node);
-        donor.onPull(follower, pull);
-      }
+      case Pull pull -> donor.onPull(follower, pull);
       case ReadRequest request -> rounds.confirm(node, request.id());
     }
   }

@@ -74,6 +74,8 @@ public final class SnapshotDonor {
     }
     snapshot.pulledMillis = group.loop.nowMillis();
     var batch = PageBatch.read(snapshot.pages, fromKey, group.settings.batchBytes());
+    // Only now does the lineage surely reach the snapshot, or the follower would forget its past.
+    core.divergence.tell(follower.node);
     group.send(follower.node, new Chunk(core.term(), snapshot.id, snapshot.point, batch));
   }
 
