@@ -56,6 +56,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A node with a harmless old disk was said to have diverged](bugs/sound-old-disk-diverged.md)
+- [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [Once all founders were replaced, a new node died at its start](bugs/new-node-knew-no-member.md)
 - [Audit lines hid a topic's grants, and did not tell a restore from its rehearsal](bugs/audit-lines-hid-grants.md)
 - [The retry of a redrive by ID was refused after its destination was created again](bugs/retried-redrive-met-a-new-destination.md)

@@ -268,7 +268,7 @@ final class Run {
   private void recover() {
     phase("recovery");
     nemesis.mendAll();
-    world.demand("the cluster is sound", PATIENCE_MILLIS, world::isSound);
+    world.demand("the cluster is sound", PATIENCE_MILLIS, nemesis::tend);
     // Nodes take a moment to see that their peers' disks have room again.
     world.simulation.runFor(1_000);
   }

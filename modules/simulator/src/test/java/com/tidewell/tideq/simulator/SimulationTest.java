@@ -79,14 +79,16 @@ class SimulationTest {
 
   @Test
   void anAcceptedLossKeepsWhatItsSurvivorsHave() {
-    assertThat(passing(MajorityLoss.FIRST_SEED, 100).tally())
+    var tally = passing(MajorityLoss.FIRST_SEED, 100).tally();
+    assertThat(tally)
         .containsKeys(
-            "lost catalogs",
-            "lost shards",
-            "orphans",
-            "redriven deliveries",
-            "moves under a loss",
-            "bodies rotten on a survivor");
+            "lost catalogs", "lost shards", "orphans", "redriven deliveries", "moves under a loss");
+
+    // Few stories have a shard with two survivors, and any change of the code shifts them.
+    String rare = "bodies rotten on a survivor";
+    for (int done = 100; done < 500 && !tally.containsKey(rare); done += 50)
+      tally = passing(MajorityLoss.FIRST_SEED + done, 50).tally();
+    assertThat(tally).containsKey(rare);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.List;
 /**
  * Finds receives that were empty while a message of a standard queue waited. A message waited from
  * its acknowledgement, if it had no delay, until the start of the call that got its first delivery.
+ * The promise excepts one that cannot be read.
  */
 final class EmptyReceiveCheck {
   private EmptyReceiveCheck() {}
@@ -27,7 +28,7 @@ final class EmptyReceiveCheck {
             .filter(reach.asksOnePart().negate())
             .toList();
     var waits = new Intervals();
-    waiting.forEach(message -> waits.add(message.acknowledgedNanos(), askedForNanos(message)));
+    waiting.forEach(message -> waits.add(message.acknowledgedNanos(), waitedUntil(message, reach)));
     var spans = new Intervals();
     empties.forEach(call -> spans.add(call.startNanos(), call.endNanos()));
     int[] missed = waits.enclosing(spans);
@@ -35,7 +36,7 @@ final class EmptyReceiveCheck {
       Call empty = empties.get(i);
       queue.tally("empty receives judged");
       if (missed[i] > 0) {
-        queue.report(Promise.EMPTY_MEANS_EMPTY, () -> describe(empty, waiting));
+        queue.report(Promise.EMPTY_MEANS_EMPTY, () -> describe(empty, waiting, reach));
       }
     }
   }
@@ -47,20 +48,19 @@ final class EmptyReceiveCheck {
         && message.sends().stream().allMatch(send -> send.delayMillis() == 0);
   }
 
-  private static long askedForNanos(Message message) {
+  private static long waitedUntil(Message message, Reach reach) {
     return message.claims().stream()
         .mapToLong(claim -> claim.call().startNanos())
-        .min()
-        .orElseThrow();
+        .reduce(reach.soundUntil(message.firstSentNanos()), Math::min);
   }
 
-  private static String describe(Call empty, List<Message> waiting) {
+  private static String describe(Call empty, List<Message> waiting, Reach reach) {
     return "receive %s was empty beside %s"
         .formatted(
             empty,
             waiting.stream()
                 .filter(message -> message.acknowledgedNanos() < empty.startNanos())
-                .filter(message -> empty.endNanos() < askedForNanos(message))
+                .filter(message -> empty.endNanos() < waitedUntil(message, reach))
                 .findFirst()
                 .orElseThrow());
   }

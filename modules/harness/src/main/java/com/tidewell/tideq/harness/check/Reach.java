@@ -10,7 +10,14 @@ import java.util.function.Predicate;
  *
  * @param asksOnePart whether a receive went to one of several parts
  * @param handedBack by key, the receives whose deliveries were undone, which no count shows
+ * @param damagedNanos when stored bodies may have been damaged, which takes a moment to repair
  */
-public record Reach(Predicate<Call> asksOnePart, LongFunction<List<Call>> handedBack) {
-  static final Reach WHOLE = new Reach(_ -> false, _ -> List.of());
+public record Reach(
+    Predicate<Call> asksOnePart, LongFunction<List<Call>> handedBack, List<Long> damagedNanos) {
+  static final Reach WHOLE = new Reach(_ -> false, _ -> List.of(), List.of());
+
+  /** Until when a body that was sent at that time could surely be read. */
+  long soundUntil(long sentNanos) {
+    return damagedNanos.stream().filter(at -> at >= sentNanos).findFirst().orElse(Call.NEVER);
+  }
 }

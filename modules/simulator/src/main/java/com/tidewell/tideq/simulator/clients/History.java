@@ -41,7 +41,8 @@ public final class History {
   public Reach reach() {
     return new Reach(
         call -> call.endNanos() >= widenedNanos.getOrDefault(call.queue(), Call.NEVER),
-        handedBack::get);
+        handedBack::get,
+        world.damagedNanos);
   }
 
   void mayBeWide(TestQueue queue) {

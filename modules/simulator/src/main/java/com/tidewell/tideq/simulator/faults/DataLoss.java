@@ -1,12 +1,18 @@
 package com.tidewell.tideq.simulator.faults;
 
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Faults that lose synced data. They keep to the fault model: one node at a time, from a sound
@@ -24,6 +30,12 @@ final class DataLoss {
   private final BitRot bitRot;
   private final Runnable mendAll;
   private final Map<Integer, SimDisk.Image> backups = new HashMap<>();
+
+  /** How many losses had been accepted when each of those was taken. */
+  private final Map<Integer, Long> lossesAtBackup = new HashMap<>();
+
+  /** The nodes that may have been given a disk from before an accepted loss. */
+  private final Set<Machine> outdated = new LinkedHashSet<>();
 
   DataLoss(World world, Partitions partitions, BitRot bitRot, Runnable mendAll) {
     this.bitRot = bitRot;
@@ -63,11 +75,31 @@ final class DataLoss {
     }
   }
 
+  /**
+   * Before version 8 a snapshot brings no lineage, so a leader may be unable to tell that an old
+   * disk holds nothing which a loss took. The node then keeps it, and the manual says to empty it.
+   */
+  void emptyTheUndecidable() {
+    if (world.shape.foundingVersion() == ClusterVersion.CURRENT) return;
+    for (var machine : List.copyOf(outdated)) {
+      if (machine.boot().replicas().values().stream().noneMatch(Replica::hasDiverged)) continue;
+      outdated.remove(machine);
+      machine.tamper().wipe();
+      machine.start();
+    }
+  }
+
   private void strike(Machine victim, boolean needsWitness, Consumer<SimDisk.Image> loss) {
     if (!becomesSound()) return;
     var backup = backups.get(victim.id());
     var fresh = victim.disk().image();
     backups.put(victim.id(), fresh);
+    long losses =
+        Stream.of("lost catalogs", "lost shards")
+            .mapToLong(what -> world.trace.tally().getOrDefault(what, 0L))
+            .sum();
+    var lossesThen = lossesAtBackup.put(victim.id(), losses);
+    if (lossesThen != null && lossesThen < losses) outdated.add(victim);
     // With a bystander left behind, commits rest on the copy that is about to be lost.
     var bystander = dice.anyOf(world.machines());
     if (!bystander.equals(victim)) partitions.isolateUntilHealed(bystander);

@@ -23,6 +23,7 @@ public final class Nemesis {
   private final Partitions partitions;
   private final Operator operator;
   private final BitRot bitRot;
+  private final DataLoss loss;
   private final List<Fault> faults = new ArrayList<>();
 
   public Nemesis(World world, History history) {
@@ -32,7 +33,7 @@ public final class Nemesis {
     partitions = new Partitions(world, history);
     operator = new Operator(world);
     bitRot = new BitRot(world, operator);
-    var loss = new DataLoss(world, partitions, bitRot, this::mendAll);
+    loss = new DataLoss(world, partitions, bitRot, this::mendAll);
     var all =
         List.of(
             new Fault("kill", outages::kill),
@@ -83,6 +84,12 @@ public final class Nemesis {
   /** As {@link BitRot#aimAtSpareCopies}. Later losses of one disk wait for the repair. */
   public Consumer<List<Machine>> aimRotAtSpareCopies() {
     return bitRot.aimAtSpareCopies();
+  }
+
+  /** Does what the manual asks of an operator, and says whether the cluster is sound. */
+  public boolean tend() {
+    loss.emptyTheUndecidable();
+    return world.isSound();
   }
 
   public void mendAll() {

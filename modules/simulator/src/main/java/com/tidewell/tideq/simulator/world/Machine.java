@@ -56,6 +56,7 @@ public final class Machine {
 
   /** Takes note of damage to the disk that the node need not notice. */
   public void hideDamage() {
+    world.damagedNanos.add(world.nowNanos());
     tampered = true;
     mayHideDamage = true;
   }

@@ -25,6 +25,7 @@ public final class World {
 
   public final Simulation simulation;
   public final Dice dice;
+  public final List<Long> damagedNanos = new ArrayList<>();
   public final Trace trace;
   public final Shape shape;
   public final SimNetwork network;
