@@ -33,7 +33,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - While 60,000 queues were being set up on 27 nodes, one node stalled, and one call then got an immediate 503 from every node for 55 s. Not traced.
 - [A node that was suspended just after its start failed a call on another](bugs/suspended-just-after-its-start.md), which was seed 4000088
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
-- [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
 
 ## Limits
 

@@ -14,6 +14,7 @@ That age lets [the count near retention](long-delays-counted-as-old.md) run, whi
 **The same mistake elsewhere.** With no node down, that count was too high once over 1,024 long delays had ended among messages that really were old.
 
 **Cost, and what remains.** Such a count or scrape can take half a second longer. After that it answers with the high figure, so that one queue cannot fail a node's scrape.
-By arithmetic that allows a million steps at most. It was not measured on real nodes, and no test shows it.
+By arithmetic that allows a million steps at most. It was not measured on real nodes.
+`CensusTest.endedLongDelaysAreYoungHoweverLongTheyTakeToSort` is marked as a known bug. It has 500 censuses share the shard's steps, and some count 5,744 near retention where 3,000 are.
 
 **Tests.** `CensusTest.longDelaysAmongManyGoneMessagesAreYoungWhenTheyEnd` and `manyLongDelaysThatEndAmongOldMessagesAreNotCountedWithThem`, which both failed before.

@@ -8,6 +8,8 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.topic.CopyCounts;
+import com.tidewell.tideq.simkit.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -107,6 +109,25 @@ class CensusTest {
     shards.simulation.runFor(1_005_000);
 
     assertThat(census(shards.leader(0)).queues().getFirst().nearingRetention()).isEqualTo(2_000);
+  }
+
+  /** They share the shard's steps, so each takes as long as one would in a far deeper queue. */
+  @Test
+  @KnownBug("A queue's age metrics can be too high just after very many long delays end")
+  void endedLongDelaysAreYoungHoweverLongTheyTakeToSort() {
+    var queue = shards.queueOn(0, new Rules(false, 1_100, 10_000, null));
+    queue.sendAll(
+        IntStream.range(0, 6_000)
+            .mapToObj(n -> queue.outgoing("m", n % 2 == 0 ? 0 : 1_000, 0))
+            .toList());
+    shards.simulation.runFor(1_005_000);
+    var taken = new ArrayList<Census>();
+
+    for (int i = 0; i < 500; i++) shards.local(shards.leader(0), 0).engine().census(taken::add);
+    shards.simulation.runUntil(() -> taken.size() == 500);
+
+    assertThat(taken.stream().map(each -> each.queues().getFirst().nearingRetention()).distinct())
+        .containsExactly(3_000L);
   }
 
   @Test
