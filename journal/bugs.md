@@ -26,6 +26,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
 - [Five failures of earlier builds that were never explained](bugs/stalls-of-earlier-builds.md)
+- [A FIFO message whose delay had ended waited behind the newer backlog](bugs/ended-delay-waited-for-the-backlog.md)
 - [Many long delays among gone messages count as old](bugs/long-delays-among-gone-messages.md)
 - [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
 - [A slow node goes on leading beside late peers, or if only its clients' links are slow](bugs/slow-node-leads-on.md)
@@ -167,6 +168,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A move task ended short while a worker held its messages for a moment](bugs/task-ended-during-a-look.md)
 - [A FIFO move task took hidden messages behind its own](bugs/task-took-a-groups-tail.md)
 - [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
+- [Deletes after FIFO delays had ended spent the memory for queues](bugs/deletes-after-delays-spent-the-memory.md)
 - [Every delete restarted a FIFO queue's search](bugs/deletes-restarted-the-fifo-search.md)
 - [A FIFO source that was created again amid a move task got its letters out of order](bugs/recreated-source-got-letters-out-of-order.md)
 - [One FIFO receive after a lowered delay spent its tenant's memory](bugs/lowered-delay-spent-the-memory.md)

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.queue.view;
 
-import static com.tidewell.tideq.queue.support.SequenceSet.NONE;
-
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.store.Tag;
@@ -55,12 +53,9 @@ final class DelaySieve {
     passThrough(searchedThrough);
   }
 
-  /** Removes the oldest cleared message up to that one, or gives {@link SequenceSet#NONE}. */
-  long takeCleared(long through) {
-    long first = cleared.first();
-    if (first > through) return NONE;
-    cleared.remove(first);
-    return first;
+  /** The oldest cleared message, or {@link SequenceSet#NONE}. */
+  long firstCleared() {
+    return cleared.first();
   }
 
   /** Whether it may yet clear a message up to that one, with no further change to the queue. */

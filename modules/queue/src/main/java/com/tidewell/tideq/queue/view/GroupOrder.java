@@ -78,6 +78,7 @@ public final class GroupOrder {
    * {@code last}. It takes a group's messages only up to the last that the choice wants.
    */
   void pick(int max, long last, LongPredicate newChoice, LongList picked) {
+    searchBeforeTheUnblocked(max, last);
     pickThrough = last;
     choice = newChoice;
     awaitsSieve = false;
@@ -194,6 +195,15 @@ public final class GroupOrder {
     return groups.isEmpty() ? bytes : bytes + (long) groups.size() * GROUP_BYTES + memberBytes;
   }
 
+  /** A group that is known from beyond the search may be newer than one whose delay has ended. */
+  private void searchBeforeTheUnblocked(int max, long last) {
+    long through = unblocked.isEmpty() ? 0 : Math.min(last, unblocked.first().rank - 1);
+    if (searchedThrough >= through) return;
+    stepsLeft = SEARCH_STEPS;
+    wanted = max;
+    search(through, true);
+  }
+
   private void findDeliverable(int max, LongList picked) {
     picked.clear();
     if (unblocked.isEmpty()) return;
@@ -266,7 +276,10 @@ public final class GroupOrder {
     return wanted > 0 && (filling == null || unblocked.size() < mostUnblocked);
   }
 
-  /** For a pick it stops once it has what is wanted, and otherwise at the first delay. */
+  /**
+   * For a pick it stops once it has what is wanted. Otherwise it stops at the first delay or
+   * unknown group, since nothing would bound the groups that it adds.
+   */
   private void search(long through, boolean forPick) {
     searchToADelay(through, forPick);
     trimSieve();
@@ -282,13 +295,18 @@ public final class GroupOrder {
         from,
         (sequence, _, tag, _) -> {
           if (sequence > through) return false;
-          if ((forPick && !wantsMore()) || view.isDelayed(sequence) || --stepsLeft < 0) {
+          boolean goesOn = forPick ? wantsMore() : !addsAGroup(sequence, tag);
+          if (!goesOn || view.isDelayed(sequence) || --stepsLeft < 0) {
             searchedThrough = sequence - 1;
             return false;
           }
           if (view.isVisible(sequence)) found(sequence, tag);
           return true;
         });
+  }
+
+  private boolean addsAGroup(long sequence, long tag) {
+    return view.isVisible(sequence) && !groups.containsKey(Tag.group(tag));
   }
 
   private boolean isAtADelay() {
@@ -314,11 +332,12 @@ public final class GroupOrder {
     }
     var sorted = sieve;
     while (wantsMore() && stepsLeft > 0) {
-      long next = sorted.takeCleared(through);
-      if (next != SequenceSet.NONE) {
-        foundCleared(next);
-      } else if (sorted.hasWork(through) && !sorted.isBusy()) {
+      long next = sorted.firstCleared();
+      if (!sorted.isBusy() && sorted.hasWork(Math.min(next, through))) {
         stepsLeft = sorted.sortSome(stepsLeft);
+      } else if (next <= through) {
+        sorted.remove(next);
+        foundCleared(next);
       } else {
         awaitsSieve = sorted.hasWork(through);
         return;

@@ -378,6 +378,24 @@ class QueueMemoryTest {
     }
   }
 
+  @Test
+  void deletesFromBehindManyGroupsWhoseDelaysHaveEndedTakeNoMemory() {
+    start(_ -> 4L << 20);
+    var queue = greedyQueue(0, FIFO);
+    sendToGroups(queue, 1, 40_000, 60);
+    sendToGroups(queue, 50_000, 10, 0);
+    var held = queue.receive(10, HOURS);
+    shards.simulation.runFor(70_000);
+    assertThat(queue.tally()).isEqualTo(new Tally(40_000, 10, 0));
+
+    queue.deleteAll(held);
+
+    shards.simulation.runFor(1_000);
+    assertThat(shards.chargedBytes()).isLessThan(64 << 10);
+    assertThat(List.of(queue.receive(10, 30), queue.receive(10, 30)))
+        .allMatch(batch -> batch.size() == 10);
+  }
+
   private static void sendToGroups(TestQueue queue, int first, int count, int delaySeconds) {
     queue.sendAll(
         IntStream.range(first, first + count)

@@ -1,0 +1,75 @@
+package com.tidewell.tideq.queue.view;
+
+import static com.tidewell.tideq.queue.TestQueue.bodies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.queue.SimulatedShards;
+import com.tidewell.tideq.queue.TestQueue;
+import com.tidewell.tideq.simkit.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A FIFO message's delay ends after receives have gone past it, and it is the oldest again. */
+class EndedDelayOrderTest {
+  private final SimulatedShards shards = new SimulatedShards(1);
+  private final TestQueue queue = shards.queue(SimulatedShards.FIFO);
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 500})
+  void itComesFirstThoughALongerDelayStandsBeforeIt(int groups) {
+    endADelayBehindALongerOne(500, groups);
+
+    assertThat(bodies(queue.receive(10, 30))).startsWith("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 5_000})
+  void itDoesNotWaitUntilADeepBacklogIsUsedUp(int groups) {
+    endADelayBehindALongerOne(5_000, groups);
+
+    var got = new ArrayList<String>();
+    for (int i = 0; i < 4; i++) {
+      var batch = queue.receive(10, 30);
+      got.addAll(bodies(batch));
+      queue.deleteAll(batch);
+      shards.simulation.runFor(10);
+    }
+
+    assertThat(got).contains("old");
+  }
+
+  @Test
+  @KnownBug("A FIFO message whose delay ends behind a longer one can come after some newer ones")
+  void itComesFirstInADeepBacklogToo() {
+    endADelayBehindALongerOne(5_000, 5_000);
+
+    assertThat(bodies(queue.receive(10, 30))).startsWith("old");
+  }
+
+  @Test
+  void itComesBeforeTheBacklogOfAGroupThatWasBlocked() {
+    queue.sendAll(List.of(queue.outgoing("old", 20, 1)));
+    queue.sendToGroup(2, TestQueue.numbered("new", 500));
+    var head = queue.receiveOne(600);
+    assertThat(queue.receive(10, 30)).isEmpty();
+    queue.delete(head);
+
+    shards.simulation.runFor(23_000);
+
+    assertThat(bodies(queue.receive(10, 30))).startsWith("old");
+  }
+
+  private void endADelayBehindALongerOne(int backlog, int groups) {
+    queue.sendAll(List.of(queue.outgoing("far", 900, 1), queue.outgoing("old", 20, 2)));
+    queue.sendAll(
+        IntStream.range(0, backlog)
+            .mapToObj(n -> queue.outgoing("new", 0, 3 + n % groups))
+            .toList());
+    queue.delete(queue.receiveOne(30));
+    shards.simulation.runFor(23_000);
+  }
+}
