@@ -167,6 +167,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A move task took what had been in flight, past the first 128](bugs/task-took-what-was-in-flight.md)
 - [A move task ended short while a worker held its messages for a moment](bugs/task-ended-during-a-look.md)
 - [A FIFO move task took hidden messages behind its own](bugs/task-took-a-groups-tail.md)
+- [A move task waited for the dead shard of a deleted source](bugs/task-waited-for-a-deleted-source.md)
 - [Idle FIFO queues kept their search tables](bugs/idle-fifo-queues-kept-their-tables.md)
 - [Deletes after FIFO delays had ended spent the memory for queues](bugs/deletes-after-delays-spent-the-memory.md)
 - [Every delete restarted a FIFO queue's search](bugs/deletes-restarted-the-fifo-search.md)

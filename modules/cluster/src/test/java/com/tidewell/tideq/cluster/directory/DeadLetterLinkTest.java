@@ -147,6 +147,43 @@ class DeadLetterLinkTest {
                     new Call.Outgoing(key, 0, group * 0x9E3779B97F4A7C15L, Bytes.utf8(body))))));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void moveTaskEndsThoughADeletedSourcesShardIsDown(boolean fifo) {
+    var plain = QueueSettings.plain(new Rules(fifo, 3_600, 1_000, null), 30, 1 << 20);
+    cluster.on(1, node -> node.directory().create(ACCOUNT, "letters", plain));
+    var dead = cluster.lookUp(2, "letters");
+    var linked = plain.withDeadLetter("letters", new Rules.DeadLetter(dead.parts().getFirst(), 1));
+    for (var name : List.of("gone", "live")) {
+      cluster.on(1, node -> node.directory().create(ACCOUNT, name, linked));
+      var source = cluster.lookUp(2, name);
+      sendInGroup(source, fifo ? 1 : 0, name);
+      for (int attempt = 1; attempt <= 2; attempt++)
+        cluster.finish(cluster.call(2, source, new Call.Receive(1, 0, 0, attempt, false)));
+      cluster.simulation.runFor(2_000);
+    }
+    var gone = cluster.lookUp(2, "gone");
+    int down = shardOf(gone);
+    var live = cluster.lookUp(2, "live");
+    assertThat(down).isNotIn(shardOf(dead), shardOf(live));
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "gone"));
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(down)));
+    cluster.running().forEach(id -> cluster.starve(id, Groups.state(down)));
+    cluster.simulation.runFor(5_000);
+
+    cluster.finish(cluster.call(2, dead, new Call.StartTask(7, null, 0)));
+    cluster.simulation.runFor(20_000);
+    cluster.finish(cluster.call(2, dead, new Call.StartTask(8, gone.parts().getFirst(), 0)));
+    cluster.simulation.runFor(20_000);
+
+    assertThat(cluster.finish(cluster.call(2, dead, new Call.ListRedrives())).tasks())
+        .extracting(Redrive::status)
+        .hasSize(2)
+        .containsOnly(Redrive.Status.FAILED_DESTINATION_GONE);
+    assertThat(cluster.drain(2, live)).containsExactly("live");
+    assertThat(cluster.drain(2, dead)).containsExactly("gone");
+  }
+
   @Test
   void deadLetterThatArrivesAfterItsSourceWasCreatedAgainIsMovedBack() {
     createSource();

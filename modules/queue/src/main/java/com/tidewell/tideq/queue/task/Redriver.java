@@ -124,8 +124,10 @@ public final class Redriver {
     search.expiry.cancel();
     var job = new Job(view, batch, search, done);
     search.destinations.askSilentOnesAgain();
+    var destination = batch.step.destination();
     boolean hasNoWay =
-        batch.step.destination() != null
+        destination != null
+            && !endsTheTask(view, destination)
             && !search.destinations.silentShards().isEmpty()
             && view.hasVisibleThrough(batch.step.through());
     if (hasNoWay || (view.redrivenCount() > 0 && !mayGoAround(job))) {
@@ -185,6 +187,11 @@ public final class Redriver {
     return job.step().destination() == null
         && job.batch.begun > 0
         && awaitsOnlySilentShards(job.view);
+  }
+
+  /** A deleted queue's shard would only refuse, so a task need not wait for it to answer. */
+  private boolean endsTheTask(QueueView view, Part target) {
+    return view.redrivenCount() == 0 && names.isGone(target.subject());
   }
 
   private boolean awaitsOnlySilentShards(QueueView view) {
@@ -296,6 +303,7 @@ public final class Redriver {
     var targets = new ArrayList<Part>();
     boolean hasNoSource = false;
     boolean isHeldBack = false;
+    boolean isTargetGone = false;
     for (int i = 0; i < candidates.size() && !hasNoSource; i++) {
       var candidate = candidates.get(i);
       var body = bodies.get(i);
@@ -316,7 +324,8 @@ public final class Redriver {
         movers.add(candidate);
         targets.add(target);
       } else if (movers.isEmpty()) {
-        job.search.walk.passOver(candidate.sequence());
+        isTargetGone |= endsTheTask(view, target);
+        if (!isTargetGone) job.search.walk.passOver(candidate.sequence());
         if (source != null && view.isFifo()) job.search.passedTargets.putIfAbsent(source, target);
       }
     }
@@ -334,7 +343,8 @@ public final class Redriver {
       return;
     }
     unreserve.run();
-    if (!hasNoSource) end(job, isHeldBack ? Outcome.HELD_UP : Outcome.GOES_ON);
+    if (isTargetGone) end(job, Outcome.DESTINATION_GONE);
+    else if (!hasNoSource) end(job, isHeldBack ? Outcome.HELD_UP : Outcome.GOES_ON);
     else end(job, awaitsAShard(job) ? Outcome.HELD_UP : Outcome.NO_SOURCE);
   }
 
