@@ -1,6 +1,6 @@
 # A retried receive on a smaller node gets only some of its messages
 
-**Fixed,** unless the cluster's smallest node becomes smaller between the two attempts.
+**Fixed,** unless the retry reaches a node that is smaller than the first attempt's node reckoned with.
 
 **Found by** an independent test of clients. A node of 2,048 MB claimed ten messages of 250 KB, and the retry on one of 256 MB got five. The others stayed hidden, with a delivery spent.
 
@@ -13,7 +13,11 @@ On real processes, 0.3.0 again claimed ten and replayed five. This build claimed
 
 **Cost.** Beside a node of 256 MB, every node returns about 1.3 MB of messages at most. A cluster of equal nodes loses nothing.
 
-**Still open.** A claim that was made before a smaller node joined, or `memoryMb` was lowered, can exceed the new cap. That node cannot hold the answer, which leaves these:
+**What that broke.** An independent test of the fix had 0.3.0, which claims by its own size, claim ten. The retry on an equally large node got five, as a third node was small.
+A replay cannot simply take its node's own cap: one that finds no claim makes a new one, which would bring the first bug back. So a replay that may exceed the common cap first asks the shard for its claim, and takes the node's own cap only if there is one. That costs one more call, among unequal nodes alone.
+`AnswerMemoryTest.aRetryHasItsOwnNodesRoomOnlyForWhatWasClaimedBefore` failed before.
+
+**Still open.** A claim that 0.3.0 made, or that was made before a smaller node joined or `memoryMb` was lowered, can exceed the small node's cap. By reading, so can a new claim of a replay whose old one was found, but has just ended or is too old to be replayed. That node cannot hold the answer, which leaves these:
 
 | Option | Why not |
 |---|---|

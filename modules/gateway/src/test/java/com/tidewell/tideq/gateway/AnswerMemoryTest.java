@@ -80,6 +80,21 @@ class AnswerMemoryTest {
   }
 
   @Test
+  void aRetryHasItsOwnNodesRoomOnlyForWhatWasClaimedBefore() {
+    var large = new TestNode(256 << 20);
+    large.catalog.smallestNode = NodeMemory.SMALLEST;
+    large.call("CreateQueue", "{'QueueName':'jobs'}");
+    String send = "{'QueueUrl':'jobs','MessageBody':'" + "x".repeat(250_000) + "'}";
+    for (int i = 0; i < 20; i++) large.call("SendMessage", send);
+    var retry = SdkRequests.attempt(SdkRequests.BOTO, 2);
+    assertThat(large.call("ReceiveMessage", RECEIVE, retry).json().path("Messages").size()).isEqualTo(5);
+
+    large.shards.claimedAt = large.shards.partsSentTo().iterator().next();
+
+    assertThat(large.call("ReceiveMessage", RECEIVE, retry).json().path("Messages").size()).isEqualTo(10);
+  }
+
+  @Test
   void aCallThatWaitsIsServedOnceRoomIsFree() {
     String id = send(TENANT, QUOTES, 1).text("/MessageId");
     String get = "{'QueueUrl':'jobs','MessageId':'" + id + "'}";

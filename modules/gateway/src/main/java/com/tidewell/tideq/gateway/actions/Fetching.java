@@ -62,12 +62,14 @@ final class Fetching {
     return new Fetching(exchange, queue, part, call, waitEndMillis).askWithRoom(neededBytes, true);
   }
 
-  /** Past the first time it takes what fits, since each pick may find other messages. */
   private CompletableFuture<Reply.Messages> askWithRoom(int neededBytes, boolean first) {
-    // The messages as they come, and again as they are written.
-    int copies = 1 + exchange.protocol().mostBytesPerByte();
-    int largest = largestAllowanceBytes(copies);
     long wanted = first ? (long) HEADROOM * neededBytes : neededBytes;
+    return largestAllowanceBytes(wanted).thenCompose(largest -> askWithin(wanted, largest, first));
+  }
+
+  /** Past the first time it takes what fits, since each pick may find other messages. */
+  private CompletableFuture<Reply.Messages> askWithin(long wanted, int largest, boolean first) {
+    int copies = copies();
     int bytes = (int) Math.min(wanted, largest);
     var allowance = new Allowance(bytes, !first || wanted >= largest);
     long reserved = (long) bytes * copies;
@@ -84,14 +86,28 @@ final class Fetching {
   }
 
   /**
-   * It is the same on every node and for every pick, so a retry has room for all that was claimed.
+   * A new claim is held to the smallest node's room, so that a retry anywhere can return it. One that was made under a higher limit is replayed with all of this node's.
    */
-  private int largestAllowanceBytes(int copies) {
+  private CompletableFuture<Integer> largestAllowanceBytes(long wantedBytes) {
     long smallestBudget = exchange.admin().smallestNodesBytes(NodeMemory.Share.REQUESTS);
-    long reservable =
-        Math.min(
-            charge.largestReservationBytes(), AnswerBudget.largestReservationBytes(smallestBudget));
-    return Math.clamp(reservable / copies, Allowance.MOST_FOR_ONE, Integer.MAX_VALUE - 1);
+    int own = allowanceIn(charge.largestReservationBytes());
+    int common = Math.min(own, allowanceIn(AnswerBudget.largestReservationBytes(smallestBudget)));
+    if (wantedBytes < common || own == common || !(call instanceof Call.Receive receive) || !receive.replay())
+      return completedFuture(common);
+    // A replay that finds nothing to return makes a new claim.
+    return exchange
+        .shards()
+        .ask(queue, part, new Call.FindClaim(receive.attempt(), receive.stamp()))
+        .thenApply(claim -> claim.has(0) ? own : common);
+  }
+
+  private int allowanceIn(long reservableBytes) {
+    return Math.clamp(reservableBytes / copies(), Allowance.MOST_FOR_ONE, Integer.MAX_VALUE - 1);
+  }
+
+  /** The messages as they come, and again as they are written. */
+  private int copies() {
+    return 1 + exchange.protocol().mostBytesPerByte();
   }
 
   private CompletableFuture<Reply.Messages> conclude(Reply.Messages reply) {
