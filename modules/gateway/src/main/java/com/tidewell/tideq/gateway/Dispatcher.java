@@ -1,9 +1,7 @@
 package com.tidewell.tideq.gateway;
 
 import com.tidewell.tideq.api.Backend;
-import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.gateway.actions.Context;
-import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.gateway.actions.RoutePrefetcher;
 import com.tidewell.tideq.gateway.auth.SignatureChecker;
 import com.tidewell.tideq.gateway.auth.SignatureReader;
@@ -207,21 +205,8 @@ final class Dispatcher implements HttpService {
         .thenCompose(keyId -> callers.find(keyId, signed.call.heldBytes()))
         .whenComplete((caller, failure) -> {
           if (failure == null) arrive(signed, caller);
-          else turnAway(signed, explainMissingKey(signed, failure));
+          else turnAway(signed, failure);
         });
-  }
-
-  private Throwable explainMissingKey(SignedCall signed, Throwable failure) {
-    return Refusals.is(failure, Refusal.NO_SUCH_KEY)
-            && mayRepeatOneUntil(backend.tenants().revokedSeconds(signed.signature.keyId()), signed)
-        ? Refusals.explain(Refusal.NO_SUCH_KEY).afterUnansweredAttempt()
-        : failure;
-  }
-
-  /** A request that was signed while its key still worked may repeat one that took effect. */
-  private static boolean mayRepeatOneUntil(long keysLastSeconds, SignedCall signed) {
-    return Invocation.hasId(signed.call.headers())
-        && signed.signature.signedSeconds() <= keysLastSeconds;
   }
 
   /** Checks the signature first, so that naming a tenant's key gets nobody into its line. */
@@ -248,10 +233,6 @@ final class Dispatcher implements HttpService {
     try {
       gate.checkStanding(caller);
     } catch (SqsException refusal) {
-      if (refusal.error() == SqsError.UNKNOWN_KEY
-          && !caller.isAdmin()
-          && mayRepeatOneUntil(caller.key().expiresSeconds(), signed))
-        throw refusal.afterUnansweredAttempt();
       if (refusal.error() != SqsError.ACCESS_DENIED
           || caller.isActive()
           || Invocation.isRetry(signed.call.headers())

@@ -2,6 +2,9 @@ package com.tidewell.tideq.gateway;
 
 import static com.tidewell.tideq.gateway.http.ResponseHead.latin1;
 
+import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.retry.Invocation;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
@@ -36,6 +39,7 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   final Permit permit;
   private final Exchange exchange;
   private final Loop loop;
+  private final Tenants tenants;
   private final Traffic traffic;
   private final Failures failures;
   private long startMillis;
@@ -45,6 +49,7 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
     this.traffic = traffic;
     this.failures = failures;
     loop = context.backend().loop();
+    tenants = context.backend().tenants();
     signature = new Signature(call.headers());
     permit = new Permit(gate, this);
     exchange = new Exchange(context, call, permit, signature, this);
@@ -76,7 +81,7 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
 
   @Override
   public Runnable prepareRefusal(Throwable reason) {
-    return call.holdRefusal(failures.answer(call.headers(), call.id(), reason, null));
+    return call.holdRefusal(failures.answer(call.headers(), call.id(), explain(reason, /* admitted= */ false), null));
   }
 
   @Override
@@ -98,11 +103,27 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   @Override
   public void fail(Throwable failure, boolean begun) {
     permit.end();
-    var answer = failures.answer(call.headers(), call.id(), failure, begun ? exchange : null);
+    var reason = explain(failure, /* admitted= */ true);
+    var answer = failures.answer(call.headers(), call.id(), reason, begun ? exchange : null);
     if (begun && Refusals.is(failure, Refusal.OVERLOADED))
       permit.answerOverloaded(call.holdRefusal(answer));
     else if (isOfUnroutedFlood()) permit.answerLater(call.holdRefusal(answer));
     else call.respond(answer);
+  }
+
+  /** A request from a time when its key still worked may repeat one that took effect. */
+  private Throwable explain(Throwable failure, boolean admitted) {
+    boolean mayRepeat =
+        Refusals.isUnknownKey(failure)
+            && Invocation.hasId(call.headers())
+            && !Credentials.namesAdmin(signature.keyId())
+            && (admitted || signature.signedSeconds() <= keysLastSeconds());
+    return mayRepeat ? Refusals.explain(Refusal.NO_SUCH_KEY).afterUnansweredAttempt() : failure;
+  }
+
+  private long keysLastSeconds() {
+    var access = tenants.known(signature.keyId());
+    return access == null ? tenants.revokedSeconds(signature.keyId()) : access.key().expiresSeconds();
   }
 
   private boolean isOfUnroutedFlood() {

@@ -11,6 +11,8 @@ import static com.tidewell.tideq.gateway.SdkRequests.SEND;
 import static com.tidewell.tideq.gateway.SdkRequests.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -198,6 +200,34 @@ class RefusedRepeatTest {
     assertThat(node.exchange(send).status()).isEqualTo(503);
     assertThat(node.call("SendMessage", SEND, attempt(BOTO, 1)).status()).isEqualTo(403);
     assertThat(node.shards.sentKeys()).hasSize(1);
+  }
+
+  @Test
+  void aRepeatIsInDoubtIfItsNodeHearsOfTheRevocationAmidIt() {
+    String create = node.request("CreateQueue", "{'QueueName':'new'}", attempt(BOTO, 1));
+    assertThat(node.exchange(create).status()).isEqualTo(200);
+    node.tenants.onCatchingUp = this::revoke;
+
+    assertThat(node.exchange(create).status()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SendMessage", "SendMessageBatch", "ReceiveMessage"})
+  void aRepeatIsInDoubtIfOnlyItsShardHasHeardOfTheRevocation(String action) {
+    String fields = SEND.replace("}", ",'Entries':[{'Id':'a','MessageBody':'hello'}]}");
+    String request = node.request(action, fields, attempt(BOTO, 1));
+    assertThat(node.exchange(request).status()).isEqualTo(200);
+
+    assertThat(refusedByItsShard(request).status()).isEqualTo(503);
+  }
+
+  private Answer refusedByItsShard(String request) {
+    node.shards.holding = true;
+    var socket = node.connect().write(request);
+    node.shards.holding = false;
+    node.shards.held.removeFirst().completeExceptionally(new RefusedException(Refusal.NO_SUCH_KEY, /* inDoubt= */ false));
+    node.loop.runFor(200);
+    return socket.read();
   }
 
   @Test

@@ -112,6 +112,11 @@ public final class Refusals {
     return is(failure, Refusal.NO_SUCH_QUEUE) || isError(failure, SqsError.QUEUE_DOES_NOT_EXIST);
   }
 
+  /** Whether the key has ended or never was, by this node's word or a shard's. */
+  public static boolean isUnknownKey(Throwable failure) {
+    return is(failure, Refusal.NO_SUCH_KEY) || isError(failure, SqsError.UNKNOWN_KEY);
+  }
+
   static boolean isError(Throwable failure, SqsError error) {
     return unwrap(failure) instanceof SqsException known && known.error() == error;
   }
