@@ -19,6 +19,7 @@ Now a replica swaps its list with each leader that is new to it. `lateAttemptCla
 **Queues that cannot be asked.** Only a name's last eight are, and a shard that is down gives no answer. Both counted as "no retry". But a retry there came before the deletion, and its first attempt was signed earlier still. So such a receive now gets 503 if it was signed before that queue's deletion, by the rule that purges have.
 In `ReceiveOrderTest`, `aReceiveFromBeforeMoreDeletionsThanAreAskedAboutIsStoppedAndANewOneIsNot` and `soIsOneWhoseFormerShardIsDown` failed before. A first draft took every refusal for silence, though a deleted queue says "no retry" by refusing the route. Those tests caught it.
 The cost falls on a worker whose clock is slower than the deleter's and the node's. While the former shard is down, it gets 503 until its clock passes the deletion, for 315 s at most.
+An independent test of the fix showed that this needs no fault: after nine deletions, a clock that was 60 s slow got 503 on 10 of 10 new receives. 0.3.0 serves them. It stays so: such a receive looks just like a late attempt, and the queues that could tell them apart are no longer listed. A refusal hides no message. `aNewReceiveIsServedThoughItsClockIsBehindNineDeletions` is expected to fail.
 
 **What remains.** A receive passes that rule if its clock is ahead, or the deletion came within 2 s. `soIsOneWhoseClockIsAhead` is expected to fail. With the shard down, no node can tell it from a new receive, which must be served.
 For nine deletions we tried keeping and asking a name's last 110 queues. That test passed, but two busy names then overflow their row, and new purges get 503: `LatePurgeTest.twoNamesThatAreOftenReusedRefuseNoNewPurge` failed. Each receive would also make up to 110 calls. It was taken out.

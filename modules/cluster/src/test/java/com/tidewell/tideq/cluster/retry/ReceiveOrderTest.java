@@ -81,6 +81,15 @@ class ReceiveOrderTest {
     assertThat(cluster.finish(askWhetherRetried(10, 1, signedSeconds))).isTrue();
   }
 
+  @Test
+  @KnownBug("A worker with a slow clock gets 503 from a queue that was just deleted nine times")
+  void aNewReceiveIsServedThoughItsClockIsBehindNineDeletions() {
+    long signedSeconds = wallSeconds();
+    retryAndRecreate(9);
+
+    assertThat(cluster.finish(askWhetherRetried(20, 1, signedSeconds))).isFalse();
+  }
+
   @CanIgnoreReturnValue
   private Queue retryAndRecreate(int deletions) {
     var queue = cluster.create(1, "jobs");
