@@ -2,10 +2,8 @@ package com.tidewell.tideq.gateway;
 
 import static com.tidewell.tideq.gateway.http.ResponseHead.latin1;
 
-import com.tidewell.tideq.api.Tenants;
-import com.tidewell.tideq.gateway.auth.Credentials;
-import com.tidewell.tideq.gateway.retry.Invocation;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
@@ -15,11 +13,13 @@ import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.Kind;
 import com.tidewell.tideq.gateway.actions.Outcome;
 import com.tidewell.tideq.gateway.actions.Refusals;
+import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.ConnectionCount;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.http.ResponseHead;
+import com.tidewell.tideq.gateway.retry.RequestIds;
 import com.tidewell.tideq.gateway.tenancy.Applicant;
 import com.tidewell.tideq.gateway.tenancy.Permit;
 import com.tidewell.tideq.gateway.tenancy.QuotaGate;
@@ -81,7 +81,8 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
 
   @Override
   public Runnable prepareRefusal(Throwable reason) {
-    return call.holdRefusal(failures.answer(call.headers(), call.id(), explain(reason, /* admitted= */ false), null));
+    return call.holdRefusal(
+        failures.answer(call.headers(), call.id(), explain(reason, /* admitted= */ false), null));
   }
 
   @Override
@@ -115,15 +116,17 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   private Throwable explain(Throwable failure, boolean admitted) {
     boolean mayRepeat =
         Refusals.isUnknownKey(failure)
-            && Invocation.hasId(call.headers())
             && !Credentials.namesAdmin(signature.keyId())
-            && (admitted || signature.signedSeconds() <= keysLastSeconds());
+            && (admitted || signature.signedSeconds() <= keysLastSeconds())
+            && RequestIds.mayHaveOne(call);
     return mayRepeat ? Refusals.explain(Refusal.NO_SUCH_KEY).afterUnansweredAttempt() : failure;
   }
 
   private long keysLastSeconds() {
     var access = tenants.known(signature.keyId());
-    return access == null ? tenants.revokedSeconds(signature.keyId()) : access.key().expiresSeconds();
+    return access == null
+        ? tenants.revokedSeconds(signature.keyId())
+        : access.key().expiresSeconds();
   }
 
   private boolean isOfUnroutedFlood() {

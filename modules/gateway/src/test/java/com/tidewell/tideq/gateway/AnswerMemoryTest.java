@@ -87,11 +87,13 @@ class AnswerMemoryTest {
     String send = "{'QueueUrl':'jobs','MessageBody':'" + "x".repeat(250_000) + "'}";
     for (int i = 0; i < 20; i++) large.call("SendMessage", send);
     var retry = SdkRequests.attempt(SdkRequests.BOTO, 2);
-    assertThat(large.call("ReceiveMessage", RECEIVE, retry).json().path("Messages").size()).isEqualTo(5);
+    assertThat(large.call("ReceiveMessage", RECEIVE, retry).json().path("Messages").size())
+        .isEqualTo(5);
 
     large.shards.claimedAt = large.shards.partsSentTo().iterator().next();
 
-    assertThat(large.call("ReceiveMessage", RECEIVE, retry).json().path("Messages").size()).isEqualTo(10);
+    assertThat(large.call("ReceiveMessage", RECEIVE, retry).json().path("Messages").size())
+        .isEqualTo(10);
   }
 
   @Test

@@ -11,9 +11,9 @@ import static com.tidewell.tideq.gateway.SdkRequests.SEND;
 import static com.tidewell.tideq.gateway.SdkRequests.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
@@ -221,11 +221,33 @@ class RefusedRepeatTest {
     assertThat(refusedByItsShard(request).status()).isEqualTo(503);
   }
 
+  @ParameterizedTest
+  @CsvSource({"jobs, MessageDeduplicationId", "a.fifo, MessageGroupId"})
+  void aSendWithOnlyADedupIdIsInDoubtOnceItsKeyHasEnded(String queue, String field) {
+    node.call(
+        "CreateQueue",
+        "{'QueueName':'a.fifo','Attributes':{'FifoQueue':'true','ContentBasedDeduplication':'true'}}");
+    String fields = "{'QueueUrl':'%s','MessageBody':'hello','%s':'a'}".formatted(queue, field);
+    String send = node.request("SendMessage", fields);
+    String withNoId = node.request("SendMessage", SEND);
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    assertThat(refusedByItsShard(send).status()).isEqualTo(503);
+    revoke();
+    node.loop.runFor(1_000);
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+    assertThat(node.exchange(withNoId).status()).isEqualTo(403);
+    assertThat(node.call("SendMessage", fields).status()).isEqualTo(403);
+  }
+
   private Answer refusedByItsShard(String request) {
     node.shards.holding = true;
     var socket = node.connect().write(request);
     node.shards.holding = false;
-    node.shards.held.removeFirst().completeExceptionally(new RefusedException(Refusal.NO_SUCH_KEY, /* inDoubt= */ false));
+    node.shards
+        .held
+        .removeFirst()
+        .completeExceptionally(new RefusedException(Refusal.NO_SUCH_KEY, /* inDoubt= */ false));
     node.loop.runFor(200);
     return socket.read();
   }

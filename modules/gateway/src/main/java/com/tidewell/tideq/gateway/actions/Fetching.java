@@ -86,14 +86,17 @@ final class Fetching {
   }
 
   /**
-   * A new claim is held to the smallest node's room, so that a retry anywhere can return it. One that was made under a higher limit is replayed with all of this node's.
+   * A new claim is held to the smallest node's room, so that a retry anywhere can return it. One
+   * that was made under a higher limit is replayed with all of this node's.
    */
   private CompletableFuture<Integer> largestAllowanceBytes(long wantedBytes) {
     long smallestBudget = exchange.admin().smallestNodesBytes(NodeMemory.Share.REQUESTS);
     int own = allowanceIn(charge.largestReservationBytes());
     int common = Math.min(own, allowanceIn(AnswerBudget.largestReservationBytes(smallestBudget)));
-    if (wantedBytes < common || own == common || !(call instanceof Call.Receive receive) || !receive.replay())
-      return completedFuture(common);
+    if (wantedBytes < common
+        || own == common
+        || !(call instanceof Call.Receive receive)
+        || !receive.replay()) return completedFuture(common);
     // A replay that finds nothing to return makes a new claim.
     return exchange
         .shards()
