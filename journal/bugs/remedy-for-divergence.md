@@ -1,12 +1,13 @@
 # The remedy for a diverged replica dropped its catalog, and could not export every queue
 
-**Fixed, but for a shard that has moved.**
+**Fixed, but for a shard that has moved, and the lost side's tenants and settings.**
 
 **Found by** an independent test of the operator's tools, which followed the manual on three real nodes.
 
 **The catalog.** A backup from the diverged node's copy had one tenant of two and one queue of three. The replica is frozen, but its node must keep serving, so the node's copy of the catalog follows the other history. `accept-loss` preferred that, and overwrote the replica.
-`Survived` now says that the replica had diverged, and it is then kept if no other node answers. If one does, this is the live cluster, whose nodes have acted on their copies, and the old rule holds.
-A live cluster of which only a diverged node is left looks like a copy, and gets that node's history too.
+The manual now says that the lost side's queues are orphans on the copy, where their messages can be exported. That side's tenants, keys and settings must be made again.
+
+**Tried and undone.** `Survived` said that the replica had diverged, and it was then kept if no other node answered. But a live cluster of which only a diverged node is left looks just like a copy. An independent test of that fix saw every change since the divergence undone there, and a revoked key work again. That is worse than the bug. Only the operator can tell the two apart, by an option that was not built.
 
 We first tried to say so without a new field, by recording the new term as the log's end. The machine ignores such an entry, as that of a loss which was never mended.
 
@@ -16,4 +17,4 @@ We first tried to say so without a new field, by recording the new term as the l
 
 **Open: a shard that has moved.** Found by reading. If the node was drained, its replicas are kept and reported, but `accept-loss` on the copy looks only at the shard's present hosts. Routing and steering go by the same placement, so the acceptance would have to rewrite it. No fix was tried.
 
-**Tests.** `divergedCatalogOutranksItsNodesCopyOnlyIfThatIsAlone` in `DivergedShardTest`, and a known bug there.
+**Tests.** `divergedCatalogUndoesNoLaterChangeAndItsOwnQueuesAreOrphans` in `DivergedShardTest`, and a known bug there.

@@ -79,9 +79,8 @@ final class CatalogServer {
     var status = replica.status();
     var end = new LogPosition(status.lastTerm(), status.lastIndex());
     long committedRevision = machine.revision();
-    boolean hasDiverged = replica.hasDiverged() && replica.version().atLeast(ClusterVersion.V8);
     if (!replica.acceptLoss(losses)) return false;
-    unrecorded = new Command.Survived(end, committedRevision, hasDiverged);
+    unrecorded = new Command.Survived(end, committedRevision);
     unrecordedTerm = replica.status().term();
     return true;
   }

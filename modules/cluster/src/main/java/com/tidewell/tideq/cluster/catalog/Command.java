@@ -46,10 +46,8 @@ sealed interface Command extends Encodable {
    *
    * @param end of its log
    * @param committedRevision the latest that it knew to be committed
-   * @param hadDiverged if so, even its own node's copy has followed another history. It needs
-   *     version 8, and is left out if false.
    */
-  record Survived(LogPosition end, long committedRevision, boolean hadDiverged) implements Command {
+  record Survived(LogPosition end, long committedRevision) implements Command {
     /** Whether that log has all that the copy shows, or belongs to a history that has ended it. */
     boolean holds(CopyStamp copy) {
       var position = copy.position();
@@ -59,17 +57,16 @@ sealed interface Command extends Encodable {
 
     /** The latest revision that is surely committed, given a copy that it {@link #holds}. */
     long confirmedBy(CopyStamp copy) {
-      boolean isOfItsHistory = !hadDiverged && copy.position().losses() == end.losses();
+      boolean isOfItsHistory = copy.position().losses() == end.losses();
       return Math.max(committedRevision, isOfItsHistory ? copy.revision() : 0);
     }
 
     static Survived decode(Decoder in) {
-      return new Survived(LogPosition.decode(in), in.number(), in.remaining() > 0 && in.bool());
+      return new Survived(LogPosition.decode(in), in.number());
     }
 
     void encodeFields(Encoder out) {
       out.value(end).number(committedRevision);
-      if (hadDiverged) out.bool(true);
     }
   }
 

@@ -24,10 +24,9 @@ import org.slf4j.LoggerFactory;
  *   <li>It goes on far beyond every lost revision: {@link Command.Resume}.
  * </ol>
  *
- * <p>Invariant: the reopened catalog has all that the best copy has, unless a diverged replica is
- * left alone. It gives no queue a subject or a version that the lost majority can have given to
- * another. Any leader can begin steps 2 and 3 again, since they depend only on the replicated state
- * and on the copies.
+ * <p>Invariant: the reopened catalog has all that the best copy has, and gives no queue a subject
+ * or a version that the lost majority can have given to another. Any leader can begin steps 2 and 3
+ * again, since they depend only on the replicated state and on the copies.
  */
 public final class Restoration {
   private static final Logger LOG = LoggerFactory.getLogger(Restoration.class);
@@ -59,12 +58,10 @@ public final class Restoration {
     var best = copies.getOrDefault(donor, CopyStamp.NONE);
     long newest = copies.values().stream().mapToLong(CopyStamp::revision).max().orElse(0);
     var survived = server.survived();
-    // No other node is left that has acted on the history of the copy.
-    boolean prevails = survived != null && survived.hadDiverged() && copies.size() == 1;
     boolean keeps =
         donor == 0
             ? server.revision() > 0 && !server.isHalfRestored()
-            : prevails || (survived != null && survived.holds(best));
+            : survived != null && survived.holds(best);
     Predicate<CopyStamp> isMet =
         copy -> best.covers(copy) || (keeps && survived != null && survived.holds(copy));
 

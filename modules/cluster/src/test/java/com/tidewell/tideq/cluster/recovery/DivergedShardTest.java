@@ -3,7 +3,12 @@ package com.tidewell.tideq.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -52,8 +57,12 @@ class DivergedShardTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void divergedCatalogOutranksItsNodesCopyOnlyIfThatIsAlone(boolean alone) {
+  void divergedCatalogUndoesNoLaterChangeAndItsOwnQueuesAreOrphans(boolean alone) {
     var cluster = new TestCluster(1, 3, 1);
+    var key =
+        new TenantKey(
+            "key", Bytes.utf8("sealed"), TestCluster.ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(1, node -> node.tenants().create(new Tenant("acme", TestCluster.ACCOUNT), key));
     var before = cluster.create(1, "before");
     cluster.simulation.runFor(2_000);
     cluster.kill(1, 2);
@@ -79,10 +88,12 @@ class DivergedShardTest {
 
     List<Queue> listed =
         cluster.on(1, node -> node.directory().list(TestCluster.ACCOUNT, "", "", 10));
-    assertThat(listed)
-        .extracting(Queue::name)
-        .containsExactly(before.name(), (alone ? ours : theirs).name());
-    if (alone) assertThat(cluster.drain(1, ours)).containsExactly("order");
+    assertThat(listed).extracting(Queue::name).containsExactly(before.name(), theirs.name());
+    String orphan = Orphans.Orphan.idOf(ours.parts().getFirst());
+    cluster.on(
+        1,
+        node -> node.admin().orphans().restore(orphan, null, "found", _ -> TestCluster.SETTINGS));
+    assertThat(cluster.drain(1, cluster.lookUp(1, "found"))).containsExactly("order");
   }
 
   private static void acceptLosses(TestCluster cluster, int survivor, Set<Integer> gone) {
