@@ -657,6 +657,6 @@ Not done: the loss of a device's own cache under `O_DIRECT`, which takes other h
 
 | Failure | Cause | Change |
 |---|---|---|
-| Seed 1881 on `342fae93` broke `EMPTY_MEANS_EMPTY`. | A new leader's log was cut short, and it set messages aside for a second while it repaired them. The promise excepts a message that cannot be read, and the check did not. | In the simulator, a message counts as waiting only until some disk is damaged after its send. That excuses more than the messages that were hit. |
+| Seed 1881 on `342fae93` broke `EMPTY_MEANS_EMPTY`. | A new leader's log was cut short, and it set messages aside for a second while it repaired them. The promise excepts a message that cannot be read, and the check did not. | In the simulator, a message is excused from a disk's damage after its send until all copies have been audited. That covers more than the messages that were hit. An independent reading asked for that end, which the first version lacked. |
 | None of the 100 seeds of accepted losses had rot on a survivor. | Few stories can have it, and a change of the code had shifted them. | The same 100 must pass, and further ones too until it is met, up to 500. |
 | Seed 7000489 never became sound. | [An old disk that cannot be judged](bugs/sound-old-disk-diverged.md) | The operator empties it. |

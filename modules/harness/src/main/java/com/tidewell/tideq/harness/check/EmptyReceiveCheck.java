@@ -28,7 +28,7 @@ final class EmptyReceiveCheck {
             .filter(reach.asksOnePart().negate())
             .toList();
     var waits = new Intervals();
-    waiting.forEach(message -> waits.add(message.acknowledgedNanos(), waitedUntil(message, reach)));
+    waiting.forEach(message -> waits.add(message.acknowledgedNanos(), askedForNanos(message)));
     var spans = new Intervals();
     empties.forEach(call -> spans.add(call.startNanos(), call.endNanos()));
     int[] missed = waits.enclosing(spans);
@@ -36,7 +36,16 @@ final class EmptyReceiveCheck {
       Call empty = empties.get(i);
       queue.tally("empty receives judged");
       if (missed[i] > 0) {
-        queue.report(Promise.EMPTY_MEANS_EMPTY, () -> describe(empty, waiting, reach));
+        waiting.stream()
+            .filter(message -> message.acknowledgedNanos() < empty.startNanos())
+            .filter(message -> empty.endNanos() < askedForNanos(message))
+            .filter(message -> !reach.mayBeDamaged().test(message.firstSentNanos(), empty))
+            .findFirst()
+            .ifPresent(message ->
+                queue.report(
+                    Promise.EMPTY_MEANS_EMPTY,
+                    message,
+                    "receive " + empty + " was empty beside it"));
       }
     }
   }
@@ -48,20 +57,10 @@ final class EmptyReceiveCheck {
         && message.sends().stream().allMatch(send -> send.delayMillis() == 0);
   }
 
-  private static long waitedUntil(Message message, Reach reach) {
+  private static long askedForNanos(Message message) {
     return message.claims().stream()
         .mapToLong(claim -> claim.call().startNanos())
-        .reduce(reach.soundUntil(message.firstSentNanos()), Math::min);
-  }
-
-  private static String describe(Call empty, List<Message> waiting, Reach reach) {
-    return "receive %s was empty beside %s"
-        .formatted(
-            empty,
-            waiting.stream()
-                .filter(message -> message.acknowledgedNanos() < empty.startNanos())
-                .filter(message -> empty.endNanos() < waitedUntil(message, reach))
-                .findFirst()
-                .orElseThrow());
+        .min()
+        .orElseThrow();
   }
 }

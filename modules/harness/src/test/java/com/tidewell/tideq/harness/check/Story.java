@@ -99,6 +99,6 @@ final class Story {
   }
 
   Set<Promise> broken() {
-    return Checker.check(events, new Reach(_ -> false, _ -> handedBack, List.of())).broken();
+    return Checker.check(events, new Reach(_ -> false, _ -> handedBack, (_, _) -> false)).broken();
   }
 }

@@ -42,7 +42,7 @@ public final class History {
     return new Reach(
         call -> call.endNanos() >= widenedNanos.getOrDefault(call.queue(), Call.NEVER),
         handedBack::get,
-        world.damagedNanos);
+        world.damages::mayAffect);
   }
 
   void mayBeWide(TestQueue queue) {

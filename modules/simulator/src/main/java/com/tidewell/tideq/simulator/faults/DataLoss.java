@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +35,7 @@ final class DataLoss {
   /** How many losses had been accepted when each of those was taken. */
   private final Map<Integer, Long> lossesAtBackup = new HashMap<>();
 
-  /** The nodes that may have been given a disk from before an accepted loss. */
+  /** The nodes that were last given a disk from before an accepted loss. */
   private final Set<Machine> outdated = new LinkedHashSet<>();
 
   DataLoss(World world, Partitions partitions, BitRot bitRot, Runnable mendAll) {
@@ -50,11 +51,11 @@ final class DataLoss {
   }
 
   void restoreBackup(Machine victim) {
-    strike(victim, false, victim.disk()::copyFrom);
+    strike(victim, false, image -> victim.disk().copyFrom(image.get()));
   }
 
   void rollBack(Machine victim) {
-    strike(victim, true, victim.disk()::rollBack);
+    strike(victim, true, image -> victim.disk().rollBack(image.get()));
   }
 
   void damage(Machine victim) {
@@ -84,12 +85,14 @@ final class DataLoss {
     for (var machine : List.copyOf(outdated)) {
       if (machine.boot().replicas().values().stream().noneMatch(Replica::hasDiverged)) continue;
       outdated.remove(machine);
+      world.trace.count("undecidable disks emptied", 1);
       machine.tamper().wipe();
       machine.start();
     }
   }
 
-  private void strike(Machine victim, boolean needsWitness, Consumer<SimDisk.Image> loss) {
+  private void strike(
+      Machine victim, boolean needsWitness, Consumer<Supplier<SimDisk.Image>> loss) {
     if (!becomesSound()) return;
     var backup = backups.get(victim.id());
     var fresh = victim.disk().image();
@@ -99,7 +102,6 @@ final class DataLoss {
             .mapToLong(what -> world.trace.tally().getOrDefault(what, 0L))
             .sum();
     var lossesThen = lossesAtBackup.put(victim.id(), losses);
-    if (lossesThen != null && lossesThen < losses) outdated.add(victim);
     // With a bystander left behind, commits rest on the copy that is about to be lost.
     var bystander = dice.anyOf(world.machines());
     if (!bystander.equals(victim)) partitions.isolateUntilHealed(bystander);
@@ -107,7 +109,13 @@ final class DataLoss {
     world.trace.say("fault", "%s loses data, with %s as the bystander", victim, bystander);
     world.trace.count("losses of data", 1);
     victim.tamper();
-    loss.accept(backup != null && dice.oneIn(2) ? backup : fresh);
+    boolean isOld = backup != null && dice.oneIn(2);
+    outdated.remove(victim);
+    loss.accept(() -> {
+      if (!isOld || backup == null) return fresh;
+      if (lossesThen != null && lossesThen < losses) outdated.add(victim);
+      return backup;
+    });
     if (needsWitness) {
       victim.start();
       world.simulation.runFor(GREETING_MILLIS);
