@@ -17,6 +17,8 @@
 **A key that ends amid the call** was missed, as an independent test of the fix showed: the rule ran only at arrival, and a later check or a shard gave the plain refusal. It now lies in `SignedCall`, where every call ends. An admitted call needs no clock, since its key worked as it arrived.
 So a long poll with an ID that a revocation ends gets 503 too, which names the refusal. The two tests that begin with `aRepeatIsInDoubtIf` failed before.
 
+That test's rerun then gave one 403 to a receive amid its tenant's removal. A receive that is stopped on the way to its shard looks for no trace, so under a unique ID it is now in doubt. `aReceiveIsInDoubtIfOnlyItsShardHasHeardThatItsTenantIsShutOut` failed before.
+
 **A send with only a dedup ID** was missed too, by the same test's finding. A revoked key's request cannot be verified, so it is not parsed: `RequestIds` searches its bytes for the names of a dedup ID or a group. A false match gets 503 for 403, in the same short time. `aSendWithOnlyADedupIdIsInDoubtOnceItsKeyHasEnded` failed before.
 
 **Rejected.** Keeping a revoked key's secret, so that its calls could look for their traces. That is exact, but a leaked key would go on spending its tenant's quota and asking for dedup IDs.

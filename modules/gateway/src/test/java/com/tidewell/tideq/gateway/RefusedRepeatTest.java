@@ -240,14 +240,27 @@ class RefusedRepeatTest {
     assertThat(node.call("SendMessage", fields).status()).isEqualTo(403);
   }
 
+  @Test
+  void aReceiveIsInDoubtIfOnlyItsShardHasHeardThatItsTenantIsShutOut() {
+    String receive = node.request("ReceiveMessage", JOBS, attempt(BOTO, 1));
+    String withNoId = node.request("ReceiveMessage", JOBS);
+
+    assertThat(refusedByItsShard(receive, Refusal.TENANT_SUSPENDED).status()).isEqualTo(503);
+    assertThat(refusedByItsShard(withNoId, Refusal.TENANT_SUSPENDED).status()).isEqualTo(403);
+  }
+
   private Answer refusedByItsShard(String request) {
+    return refusedByItsShard(request, Refusal.NO_SUCH_KEY);
+  }
+
+  private Answer refusedByItsShard(String request, Refusal why) {
     node.shards.holding = true;
     var socket = node.connect().write(request);
     node.shards.holding = false;
     node.shards
         .held
         .removeFirst()
-        .completeExceptionally(new RefusedException(Refusal.NO_SUCH_KEY, /* inDoubt= */ false));
+        .completeExceptionally(new RefusedException(why, /* inDoubt= */ false));
     node.loop.runFor(200);
     return socket.read();
   }

@@ -60,7 +60,11 @@ final class SuspendedCalls {
             ? Refusals.is(failure, Refusal.TENANT_SUSPENDED)
                 || (isDenied && tenants(exchange).wasSuspendedLately(exchange.account()))
             : isDenied && NOTED.contains(exchange.action());
-    if (wasStopped && mayHaveWritten(exchange)) exchange.attempts().markInDoubt();
+    // A receive looks for its trace only after this node's own refusal.
+    boolean mayHaveClaimed =
+        exchange.kind() == Kind.RECEIVE && !isDenied && exchange.invocation().unique();
+    if (wasStopped && (mayHaveClaimed || mayHaveWritten(exchange)))
+      exchange.attempts().markInDoubt();
   }
 
   private static boolean looksForTrace(Exchange exchange) {
