@@ -6,6 +6,8 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 - Three cases in which a [half-done salvage of 0.2.0](finishing-an-old-salvage.md) can bring a message back were reasoned, and not run.
 - One real run listed 2 orphans of 8, and kept no logs. Its cut may have come late. Five others listed all 8.
+- Two logs of one term are told apart only once both have applied its first entry. What happens before that was not tested.
+- Not run against the rules for [diverged replicas](bugs/paused-witness.md): two nodes that were named as gone and are cut off while the survivor is drained; a false divergence by `beginsAfterEraOf` after 128 terms; a shard that moves back onto a diverged replica. Nor was a lost deletion run beside 0.3.0.
 
 ## Stalls and refusals
 
@@ -13,6 +15,9 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - Shards share a small follower's room as it catches up. With one node dead, four that lacked 170 MB each filled its 300 MB together, and all stayed closed, though any one would have fitted. `Replication.canBecomeLevel` weighs each alone. That was repeated on real nodes, and nothing was lost.
 - A FIFO move task's pick makes a group of each visible message that is not its own, with no check of memory. Try many delayed groups that end amid a slow task.
 - PHP did not trust the cluster through `AWS_CA_BUNDLE`, and an empty signing region gets `SignatureDoesNotMatch`.
+- After a rollback, only the paused witness was replaced. When it woke, nodes 2 and 3 both diverged, which closed shards that were sound on 2, 3 and 4. They seem to follow a node that is no longer a member.
+- Twice, `status` showed NO LEADER for a moved shard's state group, and pointed to `accept-loss`. A diverged replica on a former host had a higher term, and `Survey.leader` demands the highest of all reports. Whether calls failed was not checked.
+  Both of a moved shard's replicas now hail its hosts at once, which may have removed the cause.
 - A move task can fail while moves wait for a dead shard. A new one to a sound destination should then move nothing.
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](bugs/stalls-of-earlier-builds.md).
 - `GetMessage` searches a dead-letter queue at [about 4.6 million messages a second](bugs/long-walks.md), so past some 45 million it should get 503.

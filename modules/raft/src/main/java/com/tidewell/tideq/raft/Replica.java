@@ -134,8 +134,9 @@ public interface Replica<W extends Waiter> {
   boolean hasDiverged();
 
   /**
-   * Whether a replica that has left its group may be dropped: it has compared its past with a
-   * leader's, and has not diverged. Until then each call asks these nodes for their leader's.
+   * Whether a replica that has left its group may be dropped: since the first call it has compared
+   * its past with that of a leader among these nodes, and has not diverged. Until then each call
+   * asks them for it. Call it several times a second, or it begins anew.
    */
   boolean isSpare(List<Integer> hosts);
 

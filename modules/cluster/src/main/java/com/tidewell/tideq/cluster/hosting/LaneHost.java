@@ -146,7 +146,9 @@ public final class LaneHost {
     if (!hosted.containsKey(shard)) start(shard, List.of());
     var stray = Invariant.present(hosted.get(shard), "the replica");
     var hosts = catalog.topology().placement(shard).hosts();
-    if (stray.replicas.values().stream().allMatch(replica -> replica.isSpare(hosts))) {
+    boolean spare = true;
+    for (var replica : stray.replicas.values()) spare &= replica.isSpare(hosts);
+    if (spare) {
       LOG.info("Dropping the replica of {}, which has moved", Groups.describe(shard));
       strays.remove(shard);
       hosted.remove(shard);

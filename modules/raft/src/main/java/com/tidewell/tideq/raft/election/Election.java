@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: <b>a term has at most one leader, which holds every committed entry.</b> A replica
  * votes once in a term, never for a log that is behind its own, and only answers once the vote is
  * synced. A disk that was rolled back could vote twice, and so a suspect's vote counts only if
- * every voter has answered. {@code HardStateLog.vote} asserts the single vote, and {@link Core} the
- * single leader.
+ * every voter has answered. {@code HardStateLog.vote} asserts the single vote, and {@code
+ * Divergence.onTwoLeaders} ends a term in which an unnoticed rollback has broken this.
  */
 public final class Election {
   private enum Phase {

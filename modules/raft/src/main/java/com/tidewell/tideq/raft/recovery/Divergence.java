@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.Terms;
 import com.tidewell.tideq.raft.log.CommitMark;
@@ -14,6 +15,7 @@ import com.tidewell.tideq.raft.log.SnapshotPoint;
 import com.tidewell.tideq.raft.message.Message.Ancestry;
 import com.tidewell.tideq.raft.replica.Core;
 import com.tidewell.tideq.raft.replica.Group;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Divergence implements Encodable {
   private static final Logger LOG = LoggerFactory.getLogger(Divergence.class);
+
+  /** If nobody asks for this long whether the replica is spare, its shard has moved back. */
+  private static final long LEAVING_MILLIS = 1_000;
 
   private final Core<?> core;
   private final Group group;
@@ -42,6 +47,12 @@ public final class Divergence implements Encodable {
 
   /** The term whose leader has been asked for its lineage since the last tick, or 0. */
   private long askedTerm;
+
+  /** The nodes that host the group instead, while this replica waits to be dropped. */
+  private List<Integer> heirs = List.of();
+
+  private int leavingTicksLeft;
+  private boolean comparedWithHeir;
 
   private long commandIndexAtTick;
   private long markedIndex;
@@ -110,9 +121,11 @@ public final class Divergence implements Encodable {
   }
 
   /** See {@code Replica.isSpare}. */
-  public boolean isSpare() {
+  public boolean isSpare(List<Integer> hosts) {
+    heirs = hosts;
+    leavingTicksLeft = group.ticks(LEAVING_MILLIS) + 1;
     if (diverged || awaitsEra()) return false;
-    return log.lastIndex() == 0 || !isTellable() || !lacksLeadersLineage();
+    return log.lastIndex() == 0 || !isTellable() || comparedWithHeir;
   }
 
   private boolean lacksLeadersLineage() {
@@ -152,9 +165,26 @@ public final class Divergence implements Encodable {
     if (ancestry != null) group.send(node, ancestry);
   }
 
-  public void onAncestry(Ancestry ancestry) {
+  public void onAncestry(int leader, Ancestry ancestry) {
     if (!isOvertaken(ancestry)) heard = ancestry;
     if (lacksOwnEntries(ancestry)) diverge();
+    // A fork shows only once the leader has applied an entry of its own.
+    comparedWithHeir |= heirs.contains(leader) && ancestry.lineage().lastTerm() == ancestry.term();
+  }
+
+  /**
+   * A voter that forgot its vote has given this term two leaders. A new term deposes both, and its
+   * leader's lineage tells their logs apart. Without lineages they would mix, so the node stops.
+   */
+  public void onTwoLeaders(int first, int second) {
+    Invariant.check(isTellable(), "both %d and %d lead one term", first, second);
+    LOG.error(
+        "Nodes {} and {} have both led term {} of group {}, so a voter has gone back to an old disk. The group elects anew",
+        first,
+        second,
+        core.term(),
+        group.id);
+    core.enterTerm(core.term() + 1, 0);
   }
 
   /** Answers come by another link than appends and chunks. */
@@ -192,6 +222,10 @@ public final class Divergence implements Encodable {
       new CommitMark(log.appliedIndex(), log.appliedTerm()).appendTo(group.storage);
     }
     commandIndexAtTick = commandIndex;
+    if (leavingTicksLeft > 0 && --leavingTicksLeft == 0) {
+      heirs = List.of();
+      comparedWithHeir = false;
+    }
     askedTerm = 0;
   }
 

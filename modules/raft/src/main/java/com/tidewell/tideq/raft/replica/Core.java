@@ -1,6 +1,5 @@
 package com.tidewell.tideq.raft.replica;
 
-import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.StateMachine;
@@ -76,6 +75,7 @@ public final class Core<W extends Waiter> {
 
   private @Nullable Leadership leadership;
   private int leader;
+  private int leaderOfTerm;
 
   /**
    * Whether this run has met a leader whose first entry it has applied. That leader either began an
@@ -116,6 +116,11 @@ public final class Core<W extends Waiter> {
     return leader;
   }
 
+  /** The node that this run has seen lead the present term, though it may be gone, or 0. */
+  int leaderOfTerm() {
+    return leaderOfTerm;
+  }
+
   /** Present while this replica leads. */
   public @Nullable Leadership leadership() {
     return leadership;
@@ -132,6 +137,7 @@ public final class Core<W extends Waiter> {
 
   public void enterTerm(long term, int vote) {
     dropLeader();
+    leaderOfTerm = 0;
     hardStateLog.vote(term, vote);
     following.forgetAgreement();
     election.termBegan();
@@ -139,7 +145,6 @@ public final class Core<W extends Waiter> {
   }
 
   void follow(int node) {
-    Invariant.check(leader == 0 || leader == node, "both %d and %d lead one term", leader, node);
     election.heardFromLeader();
     setLeader(node);
     noteEpoch();
@@ -275,6 +280,7 @@ public final class Core<W extends Waiter> {
   private void setLeader(int node) {
     if (leader == node) return;
     leader = node;
+    if (node != 0) leaderOfTerm = node;
     barriers.leaderChanged();
     announceLeaderSoon.run();
   }

@@ -119,12 +119,17 @@ final class Inbox {
       case Hail hail -> core.rollCall.onHail(node, hail);
       case Tail tail -> core.rollCall.onTail(tail);
       case Present present -> core.rollCall.onPresent(node, present);
-      case Ancestry ancestry -> core.divergence.onAncestry(ancestry);
+      case Ancestry ancestry -> core.divergence.onAncestry(node, ancestry);
       case NewerTerm _ -> {}
     }
   }
 
   private void fromLeader(int leader, FromLeader message) {
+    int known = core.leaderOfTerm();
+    if (known != 0 && known != leader) {
+      core.divergence.onTwoLeaders(known, leader);
+      return;
+    }
     core.election.watch.heard(leader);
     core.follow(leader);
     switch (message) {

@@ -224,7 +224,7 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
 
   @Override
   public boolean isSpare(List<Integer> hosts) {
-    if (core.divergence.isSpare()) return true;
+    if (core.divergence.isSpare(hosts)) return true;
     if (!hasDiverged()) hosts.forEach(core.rollCall::askForAncestry);
     return false;
   }

@@ -4,6 +4,7 @@ import static com.tidewell.tideq.raft.Trio.numbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.raft.Proposal;
+import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.raft.Story;
 import com.tidewell.tideq.raft.Trio;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -68,6 +69,51 @@ class DivergenceTest {
     trio.write(101, 150);
 
     assertKeeps(trio, witness, numbers(1, 20));
+  }
+
+  @Story
+  void witnessThatWakesAsSecondLeaderOfATermStopsNoNode(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 1);
+    Trio.FOUNDERS.forEach(trio::read);
+    Trio.FOUNDERS.forEach(trio.nodes::crash);
+    var images = List.of(trio.nodes.image(1), trio.nodes.image(2));
+    List.of(1, 2).forEach(trio.nodes::restart);
+    trio.write(2, 20);
+    int witness = trio.leader();
+    int rolledBack = 3 - witness;
+    trio.nodes.pause(witness);
+    trio.nodes.rollBack(rolledBack, images.get(rolledBack - 1));
+    List.of(rolledBack, 3).forEach(trio.nodes::restart);
+    trio.simulation.runFor(15_000);
+    assertThat(trio.propose(trio.replica(3).leader(), 101)).isInstanceOf(Proposal.Applied.class);
+    trio.simulation.runFor(1_000);
+
+    trio.nodes.resume(witness);
+    trio.simulation.runFor(20_000);
+
+    assertThat(trio.values(witness)).isEqualTo(numbers(1, 20));
+    assertThat(trio.values(3)).containsExactly(1L, 101L);
+    assertThat(List.of(witness, 3)).anyMatch(node -> trio.replica(node).hasDiverged());
+  }
+
+  @Story
+  void replicaIsSpareOnlyOnceALeaderAmongTheHostsHasAnsweredIt(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults(), 1);
+    trio.write(1, 5);
+    for (int ask = 0; ask < 3; ask++) {
+      for (int node : Trio.FOUNDERS) assertThat(trio.replica(node).isSpare(List.of(4))).isFalse();
+      trio.simulation.runFor(100);
+    }
+
+    var leaving = trio.replica(trio.follower(0));
+    var hosts = List.of(trio.leader());
+    assertThat(leaving.isSpare(hosts)).isFalse();
+    trio.simulation.runFor(100);
+    assertThat(leaving.isSpare(hosts)).isTrue();
+
+    trio.simulation.runFor(5_000);
+    assertThat(leaving.isSpare(hosts)).as("at a later move").isFalse();
   }
 
   @Story
