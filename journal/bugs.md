@@ -9,6 +9,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
 - [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
+- [A transfer to a new target left dead letters in silence](bugs/transfer-forgot-last-receives.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
@@ -23,6 +24,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
 - [What the harness and the simulator left out](bugs/harness-blind-spots.md)
+- [`metrics-token` waits in silence for hung nodes](bugs/metrics-token-waits.md)
 - [Markers of deleted queues stay for ever](bugs/markers-stay.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
@@ -131,7 +133,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [An import exited with 0, and left lines out](bugs/import-took-another-file-for-its-own.md)
 - [An import altered lines that no export wrote](bugs/import-altered-lines.md)
 - [An export wrote its summary over its messages](bugs/export-overwrote-its-file.md)
-- [A transfer to a new target left dead letters in silence](bugs/transfer-forgot-last-receives.md)
 - [An import took a file with several split lines for another](bugs/import-refused-split-lines.md)
 - [Ctrl-C during a stall made an export double messages](bugs/interrupted-export-doubled.md)
 - [A late packet from a restarted node failed a call in a sound cluster](bugs/late-first-frame-makes-a-gap.md)

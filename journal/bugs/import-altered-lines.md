@@ -11,3 +11,11 @@
 **Not changed.** Lines with one `MessageId` and the same content are one message. The ID says so, and a file that was made from receives can have a message twice.
 
 **Test.** `TransferTest.aLineThatWouldArriveAlteredIsRefused`.
+
+## What an independent test of the fix found
+
+**A regression.** An import that 0.3.0 began could not be finished if its sent lines had `"DelaySeconds": 0`: they were refused, and once mended they were another file. Only unsent lines are judged now, and a delay of 0 is taken.
+
+**Gaps.** `AWSTraceHeader` was dropped at the top of a line or as an object, and a decimal got through in an attribute named `StringValue`. The check now looks at each place that is sent, and does not search by name.
+
+**Tests.** More cases of the test above, and in `InterruptedTransferTest`, `aDelayOfZeroIsImported` and `aLineThatTheLastReleaseSentIsNotJudgedAgain`.

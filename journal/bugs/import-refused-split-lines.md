@@ -10,3 +10,9 @@
 To ask only that every sent line is still there would be simpler, but would again [take Tuesday's file for Monday's](import-took-another-file-for-its-own.md).
 
 **Test.** `InterruptedTransferTest.aLineThatWasNeverTriedMayBeSplitToo`, and random edits in `SentLinesTest`.
+
+## What an independent test of the fix found
+
+A line that was split into 3,000 was still refused if an early piece equalled the last sent line. The piece took that line's dedup ID, so the chunk ended short of it. A resumed chunk now grows unless `SentLines` is content too.
+
+**Test.** `InterruptedTransferTest.anEarlyPieceOfALongSplitMayEqualASentLine`.

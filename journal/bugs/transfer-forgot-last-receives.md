@@ -1,6 +1,6 @@
 # A transfer to a new target left dead letters in silence
 
-**Fixed.**
+**Fixed in part.** Where dead letters can only be counted, a deleted one hides a new one.
 
 **Found by** an independent test of clients. A target refused, and was deleted and created again. The same command then exited with 0, while 320 of 500 messages were dead letters of the source. 0.3.0 did too.
 
@@ -14,3 +14,15 @@ Every run that can count the dead letters now compares them at its end. So those
 **Tests.** In `InterruptedTransferTest`, `aTargetThatWasCreatedAgainGetsTheDeadLettersOfTheRunThatItRefused` and `aFirstRunNamesADeadLetterWhoseLastReceiveWasAnothers`.
 
 **Cost.** At another service, a shared dead-letter queue that grows meanwhile makes a run exit with 1. A first run that cannot count the dead letters still reports only its own lost receives.
+
+## What an independent test of the fix found
+
+**A regression.** A run that left a worker's message in flight kept its progress, for the count. So the next took itself for a resumed one and moved that message by its ID, and a key with no right to purge failed at every run.
+The progress now says whether the last run accounted for all its receives. If it did, the next rescues nothing, and names the dead letter.
+
+**A gap.** New dead letters went unnamed in a wide dead-letter queue, whose listing goes by part and not by age, or if as many old ones were deleted.
+A first run now saves a hash of each dead letter's ID, and the last names the others. That costs a listing at each end, and up to about 2 MB of progress.
+
+**Test** of both: `InterruptedTransferTest.aRerunNamesAWorkersLastReceiveThoughAnOldDeadLetterHasGone`.
+
+**Open.** SQS has no listing, so there it compares totals. It does the same if the listing fails, or there are over 100,000. Nothing was tried for these. `aNewDeadLetterOfAnotherServiceIsReportedThoughAnOldOneHasGone` shows it.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -320,6 +321,113 @@ class InterruptedTransferTest {
 
     assertThat(tenant.take(target).body()).isEqualTo(body);
     assertThat(tenant.counts(dead)).containsOnly(0);
+  }
+
+  @Test
+  void anExportKeepsAFileThatIsNamedAfterItsProgress() throws Exception {
+    tenant.send(tenant.createQueue("jobs"), "job 1");
+    var target = dir.resolve("backlog.new");
+
+    tideq("export", "jobs", "--to", target, "--progress-file", file).succeeds();
+
+    assertThat(target).content().contains("job 1");
+  }
+
+  @Test
+  void aQueueWithNoSchemeIsNotTakenForAFile() throws Exception {
+    String url = tenant.createQueue("jobs");
+    String target = tenant.createQueue("target");
+    tenant.send(url, "job 1");
+
+    for (String place : List.of(tenant.arn("target"), target.replaceFirst(".*://", "")))
+      assertThat(tideq("export", "jobs", "--to", place).fails()).contains("looks like a queue");
+
+    assertThat(drain(url)).containsExactly("job 1");
+  }
+
+  @Test
+  void aDelayOfZeroIsImported() throws Exception {
+    String url = tenant.createQueue("jobs");
+    Files.writeString(file, "{\"Body\":\"a\",\"DelaySeconds\":0}");
+
+    tideq("import", "jobs", "--from", file).succeeds();
+
+    assertThat(drain(url)).containsExactly("a");
+  }
+
+  @Test
+  void aLineThatTheLastReleaseSentIsNotJudgedAgain() throws Exception {
+    String url = tenant.createQueue("jobs");
+    String queue = tenant.arn("jobs") + " " + tenant.attributes(url).get("CreatedTimestamp");
+    String line = "{\"Body\":\"a\",\"DelaySeconds\":5}";
+    Files.writeString(
+        dir.resolve("backlog.jobs.progress"),
+        "{\"queue\":\"%s\",\"run\":\"r\",\"lines\":0,\"checksum\":0,\"later\":[\"%s\"]}"
+            .formatted(queue, sha256("r 0 " + sha256(line) + " 0\na")));
+    Files.write(file, List.of(line, lineOf("b")));
+
+    tideq("import", "jobs", "--from", file).succeeds();
+
+    assertThat(drain(url)).containsExactly("b");
+  }
+
+  @Test
+  void anEarlyPieceOfALongSplitMayEqualASentLine() throws Exception {
+    String url = tenant.createQueue("jobs");
+    Object[] words = {"import", "jobs", "--from", file, "--workers", 1};
+    write(List.of(REFUSED, "report", "piece 7"));
+    assertThat(tideq(words).fails()).contains("line 1");
+
+    var pieces = IntStream.range(0, 2_100).mapToObj(i -> "piece " + i).toList();
+    write(Iterables.concat(pieces, List.of("report", "piece 7")));
+    tideq(words).succeeds();
+
+    assertThat(tenant.counts(url)).containsExactly(2_102, 0, 0);
+  }
+
+  @Test
+  void aRerunNamesAWorkersLastReceiveThoughAnOldDeadLetterHasGone() throws Exception {
+    String dead = tenant.createQueue("dead", "Width", "4");
+    String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("dead", 1));
+    for (String body : BODIES) tenant.send(dead, body);
+    tenant.send(url, "held");
+    var held =
+        tenant
+            .sqs()
+            .receiveMessage(r -> r.queueUrl(url).visibilityTimeout(900))
+            .messages()
+            .getFirst();
+    Object[] words = {"export", "jobs", "--to", file};
+    var _ = tideq(words);
+    tenant.delete(
+        dead,
+        tenant
+            .sqs()
+            .receiveMessage(r -> r.queueUrl(dead).waitTimeSeconds(20))
+            .messages()
+            .getFirst());
+    tenant
+        .sqs()
+        .changeMessageVisibility(
+            r -> r.queueUrl(url).receiptHandle(held.receiptHandle()).visibilityTimeout(0));
+
+    // To move it by its ID would take the right to purge.
+    assertThat(named(tideq(words)))
+        .containsExactly("message " + held.messageId() + " (not copied)");
+    tideq(words).succeeds();
+  }
+
+  @Test
+  @KnownBug("A transfer can miss a new dead letter if an old one is deleted meanwhile")
+  void aNewDeadLetterOfAnotherServiceIsReportedThoughAnOldOneHasGone() throws Exception {
+    tenant.createQueue("jobs");
+    try (var other = new OtherService()) {
+      other.visible.add("a");
+      other.oldDeadLetters = 1;
+      other.losesLastReceive = true;
+
+      assertThat(tideq("import", "jobs", "--from", other.url("jobs")).fails()).contains("/dead");
+    }
   }
 
   @Test

@@ -42,6 +42,9 @@ final class OtherService implements AutoCloseable {
 
   private int deadLetters;
 
+  /** Someone deletes these as a receive is made. */
+  volatile int oldDeadLetters;
+
   volatile boolean showsDeadLetters = true;
   volatile boolean takesDeletes = true;
   volatile String lastSignature = "";
@@ -71,6 +74,7 @@ final class OtherService implements AutoCloseable {
     switch (headers.getFirst("X-Amz-Target")) {
       case "AmazonSQS.ReceiveMessage" -> {
         receive(answer);
+        oldDeadLetters = 0;
         if (losesLastReceive) {
           losesLastReceive = false;
           deadLetters += inFlight.size();
@@ -104,7 +108,9 @@ final class OtherService implements AutoCloseable {
         attributes.put(
             "RedrivePolicy", "{\"deadLetterTargetArn\":\":dead\",\"maxReceiveCount\":1}");
       if (request.path("QueueUrl").asString().endsWith("/dead"))
-        attributes.removeAll().put("ApproximateNumberOfMessages", Integer.toString(deadLetters));
+        attributes
+            .removeAll()
+            .put("ApproximateNumberOfMessages", Integer.toString(oldDeadLetters + deadLetters));
     }
     if (!showsDeadLetters && request.path("QueueUrl").asString().endsWith("/dead")) {
       status = 403;

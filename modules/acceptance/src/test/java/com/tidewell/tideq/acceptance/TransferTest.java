@@ -186,6 +186,9 @@ class TransferTest {
   @ValueSource(
       strings = {
         "'MessageAttributes':{'sum':{'DataType':'Number','StringValue':12500000.50}}",
+        "'MessageAttributes':{'StringValue':{'DataType':'Number','StringValue':12500000.50}}",
+        "'AWSTraceHeader':'Root=1-5759e988-bd862e3fe1be46a994272793'",
+        "'Attributes':{'AWSTraceHeader':{'DataType':'String','StringValue':'Root=1'}}",
         "'MessageGroupId':'g'",
         "'DelaySeconds':900"
       })

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -16,6 +17,11 @@ import picocli.CommandLine.Option;
     name = "export",
     description = "Move a queue's messages out, to any SQS endpoint or a file. It can be resumed.")
 final class ExportCommand extends TransferCommand {
+  /** An ARN, HOST:PORT/PATH or DOMAIN/ACCOUNT/NAME. */
+  private static final Pattern QUEUE_WITHOUT_SCHEME =
+      Pattern.compile(
+          "arn:.*|([\\w.-]+|\\[[^/]+\\]):\\d+/.*|[\\w-]+(\\.[\\w-]+)+/\\d{12}/[\\w-]+(\\.fifo)?");
+
   @Option(
       names = "--to",
       required = true,
@@ -25,6 +31,10 @@ final class ExportCommand extends TransferCommand {
 
   @Override
   void prepare(RemoteQueue own) throws IOException {
+    UserException.require(
+        !QUEUE_WITHOUT_SCHEME.matcher(destination).matches(),
+        destination
+            + " looks like a queue. Give its URL, with http:// or https://. For a file of that name, put ./ before it.");
     if (!OtherEndpoint.isUrl(destination)) requireNotPrintedTo(Path.of(destination));
     confirmEmptying(
         own, OtherEndpoint.isUrl(destination) ? destination : "the file " + destination);

@@ -1,6 +1,9 @@
 package com.tidewell.tideq.server.transfer;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Stopwatch;
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
@@ -9,6 +12,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -20,6 +24,9 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class DeadLetters implements AutoCloseable {
   static final long UNKNOWN = -1;
+
+  /** Their fingerprints take 2 MB of the progress. */
+  private static final int MOST_LISTED = 100_000;
 
   private final RemoteQueue source;
   private final RemoteQueue queue;
@@ -62,12 +69,31 @@ final class DeadLetters implements AutoCloseable {
     }
   }
 
-  /** In Tideq, those behind the first few that came from the source. Other queues may share it. */
-  List<Note> ownAfter(long earlier) {
+  /**
+   * Of all that it holds, given their {@link #count}. Null if they cannot be listed, or are too
+   * many.
+   */
+  @Nullable Set<Long> fingerprints(long count) {
+    if (!source.isTideq() || count == UNKNOWN || count > MOST_LISTED) return null;
+    if (count == 0) return Set.of();
+    try {
+      return queue.list().map(DeadLetters::fingerprintOf).collect(toSet());
+    } catch (UserException e) {
+      if (e.getCause() instanceof CallFailedException) return null;
+      throw e;
+    }
+  }
+
+  private static long fingerprintOf(JsonNode listed) {
+    return Hashing.sha256().hashUnencodedChars(listed.path("MessageId").asString()).asLong();
+  }
+
+  /** Those with other fingerprints that came from the source. Other queues may share it. */
+  List<Note> ownBesides(Set<Long> old) {
     String arn = source.setting("QueueArn", "");
     return queue
         .list()
-        .skip(earlier)
+        .filter(listed -> !old.contains(fingerprintOf(listed)))
         .filter(listed -> listed.path("ReceiveCount").asInt() > 0)
         .map(listed -> queue.peek(listed.path("MessageId").asString()))
         .filter(

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,21 @@ public final class Drain {
    *
    * @param targetCreated empty for a file
    * @param deadLetters how many the source's dead-letter queue held at the start
+   * @param oldDeadLetters which those were: see {@link DeadLetters#fingerprints}
+   * @param isSettled whether the last run ended with every receive of this transfer accounted for
    */
-  private record Header(String source, String target, String targetCreated, long deadLetters) {}
+  private record Header(
+      String source,
+      String target,
+      String targetCreated,
+      long deadLetters,
+      @Nullable Set<Long> oldDeadLetters,
+      boolean isSettled) {
+    Header with(String newTargetCreated, boolean isNowSettled) {
+      return new Header(
+          source, target, newTargetCreated, deadLetters, oldDeadLetters, isNowSettled);
+    }
+  }
 
   private final RemoteQueue from;
   private final Source source;
@@ -52,6 +66,11 @@ public final class Drain {
    * note may be anyone's, so this is so from the start, unless they could not be counted then.
    */
   private volatile boolean mustCountDeadLetters;
+
+  /**
+   * Whether a receive, of this run or an earlier one, may have taken messages that have no note.
+   */
+  private volatile boolean mayHaveLostReceive;
 
   private volatile boolean needsRescue;
   private volatile boolean hasFailed;
@@ -102,7 +121,7 @@ public final class Drain {
         progress + " is of a transfer with another source or target.");
     if (header.targetCreated.equals(created)) return;
     progress.save(
-        new Header(header.source, target, created, header.deadLetters),
+        header.with(created, header.isSettled),
         progress.notes(_ -> true).stream().map(note -> note.at(Note.Stage.UNSENT, 0)).toList());
   }
 
@@ -118,21 +137,30 @@ public final class Drain {
         moveAll();
         if (!crew.isStopping()) account(header);
       } finally {
-        if (progress.notes(_ -> true).isEmpty() && (deadLetters == null || !mustCountDeadLetters))
-          progress.discard();
+        end(header);
       }
     }
+  }
+
+  private void end(Header header) throws IOException {
+    if (!progress.notes(_ -> true).isEmpty()) return;
+    if (deadLetters == null || !mustCountDeadLetters) progress.discard();
+    else if (unansweredNanos.isEmpty() && !mayHaveLostReceive)
+      progress.save(header.with(header.targetCreated, true), progress.notes(_ -> true));
   }
 
   private Header begin(String targetName, String targetCreated) throws IOException {
     var header = headerOf(progress);
     if (header == null) {
       long dead = deadLetters == null ? DeadLetters.UNKNOWN : deadLetters.count();
-      header = new Header(from.identity(), targetName, targetCreated, dead);
+      var old = deadLetters == null ? null : deadLetters.fingerprints(dead);
+      header = new Header(from.identity(), targetName, targetCreated, dead, old, false);
       mustCountDeadLetters = dead != DeadLetters.UNKNOWN;
     } else {
       mustCountDeadLetters = true;
-      needsRescue = canRescue();
+      mayHaveLostReceive = !header.isSettled;
+      needsRescue = mayHaveLostReceive && canRescue();
+      header = header.with(targetCreated, false);
     }
     progress.save(header, progress.notes(_ -> true));
     return header;
@@ -175,19 +203,26 @@ public final class Drain {
     long startNanos = System.nanoTime();
     unansweredNanos.put(worker, startNanos);
     try {
-      return source.receive(
-          canRescue() ? OVERDUE : BlockingClient.PATIENCE, () -> mustCountDeadLetters = true);
+      return source.receive(canRescue() ? OVERDUE : BlockingClient.PATIENCE, this::doubtReceive);
     } catch (CallFailedException e) {
-      if (e.mayHaveTakenEffect()) mustCountDeadLetters = true;
+      if (e.mayHaveTakenEffect()) doubtReceive();
       if (!canRescue() || !e.outcome().isRetryable()) throw from.explained(e);
       return List.of();
+    } catch (IOException | RuntimeException e) {
+      doubtReceive();
+      throw e;
     } finally {
       if (System.nanoTime() - startNanos > OVERDUE.toNanos()) {
-        mustCountDeadLetters = true;
+        doubtReceive();
         if (canRescue()) needsRescue = true;
       }
       unansweredNanos.remove(worker);
     }
+  }
+
+  private void doubtReceive() {
+    mayHaveLostReceive = true;
+    mustCountDeadLetters = true;
   }
 
   private boolean isOver() {
@@ -231,9 +266,9 @@ public final class Drain {
         "the source is empty, but %s could not be counted. A receive whose answer was lost may have made dead letters, which were not copied. Look there, redrive any, and run this again."
             .formatted(deadLetters.url()));
     long gained = held == 0 ? 0 : held - header.deadLetters;
-    if (gained > 0 && from.isTideq()) {
+    if (held > 0 && header.oldDeadLetters != null) {
       giveUp(
-          deadLetters.ownAfter(header.deadLetters),
+          deadLetters.ownBesides(header.oldDeadLetters),
           "became dead letters meanwhile, perhaps by a last receive that a worker or a transfer did not finish");
       return;
     }

@@ -97,33 +97,48 @@ public final class FileImport {
     progress.notes(note -> note.stage() != Stage.UNSENT).forEach(note -> sent.add(note.dedupId()));
     var chunk = read(lines, sent);
     var found = new ArrayList<Note>();
-    var sentLines = new SentLines<JsonNode>(start.lines + 1);
     for (var parcel : chunk) {
       var note = progress.noteOf(parcel);
       if (start.later.contains(parcel.dedupId())) {
         found.add(note.at(Stage.STORED, 0));
       } else if (sent.contains(parcel.dedupId())) {
-        sentLines.add(Long.parseLong(note.name()), parcel.message());
         found.add(note.named(parcel.name()));
       }
     }
-    require(
-        found.size() == sent.size() && sentLines.areKeptIn(Lists.transform(chunk, Parcel::message)),
-        OTHER_LINES);
+    require(found.size() == sent.size() && keepsSentLines(chunk, sent), OTHER_LINES);
     progress.save(start.after(start.lines, start.checksum), found);
     return chunk;
   }
 
+  private boolean keepsSentLines(List<Parcel> chunk, Set<String> sent) {
+    var sentLines = new SentLines<JsonNode>(start.lines + 1);
+    for (var parcel : chunk) {
+      if (sent.contains(parcel.dedupId()) && !start.later.contains(parcel.dedupId()))
+        sentLines.add(Long.parseLong(progress.noteOf(parcel).name()), parcel.message());
+    }
+    return sentLines.areKeptIn(Lists.transform(chunk, Parcel::message));
+  }
+
   /** A chunk may grow while it lacks some of those sent, since a mended line can be longer. */
-  private static List<Parcel> read(MessageLines lines, Set<String> sent) throws IOException {
+  private List<Parcel> read(MessageLines lines, Set<String> sent) throws IOException {
     lines.beginChunk();
     var chunk = new LinkedHashMap<String, Parcel>();
     var missing = new HashSet<>(sent);
     long unsentBytes = 0;
-    while (chunk.size() < CHUNK_MESSAGES + (missing.isEmpty() ? sent.size() : MOST_SPLIT_LINES)
-        && unsentBytes < (missing.isEmpty() ? CHUNK_BYTES : 2 * CHUNK_BYTES)) {
+    boolean mayEndEarly = true;
+    while (chunk.size() < CHUNK_MESSAGES + MOST_SPLIT_LINES + sent.size()
+        && unsentBytes < 2 * CHUNK_BYTES) {
+      boolean isFull = chunk.size() >= CHUNK_MESSAGES + sent.size() || unsentBytes >= CHUNK_BYTES;
+      if (mayEndEarly && isFull && missing.isEmpty()) {
+        if (keepsSentLines(List.copyOf(chunk.values()), sent)) break;
+        // A new line has taken the dedup ID of an equal one, which is further on.
+        mayEndEarly = false;
+      }
       var parcel = lines.next();
       if (parcel == null) break;
+      // An earlier release may have sent such a line, and then it can no longer be mended.
+      if (!sent.contains(parcel.dedupId()))
+        MessageLines.requireSendableAsWritten(parcel.message(), parcel.label());
       chunk.putIfAbsent(parcel.dedupId(), parcel);
       if (!missing.remove(parcel.dedupId())) unsentBytes += parcel.bytes();
     }

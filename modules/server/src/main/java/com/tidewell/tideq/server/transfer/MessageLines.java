@@ -25,7 +25,11 @@ final class MessageLines implements Closeable {
   /** What SendMessage takes and a line does not, since it has the form of a received message. */
   private static final List<String> SEND_MEMBERS =
       List.of(
-          "MessageGroupId", "MessageDeduplicationId", "DelaySeconds", "MessageSystemAttributes");
+          "MessageGroupId",
+          "MessageDeduplicationId",
+          "DelaySeconds",
+          "MessageSystemAttributes",
+          "AWSTraceHeader");
 
   private final Path file;
   private final BufferedReader reader;
@@ -81,7 +85,6 @@ final class MessageLines implements Closeable {
       throw new UserException(
           label
               + " is not a JSON object with a Body. Each line needs one, in UTF-8, with no array, commas or comments around it.");
-    requireSendableAsWritten(message, label);
     String id = message.path("MessageId").asString("");
     if (id.isEmpty()) id = nameOf(line);
     else if (namesByContent)
@@ -90,23 +93,32 @@ final class MessageLines implements Closeable {
     return Parcel.of(Long.toString(count), label, id, message);
   }
 
-  private static void requireSendableAsWritten(ObjectNode message, String label) {
+  static void requireSendableAsWritten(ObjectNode message, String label) {
     for (String member : List.of("Attributes", "MessageAttributes")) {
       var value = message.path(member);
       if (!value.isObject() && !(value.isEmpty() && value.asString("").isEmpty()))
         throw new UserException(label + " has " + member + " that are not a JSON object.");
-      for (String text : List.of("StringValue", "MessageGroupId")) {
-        if (value.findValues(text).stream().anyMatch(JsonNode::isFloatingPointNumber))
-          throw new UserException(
-              label + " has a decimal as a " + text + ". Put it in quotes, to keep its digits.");
-      }
     }
+    for (var attribute : message.path("MessageAttributes"))
+      requireText(attribute, "StringValue", label);
+    requireText(message.path("Attributes"), "MessageGroupId", label);
+    requireText(message.path("Attributes"), "AWSTraceHeader", label);
     for (String member : SEND_MEMBERS) {
+      if (member.equals("DelaySeconds") && message.path(member).asString("").equals("0")) continue;
       if (message.hasNonNull(member))
         throw new UserException(
             "%s has %s, which an import does not send. A MessageGroupId or AWSTraceHeader goes in Attributes."
                 .formatted(label, member));
     }
+  }
+
+  private static void requireText(JsonNode holder, String member, String label) {
+    var value = holder.path(member);
+    if (value.isFloatingPointNumber())
+      throw new UserException(
+          label + " has a decimal as its " + member + ". Put it in quotes, to keep its digits.");
+    if (value.isObject() || value.isArray())
+      throw new UserException(label + " needs a plain string as its " + member + ".");
   }
 
   /** Not by its number, or to take a refused line out would rename those behind it. */

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -127,8 +128,8 @@ public final class Progress implements Closeable {
   private void replace(Path place, String text) throws IOException {
     // Other threads may be about to sync the file that is closed here.
     sync();
-    var draft = Path.of(place + ".new");
-    Files.deleteIfExists(draft);
+    // Any fixed name could be a file of the user's.
+    var draft = place.resolveSibling(".tideq-progress-" + UUID.randomUUID());
     PrivateFiles.create(draft, text);
     var channel = FileChannel.open(draft, READ, WRITE);
     var _ = channel.lock();

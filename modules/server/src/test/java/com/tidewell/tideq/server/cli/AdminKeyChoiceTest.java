@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -73,6 +75,16 @@ class AdminKeyChoiceTest {
 
     assertThat(run(balancer, dir, "admin-key", "rotate")).isZero();
     assertThat(accepted.getLast()).endsWith("ExpireOtherAdminKeys");
+  }
+
+  @Test
+  @KnownBug("After a rotation, printing the metrics token waits about 40 s for hung nodes")
+  void theMetricsTokenDoesNotWaitOutAHungNode(@TempDir Path dir) throws IOException {
+    long startNanos = System.nanoTime();
+
+    assertThat(run(_ -> {}, dir, "metrics-token")).isZero();
+
+    assertThat(System.nanoTime() - startNanos).isLessThan(Call.DEFAULT_TIMEOUT.toNanos());
   }
 
   private int run(Path dir, String... command) throws IOException {
