@@ -41,3 +41,17 @@ The same commands, on the same kind of machine. Every message passed its checks.
 
 The main job shows no cost, so the 9% above was most likely noise. **A topic's copy takes 18% more CPU and 3 ms longer,** by the medians. It now carries some 60 bytes more, for recovery and for its readers; we did not time those fixes apart.
 FIFO queues, wide queues and redrives were not timed.
+
+## Again, at `74faa18f`
+
+The same kind of machine, with `benchmarks/cost.sh real saturated fifo`. Every message passed its checks.
+
+| Figure | 0.3.0 | `74faa18f` |
+|---|---|---|
+| CPU a message at 17,000 a second, µs | 402; 238; 332 | 259; 246; 272 |
+| Its send p99, ms | 149; 14; 68 | 17; 19; 43 |
+| Saturated, thousand messages a second | 61.4; 70.5; 68.7 | 71.2; 67.3; 70.7 |
+| CPU a FIFO message at 17,000 a second, µs | 682; 233; 242 | 234; 227; 248 |
+| Seconds that the run's cores waited for their host | 152; 10; 38 | 13; 16; 5 |
+
+Two of 0.3.0's runs were disturbed by their host, so its medians flatter the new build. Against its one quiet run, the main job takes 4 to 15% more CPU at the steady load, and saturation and FIFO queues are level. Topics, and FIFO groups behind delays, were not timed.
