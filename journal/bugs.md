@@ -4,6 +4,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [Every retry of a tenant's creation gets 503](bugs/retried-tenant-creation-gets-503.md)
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)
 - [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)
 - [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
@@ -34,7 +35,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
 - [A slow node goes on leading beside late peers, or if only its clients' links are slow](bugs/slow-node-leads-on.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bugs/volumes-of-an-old-release.md)
-- While 60,000 queues were being set up on 27 nodes, one node stalled, and one call then got an immediate 503 from every node for 55 s. Not traced.
 - [A node that was suspended just after its start failed a call on another](bugs/suspended-just-after-its-start.md), which was seed 4000088
 - At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
 

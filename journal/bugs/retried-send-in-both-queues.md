@@ -36,3 +36,9 @@ None has been built.
 Steps 1 to 3 need a cluster version.
 
 **Tests.** `sendInTheTailWhoseRetryHadMovedAwayIsInOneQueue` and `publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue` in `TailOfAShardTest`, both marked `@KnownBug`.
+
+## A fix that is built, and not yet in
+
+[The patch](../retried-send-in-both-queues.patch) departs from that design, since two of its steps could lose a message, and says how. With it the recovery tests and 300 seeds pass, and five real nodes no longer double a standard or FIFO send, in one run each.
+
+It adds a command and four kinds of row to version 8, and touches sends and deletes. It has had no independent test, no timing and no roll from 0.3.0. By reading, it still doubles a retry under a doubtful ID, from before finalizing, or in a tail of over 32,768 sends.

@@ -10,8 +10,11 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.retry.CallStamp;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +44,21 @@ class TenantsTest {
       assertThat(cluster.refusal(2, node -> node.tenants().create(rival, key("other"))))
           .isEqualTo(Refusal.TENANT_EXISTS);
     }
+  }
+
+  @Test
+  @KnownBug("Every retry of a `CreateTenant` that took effect gets 503")
+  void retriedCreationGetsAnAnswer() {
+    var tenant = new Tenant("other", 8);
+    var call = new CallStamp(1, AttemptTag.ANY, 0);
+    cluster.on(1, node -> node.tenants().create(tenant, key("lost"), _ -> false, call));
+
+    var retry =
+        cluster.begin(2, node -> node.tenants().create(tenant, key("next"), _ -> false, call));
+    cluster.simulation.runUntil(retry::isDone);
+
+    assertThat(retry.isCompletedExceptionally() ? cluster.refusal(retry) : null)
+        .isNotEqualTo(Refusal.UNAVAILABLE);
   }
 
   @Test
