@@ -21,4 +21,4 @@ To diverge at once was turned down: a follower cannot tell which side it should 
 
 **What is left.** Until an upgrade from 0.3.0 is finalized the node still stops, on purpose. No lineage is sent then, so the two logs could mix unseen.
 
-**Test.** `DivergenceTest.witnessThatWakesAsSecondLeaderOfATermStopsNoNode`.
+**Test.** `DivergenceTest.witnessThatWakesAsSecondLeaderOfATermStopsNoNode`. The same story on version 7, `norDoesItBeforeVersionEight`, is expected to fail: it breaks that invariant.

@@ -15,4 +15,4 @@
 
 **Fix.** `SnapshotDonor` tells the lineage after the freeze. The second case cannot be decided, so the node must be emptied, as the manual says. The simulated operator now does that, only in upgraded clusters, and only for a node with a backup from before a loss.
 
-**Test.** Both seeds pass on that commit with these changes. The race has no test of its own, and a seed's story shifts with the code.
+**Test.** Both seeds pass on that commit with these changes. A seed's story shifts with the code, so `DonorsLineageTest` tells the race itself. Without the fix it fails on all of its 10 seeds.

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.raft;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
@@ -77,10 +78,20 @@ public final class SimulatedNodes<T> {
     this.settings = settings;
     this.storageSettings = storageSettings;
     this.build = build;
+    found(ClusterVersion.CURRENT);
+  }
+
+  /** Begins anew on other disks, as a cluster of that version. */
+  public void foundAgain(int version) {
+    ids.forEach(this::crash);
+    found(version);
+  }
+
+  private void found(int version) {
     for (int node : ids) {
       disks.put(node, new SimDisk(simulation));
       var formatter = new SimProcess(simulation);
-      NodeStorage.format(disk(node).mount(formatter));
+      NodeStorage.format(disk(node).mount(formatter), version);
       formatter.kill();
     }
     ids.forEach(this::boot);
