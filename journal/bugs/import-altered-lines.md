@@ -18,4 +18,4 @@
 
 **Gaps.** `AWSTraceHeader` was dropped at the top of a line or as an object, and a decimal got through in an attribute named `StringValue`. The check now looks at each place that is sent, and does not search by name.
 
-**Tests.** More cases of the test above, and in `InterruptedTransferTest`, `aDelayOfZeroIsImported` and `aLineThatTheLastReleaseSentIsNotJudgedAgain`.
+**Tests.** More cases of the test above, and in `FileImportTest`, `aDelayOfZeroIsImported` and `aLineThatTheLastReleaseSentIsNotJudgedAgain`.

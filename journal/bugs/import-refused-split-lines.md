@@ -9,10 +9,10 @@
 **Fix.** One rule in `SentLines` replaces them: a line that was not sent may have become any number of lines, and nothing else has changed but at the end. That is a match with wildcards, by content, so equal lines need no case of their own.
 To ask only that every sent line is still there would be simpler, but would again [take Tuesday's file for Monday's](import-took-another-file-for-its-own.md).
 
-**Test.** `InterruptedTransferTest.aLineThatWasNeverTriedMayBeSplitToo`, and random edits in `SentLinesTest`.
+**Test.** `FileImportTest.aLineThatWasNeverTriedMayBeSplitToo`, and random edits in `SentLinesTest`.
 
 ## What an independent test of the fix found
 
 A line that was split into 3,000 was still refused if an early piece equalled the last sent line. The piece took that line's dedup ID, so the chunk ended short of it. A resumed chunk now grows unless `SentLines` is content too.
 
-**Test.** `InterruptedTransferTest.anEarlyPieceOfALongSplitMayEqualASentLine`.
+**Test.** `FileImportTest.anEarlyPieceOfALongSplitMayEqualASentLine`.

@@ -8,6 +8,6 @@
 
 **Fix.** [A note of each message](../notes-before-sends.md). Ctrl-C now also ends after a batch, and not a chunk.
 
-**Test.** `InterruptedTransferTest.aKilledImportRepeatsNoConfirmedLineThoughTheQueueHasForgottenIt`, and the two tests of a late run there. All fail on 0.3.0.
+**Test.** `FileImportTest.aKilledImportRepeatsNoConfirmedLineThoughTheQueueHasForgottenIt`, and the two tests of a late run there. All fail on 0.3.0.
 
 **Cost.** A sync of the progress file before each batch, shared among the workers.

@@ -9,6 +9,6 @@
 **Fix.** Each sent line is noted with its number. A rerun demands all of them, in order and no further down, and a finished chunk always goes into the checksum. Saving at the end would alone have mended the case as found, but not one where Monday's import is never run again.
 The search for the same mistake found that two lines with one `MessageId` and body were one message, whatever their groups and attributes. Those count now. And attributes given as a list were dropped in silence, and are refused now.
 
-**Test.** `InterruptedTransferTest.theNextFileOfANameIsNotTakenForOneThatHadARefusedLine`, which fails on 0.3.0.
+**Test.** `FileImportTest.theNextFileOfANameIsNotTakenForOneThatHadARefusedLine`, which fails on 0.3.0.
 
 **Cost.** A line that is added above those sent makes it another file, [unless it takes a refused line's place](transfer-notes-trusted-too-far.md).

@@ -17,6 +17,6 @@
 
 **Fix.** As in the table.
 
-**Test.** In `InterruptedTransferTest`, one for each row, from `anExportWritesAgainWhatARemovedFileHad` on. All failed before.
+**Test.** In `InterruptedTransferTest` and `FileImportTest`, one for each row, from `anExportWritesAgainWhatARemovedFileHad` on. All failed before.
 
 **Cost.** A file that is imported again within 5 minutes is stored again, as it always was later.

@@ -148,12 +148,7 @@ class PartDownTest {
     assertThat(acknowledged(id, route)).isEqualTo(thoseOf(wide.parts().getFirst()));
     assertThat(acknowledged(id, wide)).isEmpty();
 
-    cluster.feedAll();
-    cluster.simulation.runFor(15_000);
-    assertThat(acknowledged(id, route)).isEqualTo(messages);
-    assertThat(
-            cluster.<Reply.Counts>on(id, node -> WideCalls.count(node.queues(), route)).visible())
-        .isEqualTo(messages.size());
+    assertEachIsStoredOnceAfterTheOutage(id, route);
   }
 
   @Test
@@ -207,6 +202,10 @@ class PartDownTest {
                 .filter(each -> !route.partFor(each.key()).equals(route.parts().getLast()))
                 .toList());
 
+    assertEachIsStoredOnceAfterTheOutage(id, route);
+  }
+
+  private void assertEachIsStoredOnceAfterTheOutage(int id, Queue route) {
     cluster.feedAll();
     cluster.simulation.runFor(15_000);
     assertThat(acknowledged(id, route)).isEqualTo(messages);

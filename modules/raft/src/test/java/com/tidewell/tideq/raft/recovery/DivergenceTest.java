@@ -175,14 +175,7 @@ class DivergenceTest {
 
   @Story
   void soDoThoseThatWereOnlyCutOff(long seed) {
-    var trio = new Trio(seed);
-    trio.write(1, 5);
-    trio.read(3);
-    trio.nodes.isolate(3);
-    trio.simulation.runFor(5_000);
-    assertThat(trio.replica(3).acceptLoss(1)).isTrue();
-    trio.simulation.runFor(2_000);
-    trio.nodes.crash(3);
+    var trio = acceptLossBehindACut(seed);
     trio.simulation.runFor(20_000);
     trio.write(6, 10);
     trio.simulation.runFor(500);
@@ -196,14 +189,7 @@ class DivergenceTest {
 
   @Story
   void soDoThoseThatDiedAsTheyAcknowledged(long seed) {
-    var trio = new Trio(seed);
-    trio.write(1, 5);
-    trio.read(3);
-    trio.nodes.isolate(3);
-    trio.simulation.runFor(5_000);
-    assertThat(trio.replica(3).acceptLoss(1)).isTrue();
-    trio.simulation.runFor(2_000);
-    trio.nodes.crash(3);
+    var trio = acceptLossBehindACut(seed);
     trio.write(6, 6);
     List.of(1, 2).forEach(trio.nodes::powerCut);
 
@@ -255,6 +241,19 @@ class DivergenceTest {
     List.of(rolledBack, behind).forEach(trio.nodes::restart);
     trio.simulation.runFor(10_000);
     return witness;
+  }
+
+  /** Node 3 gives up the others, which are sound and never hear of it, and then dies. */
+  private static Trio acceptLossBehindACut(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    trio.read(3);
+    trio.nodes.isolate(3);
+    trio.simulation.runFor(5_000);
+    assertThat(trio.replica(3).acceptLoss(1)).isTrue();
+    trio.simulation.runFor(2_000);
+    trio.nodes.crash(3);
+    return trio;
   }
 
   private static void assertKeeps(Trio trio, int node, List<Long> values) {
