@@ -21,6 +21,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Calls for a shard that had just died filled a node's memory](bugs/dead-shard-filled-memory.md)
 - [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
 - [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](bugs/long-recall.md)
+- [Shards shared a small follower's room, and none got level](bugs/catch-ups-shared-a-small-disk.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)

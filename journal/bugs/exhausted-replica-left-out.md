@@ -9,7 +9,7 @@
 **Fix.** While commits wait for it, it takes entries or a snapshot's bodies down to a quarter of its reserve. If it lacks more than that, it cannot make a second copy, and the shard waits.
 
 **The first fix spent the reserve in vain.** An independent tester found that deep shards took all of it at one restart, and were still behind. Small shards then closed at the next crash.
-Now a replica is fed so only if all that it lacks fits. Several shards that each fit can still add up to more. `anExhaustedReplicaSpendsNothingOnMoreThanItCanHold` failed before.
+Now a replica is fed so only if all that it lacks fits. Several shards that each fit can still [add up to more](catch-ups-shared-a-small-disk.md). `anExhaustedReplicaSpendsNothingOnMoreThanItCanHold` failed before.
 
 **Test.** `StreamWritesTest.anExhaustedReplicaTakesTheLittleThatItLacksOnceNothingCommitsWithoutIt`.
 

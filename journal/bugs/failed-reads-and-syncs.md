@@ -23,4 +23,15 @@ In `UnreadablePagesTest`, `fileThatStaysUnreadableIsDamage` is expected to fail,
 
 **Cost.** None.
 
-**Only reasoned about.** A node could run empty beside its unreadable data, and go back to that once it reads again. But the empty run may have acknowledged sends by then, and [a return to an old disk](restored-with-memory.md) can lose those.
+**A third way, tried on simulated nodes.** A node could run empty beside its unreadable data, and go back to that once it reads again. That sets nothing aside for good.
+We played that rule by swapping the disks of three nodes with the real log and Raft, before building it into a start. Each row is 20 seeds.
+
+| Story | Result |
+|---|---|
+| All three run empty, and go back | Closed meanwhile, and then whole in all 20 |
+| One runs empty and is rebuilt. The other follower dies at once. Five writes are acknowledged, the leader dies, and both followers start, the first on its old data. | **The five were lost in 17.** The rest stayed closed. |
+| The same, but that follower dies 0.3 s after the rebuild | **Lost in 11** |
+| The same, 2 s after | Closed in all 20, as is right |
+
+A follower saves what it has seen of the empty run within a second. Before that, this is [a return to an old disk](restored-with-memory.md) with no witness, which the node would now make by itself.
+Never to go back is the fix that we undid. So a node that does not start remains the side that loses nothing.

@@ -15,6 +15,10 @@
 A removed node that has missed the moves of two founders of three hears only from the third. That greeting is also what a copy of the cluster sends, if it kept one address and removed the nodes that it did not copy.
 A node stores its removal, so believing it would stop a node of the original for good. Running on, unready, loses nothing.
 
-We thought of believing it after a while with no other link, and built nothing: the original is down in just that way while a cold copy is taken and tried.
+**The attempt.** We let one founder in common be enough for a link that tells of a removal. The removed node was then told.
+But we also played the same events with a copy in the place of the moved cluster, and then started the original. Its node had stored the copy's removal, and ended at that start.
+The two stories are the same until the original returns, so no rule at that moment can pass both. We undid it.
 
-**Test.** `RemovedWhileAwayTest.itIsToldIfTwoFoundersOfThreeHaveMoved` is expected to fail. With one move it passes.
+An exit that is not stored would still stop that node until an operator came, and was not built. We also thought of believing it after a while with no other link, and built nothing: the original is down in just that way while a cold copy is taken and tried.
+
+**Test.** `RemovedWhileAwayTest.itIsToldIfTwoFoundersOfThreeHaveMoved` is expected to fail. With one move it passes. `copyThatKeptOneAddressDoesNotEndANodeOfTheOriginal` guards the other side, and failed with the attempt.

@@ -21,4 +21,11 @@ among them `SweeperTest.droppedQueueLeavesNoBodiesAndNoRecords`. A record is ret
 - An accepted loss can take a live queue's rows from one store, and its salvage writes them again. A horizon would have to let that pass.
 - No shard knows a marker's tenant, and the catalog has only each tenant's sum, so nothing says whose charge to lower.
 
+**Two smaller attempts,** both undone.
+
+| Attempt | Result |
+|---|---|
+| Charge nothing for markers | The test below passes, though no byte is freed. `nearAFullDiskOnlyTheTenantThatLeftManyMarkersIsRefused` fails on all three seeds: a neighbour is refused too. |
+| Drop the state store's archived row, and let the stream's seal answer | The engine's tests pass, and two of `RecordsTest` fail. A write's outcome then depends on what a replica has cached, so replicas could differ. The stream's row would stay anyway. |
+
 **Test.** `FullDisksTest.queuesThatWereDeletedLongAgoCostTheirTenantNothing`, which is expected to fail.

@@ -6,6 +6,7 @@ import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Node 4 is removed while it is down. Founders move, and it returns with its old settings. */
@@ -23,10 +24,34 @@ class RemovedWhileAwayTest {
     assertThat(isToldAfterMoves(2)).isTrue();
   }
 
+  /** The same events, but it was a copy that ran at the new addresses, and the original returns. */
+  @Test
+  void copyThatKeptOneAddressDoesNotEndANodeOfTheOriginal() {
+    joinAndStop();
+    var originals = Stream.of(1, 2, 3).map(node -> cluster.disk(node).image()).toList();
+    removeAndReturnAfterMoves(2);
+
+    cluster.kill(1, 2, 3, 4);
+    for (int node = 1; node <= 3; node++) cluster.disk(node).rollBack(originals.get(node - 1));
+    cluster.network.heal();
+    cluster.start(1, 2, 3, 4);
+
+    assertThat(isTold()).isFalse();
+  }
+
   private boolean isToldAfterMoves(int moved) {
+    joinAndStop();
+    removeAndReturnAfterMoves(moved);
+    return isTold();
+  }
+
+  private void joinAndStop() {
     cluster.joinWithNoReplica(4);
     cluster.simulation.runFor(5_000);
     cluster.kill(4);
+  }
+
+  private void removeAndReturnAfterMoves(int moved) {
     cluster.on(1, node -> node.admin().removeNode(4));
 
     var before = cluster.founders;
@@ -40,7 +65,10 @@ class RemovedWhileAwayTest {
     cluster.start(4);
     cluster.simulation.runFor(1_000);
     openTheLinksThatNeitherEndRefuses();
+    cluster.simulation.runFor(10_000);
+  }
 
+  private boolean isTold() {
     var told = new AtomicBoolean();
     cluster.node(4).whenRemoved(() -> told.set(true));
     cluster.simulation.runFor(60_000);
