@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadLetterLinkTest {
@@ -148,11 +149,15 @@ class DeadLetterLinkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void moveTaskEndsThoughADeletedSourcesShardIsDown(boolean fifo) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void moveTaskEndsThoughADeletedSourcesShardIsDown(boolean fifo, boolean isOneHeld) {
     var plain = QueueSettings.plain(new Rules(fifo, 3_600, 1_000, null), 30, 1 << 20);
     cluster.on(1, node -> node.directory().create(ACCOUNT, "letters", plain));
     var dead = cluster.lookUp(2, "letters");
+    if (isOneHeld) {
+      sendInGroup(dead, fifo ? 2 : 0, "held");
+      cluster.finish(cluster.call(2, dead, new Call.Receive(1, 3_600, 0, 1, false)));
+    }
     var linked = plain.withDeadLetter("letters", new Rules.DeadLetter(dead.parts().getFirst(), 1));
     for (var name : List.of("gone", "live")) {
       cluster.on(1, node -> node.directory().create(ACCOUNT, name, linked));

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.queue.Engine;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,9 +65,13 @@ final class Destinations {
     onAnswer.run();
   }
 
-  /** Those that have not answered since they held up a batch. */
-  Set<Integer> silentShards() {
-    return silent.keySet();
+  /** For each shard that has not answered since it held up a batch, that batch's first target. */
+  Collection<Part> silentTargets() {
+    return silent.values();
+  }
+
+  boolean isSilent(int shard) {
+    return silent.containsKey(shard);
   }
 
   void askSilentOnesAgain() {

@@ -124,11 +124,9 @@ public final class Redriver {
     search.expiry.cancel();
     var job = new Job(view, batch, search, done);
     search.destinations.askSilentOnesAgain();
-    var destination = batch.step.destination();
     boolean hasNoWay =
-        destination != null
-            && !endsTheTask(view, destination)
-            && !search.destinations.silentShards().isEmpty()
+        batch.step.destination() != null
+            && !awaitedShards(job).isEmpty()
             && view.hasVisibleThrough(batch.step.through());
     if (hasNoWay || (view.redrivenCount() > 0 && !mayGoAround(job))) {
       search.emptySinceMillis = Long.MAX_VALUE;
@@ -194,6 +192,16 @@ public final class Redriver {
     return view.redrivenCount() == 0 && names.isGone(target.subject());
   }
 
+  /** Those that the task's moves wait for, or that keep it from beginning one. */
+  private Set<Integer> awaitedShards(Job job) {
+    var awaited = new HashSet<Integer>();
+    for (var target : job.search.destinations.silentTargets()) {
+      if (!endsTheTask(job.view, target)) awaited.add(target.shard());
+    }
+    job.view.targetsAwaitedByRedrive().forEach(target -> awaited.add(target.shard()));
+    return awaited;
+  }
+
   private boolean awaitsOnlySilentShards(QueueView view) {
     return view.targetsAwaitedByRedrive().stream().map(Part::shard).allMatch(memory::isSilent);
   }
@@ -218,10 +226,8 @@ public final class Redriver {
     long left = TaskScope.mostToMove(job.step()) - job.batch.begun - job.search.unreadable.size();
     int max = (int) Math.min(left, job.step().max());
     var picked = new LongArrayList();
-    var awaited = new HashSet<>(job.search.destinations.silentShards());
-    view.targetsAwaitedByRedrive().forEach(target -> awaited.add(target.shard()));
     if (view.isFifo()) job.search.passedMoves.addAll(view.targetsAwaitedByRedrive());
-    if (max > 0) job.search.walk.pick(view, awaited, max, picked);
+    if (max > 0) job.search.walk.pick(view, awaitedShards(job), max, picked);
     if (picked.isEmpty()) {
       job.search.emptySinceMillis =
           Math.min(job.search.emptySinceMillis, stores.loop().nowMillis());
@@ -319,13 +325,14 @@ public final class Redriver {
       var target = source == null ? job.step().destination() : successorOf(job, source);
       if (target == null) {
         hasNoSource = true;
+      } else if (job.search.destinations.isSilent(target.shard()) && endsTheTask(view, target)) {
+        isTargetGone = true;
       } else if (!job.search.walk.avoids(target.shard())
           && (source == null || !mayOvertakeAMove(job, source, target))) {
         movers.add(candidate);
         targets.add(target);
       } else if (movers.isEmpty()) {
-        isTargetGone |= endsTheTask(view, target);
-        if (!isTargetGone) job.search.walk.passOver(candidate.sequence());
+        job.search.walk.passOver(candidate.sequence());
         if (source != null && view.isFifo()) job.search.passedTargets.putIfAbsent(source, target);
       }
     }
