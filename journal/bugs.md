@@ -67,6 +67,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [The retry of a redrive by ID was refused after its destination was created again](bugs/retried-redrive-met-a-new-destination.md)
 - [Messages set out for a dead-letter queue that had long been deleted](bugs/deleted-dead-letter-queue-took-moves.md)
 - [A queue whose deletion the catalog had lost missed its publishes](bugs/lost-deletion-dropped-publishes.md)
+- [A queue with a closed part kept other revived queues from being reopened](bugs/closed-part-held-up-revived-queues.md)
 - [A follower's catch-up took its last bytes, and `accept-loss` then got 503](bugs/catch-up-filled-the-disk.md)
 - [Amid a change of a queue's policy, two nodes judged a publish differently](bugs/two-nodes-two-policies.md)
 - [The checker missed a listed message whose ID nobody had learned](bugs/checker-missed-a-nameless-message.md)

@@ -39,7 +39,8 @@ public final class OrphanSearch {
   /**
    * What the shards and the catalog disagree on.
    *
-   * @param revived the catalog's queues that their first shard lacks, as after a lost deletion
+   * @param revived the catalog's queues that their first shard lacks, as after a lost deletion.
+   *     One with a closed part is left to {@link FormerSalvage}, which configures it again.
    */
   record Findings(List<Orphan> orphans, List<Queue> revived, List<Integer> silentShards) {}
 
@@ -119,6 +120,7 @@ public final class OrphanSearch {
         .filter(queue -> {
           var first = queue.parts().getFirst();
           return queue.version() <= asOf
+              && queue.parts().stream().noneMatch(catalog.topology()::isClosed)
               && !silent.contains(first.shard())
               && !subjects.contains(first.subject());
         })
