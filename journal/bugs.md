@@ -32,6 +32,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
 - [Five failures of earlier builds that were never explained](bugs/stalls-of-earlier-builds.md)
 - [A FIFO message whose delay had ended waited behind the newer backlog](bugs/ended-delay-waited-for-the-backlog.md)
+- [A FIFO move task took memory for every group that it passed](bugs/fifo-task-spent-the-memory.md)
 - [Many long delays among gone messages count as old](bugs/long-delays-among-gone-messages.md)
 - [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
 - [A slow node goes on leading beside late peers, or if only its clients' links are slow](bugs/slow-node-leads-on.md)

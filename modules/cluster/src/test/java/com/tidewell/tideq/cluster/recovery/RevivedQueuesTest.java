@@ -57,7 +57,8 @@ class RevivedQueuesTest {
     cluster.on(
         4,
         node ->
-            Job.<Long>start(node.loop(), job -> catalog.sync(job, () -> close(catalog, job, shard))));
+            Job.<Long>start(
+                node.loop(), job -> catalog.sync(job, () -> close(catalog, job, shard))));
   }
 
   private static void close(Catalog catalog, Job<Long> job, int shard) {

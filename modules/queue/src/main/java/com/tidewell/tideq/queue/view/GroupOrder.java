@@ -58,6 +58,7 @@ public final class GroupOrder {
 
   private LongPredicate choice = ANY;
   private boolean moreToSearch;
+  private boolean mayOvertake;
   private boolean awaitsSieve;
 
   /** The group whose messages a search wants, or null if any that can be delivered will do. */
@@ -78,7 +79,7 @@ public final class GroupOrder {
    * {@code last}. It takes a group's messages only up to the last that the choice wants.
    */
   void pick(int max, long last, LongPredicate newChoice, LongList picked) {
-    searchBeforeTheUnblocked(max, last);
+    boolean isCutShort = !searchBeforeTheUnblocked(max, last);
     pickThrough = last;
     choice = newChoice;
     awaitsSieve = false;
@@ -89,8 +90,14 @@ public final class GroupOrder {
       search(last, true);
       findDeliverable(max, picked);
     }
-    moreToSearch = stepsLeft <= 0;
+    mayOvertake = isCutShort && !picked.isEmpty() && picked.getLong(0) > searchedThrough + 1;
+    moreToSearch = stepsLeft <= 0 || mayOvertake;
     choice = ANY;
+  }
+
+  /** Whether the last pick ran out of steps before it reached the first message that it gave. */
+  boolean mayOvertake() {
+    return mayOvertake;
   }
 
   boolean hasMoreToSearch() {
@@ -195,13 +202,26 @@ public final class GroupOrder {
     return groups.isEmpty() ? bytes : bytes + (long) groups.size() * GROUP_BYTES + memberBytes;
   }
 
-  /** A group that is known from beyond the search may be newer than one whose delay has ended. */
-  private void searchBeforeTheUnblocked(int max, long last) {
-    long through = unblocked.isEmpty() ? 0 : Math.min(last, unblocked.first().rank - 1);
-    if (searchedThrough >= through) return;
+  /**
+   * A group that is known from beyond the search may be newer than one whose delay has ended.
+   * Returns false if the steps ran out ahead of the first delay, where no search starts over.
+   */
+  private boolean searchBeforeTheUnblocked(int max, long last) {
+    if (unblocked.isEmpty() || unblocked.last().rank - 1 <= searchedThrough) return true;
+    long through = Math.min(last, firstUnreservedRank() - 1);
+    if (searchedThrough >= through) return true;
     stepsLeft = SEARCH_STEPS;
     wanted = max;
     search(through, true);
+    return stepsLeft >= 0 || isAtADelay();
+  }
+
+  /** A group stays unblocked until its claim has committed. 0 if there is no other. */
+  private long firstUnreservedRank() {
+    for (var group : unblocked) {
+      if (!view.isReserved(group.rank)) return group.rank;
+    }
+    return 0;
   }
 
   private void findDeliverable(int max, LongList picked) {
@@ -295,7 +315,7 @@ public final class GroupOrder {
         from,
         (sequence, _, tag, _) -> {
           if (sequence > through) return false;
-          boolean goesOn = forPick ? wantsMore() : !addsAGroup(sequence, tag);
+          boolean goesOn = forPick ? wantsMore() && mayPass(sequence) : !addsAGroup(sequence, tag);
           if (!goesOn || view.isDelayed(sequence) || --stepsLeft < 0) {
             searchedThrough = sequence - 1;
             return false;
@@ -303,6 +323,15 @@ public final class GroupOrder {
           if (view.isVisible(sequence)) found(sequence, tag);
           return true;
         });
+  }
+
+  /** The groups that a choice passes over stay, so it may add them only while memory is plenty. */
+  private boolean mayPass(long sequence) {
+    if (choice.equals(ANY)
+        || unblocked.size() < view.context.caps.waitingGroups()
+        || !view.isVisible(sequence)) return true;
+    view.recharge();
+    return view.charge().hasPlenty() || choice.test(sequence);
   }
 
   private boolean addsAGroup(long sequence, long tag) {
@@ -336,6 +365,7 @@ public final class GroupOrder {
       if (!sorted.isBusy() && sorted.hasWork(Math.min(next, through))) {
         stepsLeft = sorted.sortSome(stepsLeft);
       } else if (next <= through) {
+        if (!mayPass(next)) return;
         sorted.remove(next);
         foundCleared(next);
       } else {

@@ -125,6 +125,7 @@ public final class QueueView extends CommittedView implements Prefetchable, Fair
     long last = lastSequence();
     if (fifo) {
       pickInGroups(max, last, picked);
+      if (groups != null && groups.mayOvertake()) picked.clear();
       return;
     }
     if (visibleCount(last) - reservedCount > max && isFair()) pickFairly(max, last, picked);

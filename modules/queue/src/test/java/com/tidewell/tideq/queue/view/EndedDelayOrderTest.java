@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue.view;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -61,6 +62,37 @@ class EndedDelayOrderTest {
     shards.simulation.runFor(23_000);
 
     assertThat(bodies(queue.receive(10, 30))).startsWith("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 40_000})
+  void itComesFirstBehindTheBacklogOfABlockedGroup(int depth) {
+    endADelayBehindAnOlderGroup(depth);
+    assertThat(bodies(queue.receive(10, 30))).containsOnly("hot");
+
+    assertThat(bodies(queue.receive(10, 30))).startsWith("old");
+  }
+
+  @Test
+  void itComesFirstWhileTheClaimOfAnOlderGroupIsUnderWay() {
+    endADelayBehindAnOlderGroup(2_000);
+    var got = new ArrayList<String>();
+
+    for (int i = 0; i < 2; i++)
+      queue.start(
+          queue.receiveCall(1, 30, 0),
+          reply -> got.addAll(bodies(((Reply.Messages) reply).messages())));
+    shards.simulation.runFor(2_000);
+
+    assertThat(got).containsExactlyInAnyOrder("hot", "old");
+  }
+
+  private void endADelayBehindAnOlderGroup(int depth) {
+    queue.sendAll(IntStream.range(0, depth).mapToObj(_ -> queue.outgoing("hot", 20, 1)).toList());
+    queue.sendAll(List.of(queue.outgoing("old", 20, 2)));
+    queue.sendAll(IntStream.range(0, 100).mapToObj(n -> queue.outgoing("new", 0, 3 + n)).toList());
+    assertThat(queue.receiveAll(10)).hasSize(100);
+    shards.simulation.runFor(23_000);
   }
 
   private void endADelayBehindALongerOne(int backlog, int groups) {

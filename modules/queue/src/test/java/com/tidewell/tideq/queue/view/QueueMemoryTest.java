@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
@@ -15,6 +16,7 @@ import com.tidewell.tideq.queue.SimulatedShards.Sizes;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.queue.support.ViewCaps;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -394,6 +396,46 @@ class QueueMemoryTest {
     assertThat(shards.chargedBytes()).isLessThan(64 << 10);
     assertThat(List.of(queue.receive(10, 30), queue.receive(10, 30)))
         .allMatch(batch -> batch.size() == 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void moveTaskBehindManyGroupsOfOtherMessagesLeavesItsTenantItsMemory(boolean oneStaysDelayed) {
+    start(_ -> 4L << 20);
+    var dead = greedyQueue(0, FIFO);
+    var jobs = shards.queueOn(1, FIFO);
+    if (oneStaysDelayed) sendToGroups(dead, 60_000, 1, 900);
+
+    runATaskBehindEndingDelays(dead, jobs);
+
+    assertThat(shards.chargedBytes()).isLessThan(2 << 20);
+    for (int taken = 0; taken < 40_000; taken += 10) {
+      var batch = dead.receive(10, 30);
+      assertThat(batch).hasSize(10);
+      dead.deleteAll(batch);
+      if (jobs.tally().visible() == 40) break;
+    }
+    shards.simulation.runFor(60_000);
+    assertThat(dead.newestRedrive().status()).isEqualTo(Redrive.Status.COMPLETED);
+    assertThat(jobs.tally()).isEqualTo(new Tally(40, 0, 0));
+  }
+
+  @Test
+  @KnownBug("A FIFO redrive can wait behind very many groups that were delayed when it began")
+  void thatTaskEndsThoughNobodyReceivesThem() {
+    start(_ -> 4L << 20);
+    var dead = greedyQueue(0, FIFO);
+
+    runATaskBehindEndingDelays(dead, shards.queueOn(1, FIFO));
+
+    assertThat(dead.newestRedrive().status()).isEqualTo(Redrive.Status.COMPLETED);
+  }
+
+  private void runATaskBehindEndingDelays(TestQueue dead, TestQueue jobs) {
+    sendToGroups(dead, 1, 40_000, 20);
+    sendToGroups(dead, 50_000, 40, 0);
+    dead.call(new Call.StartTask(7, jobs.part, 1));
+    shards.simulation.runFor(90_000);
   }
 
   private static void sendToGroups(TestQueue queue, int first, int count, int delaySeconds) {
