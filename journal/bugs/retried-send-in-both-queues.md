@@ -1,6 +1,6 @@
 # After a loss, a retried send was in its queue and in the dead-letter queue
 
-**Open.** Nothing is lost.
+**Fixed** once the upgrade is finalized, for sends with a dedup ID or a unique invocation ID. Nothing was lost.
 
 **Found by** an independent test of recovery, on five real nodes.
 
@@ -15,7 +15,7 @@ There both attempts happened to get one serial number, so the recovery took the 
 
 ## Options
 
-None has been built.
+Only the last was built.
 
 | Option | Verdict |
 |---|---|
@@ -23,22 +23,33 @@ None has been built.
 | Drop the tail | It may have been acknowledged. |
 | Match by body | Two sends may have equal bodies, and one would be lost. |
 | Look the key up when the message moves | The stream finds a message by its key, not the reverse, and only for five minutes. |
-| **Keep the key with the message, and put it in its first move** | The design below. It changes stored forms and the path of a send. |
+| **Keep the key with the message, and put it in its first move** | Chosen. It changes stored forms and the path of a send. |
 
-## The design
+## The fix
 
-1. While a replica lacks a term's start, each send of that term's first five minutes keeps 8 bytes of its dedup key in a row under its sequence number. Topics' copies have the same rule. The log entry must say so, or replicas would differ. A copy keeps the key in its memo in the same way.
-2. The message's first move puts that key and its time of sending in `MoveMemo`, and moves within the shard pass them on. The target already keeps the memo until the source is level.
-3. The survivor saves the keys of its last five minutes as it applies the loss, before they can expire.
-4. `RecalledMoves.mark` looks there when it has no message with the move's serial number. It marks the message with that key as moved, if the two were sent within one dedup window. An ID that was reused later is thus never dropped.
-5. A topic's tail makes its copy only after the loss. For that the recall leaves the key's row in the queue's inbox, before the topic's lane may send.
+1. Each term begins by keeping a *trace* with every send: its dedup key, attempt tag, serial number and time. A subject stops after five minutes, and all stop at an `AgreeEpoch` entry, which says that every replica has the term's start. Only version 8 writes that entry, and nothing is traced before the first.
+2. A copy or a move within the shard takes the trace along, and every move puts it in its `MoveMemo`.
+3. The survivor saves its newest 32,768 keys as it applies the loss, before they can expire.
+4. `RecalledMoves.mark` looks the trace up there. Two appends match only if one log would not have stored both: the same 128 bits, tags of one call, and less than a window apart. So the match had never committed, and nobody was told that it had.
+5. The match takes the retry's place in the move. If the retry had come by a copy or an earlier move, the stranded lease waits for the match's identity instead.
 
-Steps 1 to 3 need a cluster version.
+The first design differed in three points.
 
-**Tests.** `sendInTheTailWhoseRetryHadMovedAwayIsInOneQueue` and `publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue` in `TailOfAShardTest`, both marked `@KnownBug`.
+| First design | Why not |
+|---|---|
+| A flag in each send's entry | A follower may propose before it has applied the new term's start, which is just when retries come. And the entry of a loss would not know the version. |
+| Match by 8 bytes of the key and the time | Calls can share a hash and differ only in their tags. An acknowledged one would be lost. |
+| The recall leaves the key's row in the subscriber's inbox | That row has no time. It would drop an acknowledged publish whose copy was lost, if its ID was reused later. |
 
-## A fix that is built, and not yet in
+**Cost.** One more log entry in each term that takes a send. A traced send writes two more rows, and keeps about 70 bytes until it is released. A loss leaves up to 2 MB of keys, until the next loss but one. The cost in speed was not measured.
 
-[The patch](../retried-send-in-both-queues.patch) departs from that design, since two of its steps could lose a message, and says how. With it the recovery tests and 300 seeds pass, and five real nodes no longer double a standard or FIFO send, in one run each.
+**Tests.** In `TailOfAShardTest`, `sendInTheTailWhoseRetryHadMovedAwayIsInOneQueue` and `publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue` failed before. `attemptInTheTailFollowsItsRetryThroughNeighbours` has longer chains. The two that begin with `acknowledgedSendStays` guard against a loss.
 
-It adds a command and four kinds of row to version 8, and touches sends and deletes. It has had no independent test, no timing and no roll from 0.3.0. By reading, it still doubles a retry under a doubtful ID, from before finalizing, or in a tail of over 32,768 sends.
+## What remains
+
+All from reading. Each leaves a double, and loses nothing.
+
+- Under a doubtful ID, an SDK's retry cannot be told from a fork's equal message. Only a node's own repeat of one request matches.
+- The retry came more than a window after the first attempt, or shared its hash with another call.
+- The tail has more than 32,768 sends, or was logged before the upgrade was finalized.
+- The copy went to its subscription's dead-letter queue, or the move's target lost its inbox row too.

@@ -64,7 +64,7 @@ The rows went once the topic's shard had been level at two passes, a minute apar
 
 ## What remains
 
-A first attempt in the tail [stays in its queue though its retry has moved away](retried-send-in-both-queues.md).
+A first attempt in the tail stayed in its queue though its retry had moved away. That has [its own fix](retried-send-in-both-queues.md).
 
 From reading, a key's row does not wake the sweeper. It stays until a move or a new leader does.
 

@@ -27,6 +27,7 @@ public sealed interface Command extends Encodable
         Command.Wake,
         Command.WakeOne,
         Command.KeepTime,
+        Command.AgreeEpoch,
         Command.Tick {
   /** The first byte of a command. The former kinds are those of formats 1 and 2. */
   enum Kind {
@@ -62,7 +63,9 @@ public sealed interface Command extends Encodable
     /** From format 8, for a {@link WakeOne} that keeps its start. */
     WAKE_EARLY,
     /** From format 8, for a {@link KeepTime} that merges no outages. */
-    PLACE_OUTAGE;
+    PLACE_OUTAGE,
+    /** From format 8. */
+    AGREE_EPOCH;
 
     private static final Kind[] ALL = values();
   }
@@ -247,6 +250,14 @@ public sealed interface Command extends Encodable
     }
   }
 
+  /** Every replica has the start of the epoch with that base, if any. See {@link SendTraces}. */
+  record AgreeEpoch(long base) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.AGREE_EPOCH).signed(base);
+    }
+  }
+
   /** Brings log time to a quiet stream, so that its dedup keys expire on time. */
   record Tick() implements Command {
     @Override
@@ -288,6 +299,7 @@ public sealed interface Command extends Encodable
       case WAKE_ONE, WAKE_EARLY -> new WakeOne(in.number(), in.number(), kind == Kind.WAKE_EARLY);
       case KEEP_TIME, PLACE_OUTAGE ->
           new KeepTime(in.number(), in.number(), kind == Kind.KEEP_TIME);
+      case AGREE_EPOCH -> new AgreeEpoch(in.signed());
       case TICK -> new Tick();
     };
   }

@@ -144,6 +144,11 @@ final class MessageIndex {
     subjects.changed(subject);
   }
 
+  void noteLastTraced(Subject subject) {
+    subject.tracedThrough = subject.last;
+    subjects.changed(subject);
+  }
+
   LabelIndex labels() {
     return labels;
   }

@@ -2,6 +2,7 @@ package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Ports;
@@ -37,6 +38,7 @@ public final class ReplicatedStream implements Stream {
   private final Appender appender;
   private final Labels labels;
   private final Sleep sleep;
+  private boolean isAgreeing;
 
   public ReplicatedStream(GroupHost host) {
     this(host, StreamSettings.defaults());
@@ -96,7 +98,24 @@ public final class ReplicatedStream implements Stream {
       Decoder messages,
       long deadlineMillis,
       AppendListener listener) {
+    logAgreementIfDue();
     appender.append(subject, version, count, messages, deadlineMillis, listener);
+  }
+
+  /** Only appends are traced, so a stream that takes none need not say when that may stop. */
+  private void logAgreementIfDue() {
+    if (isAgreeing || context.isClosed()) return;
+    var traces = context.state().traces();
+    long base = context.state().serialBase();
+    isAgreeing =
+        traces.isEnabled()
+            ? traces.areKeptIn(base) && isEpochAgreed()
+            : replica.version().atLeast(ClusterVersion.V8);
+    if (isAgreeing)
+      submit(
+          new Command.AgreeEpoch(isEpochAgreed() ? base : SendTraces.NO_BASE),
+          Replica.NO_DEADLINE,
+          _ -> isAgreeing = false);
   }
 
   @Override
@@ -232,8 +251,18 @@ public final class ReplicatedStream implements Stream {
   @Override
   public boolean mayRepeatAnEarlierEpoch(long subject, long sequence) {
     var meta = new Meta();
-    long beganMillis = context.index().subject(subject).spanBeganMillis(sequence);
-    return find(subject, sequence, meta) && meta.timeMillis() - beganMillis <= DEDUP_WINDOW_MILLIS;
+    return find(subject, sequence, meta)
+        && context.index().subject(subject).isEarlyInItsEpoch(sequence, meta.timeMillis());
+  }
+
+  @Override
+  public @Nullable SendTrace traceOf(long subject, long sequence) {
+    return context.state().traces().of(subject, sequence);
+  }
+
+  @Override
+  public long otherAttemptAt(SendTrace send) {
+    return context.state().tailKeys().otherAttemptAt(send);
   }
 
   @Override

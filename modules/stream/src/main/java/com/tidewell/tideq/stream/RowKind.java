@@ -17,13 +17,17 @@ public enum RowKind {
   LABELS('G'),
   INDEX_PAGE('I'),
   SUBJECT('J'),
+  TRACE('K'),
   LOSSES('L'),
+  TRACED_SLOTS('M'),
   SOURCE('O'),
   INBOX_FLOOR('P'),
+  AGREED_EPOCH('Q'),
   RELIED_ON('R'),
   SLEEP('S'),
   OUTAGES('T'),
   CLOSED_THROUGH('U'),
+  TAIL_KEY('V'),
 
   // In the node-local table.
   NONE_AHEAD('a'),

@@ -270,6 +270,15 @@ public interface Stream {
   /** Whether the message came so early in its epoch that it may repeat a send of the one before. */
   boolean mayRepeatAnEarlierEpoch(long subject, long sequence);
 
+  /** Null unless the message is unreleased, and a replica may hold another attempt at its send. */
+  @Nullable SendTrace traceOf(long subject, long sequence);
+
+  /**
+   * The sequence number, in the trace's subject, that the survivor of a loss gave to another
+   * attempt at that send. It is 0 if there was none, or if they may be two sends.
+   */
+  long otherAttemptAt(SendTrace send);
+
   /** The sequence number of the message with that serial number, or 0 if there was none. */
   long sequenceOf(long subject, long serial);
 

@@ -112,7 +112,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   @Override
   public void leap(long losses) {
     if (losses <= context.index().losses()) return;
-    context.index().leap(losses);
+    context.state().leap(losses);
     listeners.forEach(Stream.Listener::reloaded);
   }
 

@@ -32,7 +32,9 @@ final class StreamState {
   private final Marks marks;
   private final MarkRecords records;
   private final InboxRows inbox;
-  private final MessageIndex.ReleaseListener dropBodies;
+  private final SendTraces traces;
+  private final TailKeys tailKeys;
+  private final MessageIndex.ReleaseListener dropReleased;
   private final Prefetcher prefetcher;
 
   @SuppressWarnings("UnusedVariable") // See Prefetcher.
@@ -56,8 +58,14 @@ final class StreamState {
     this.table = table;
     this.bodies = bodies;
     this.listeners = listeners;
-    dropBodies = bodies::drop;
     index = new MessageIndex(table, cacheBytes);
+    traces = new SendTraces(table, index);
+    tailKeys = new TailKeys(table);
+    dropReleased =
+        (page, slots) -> {
+          bodies.drop(page, slots);
+          traces.drop(page, slots);
+        };
     this.dedup = dedup;
     retried = new RetriedKeys(dedup.sibling(table, DedupWindow.RETRIED));
     sendKeys = new SendKeys(dedup, retried);
@@ -111,6 +119,18 @@ final class StreamState {
     return inbox;
   }
 
+  SendTraces traces() {
+    return traces;
+  }
+
+  TailKeys tailKeys() {
+    return tailKeys;
+  }
+
+  long serialBase() {
+    return serialBase;
+  }
+
   Prefetcher prefetcher() {
     return prefetcher;
   }
@@ -156,7 +176,7 @@ final class StreamState {
       }
       case Command.Release release -> {
         prefetched = prefetcher.releases(release.ranges());
-        for (var range : release.ranges()) index.release(range, dropBodies);
+        for (var range : release.ranges()) index.release(range, dropReleased);
         reliedOn = Math.max(reliedOn, release.reliesOn());
         yield new Done(0, false);
       }
@@ -175,6 +195,10 @@ final class StreamState {
         index.sleep().clock().apply(measured, timeMillis);
         yield new Done(0, false);
       }
+      case Command.AgreeEpoch(long base) -> {
+        traces.agree(base);
+        yield new Done(0, false);
+      }
       case Command.Tick _ -> new Done(0, false);
     };
   }
@@ -187,6 +211,11 @@ final class StreamState {
     indexInEpoch = Long.MAX_VALUE;
     serialBase = epoch.skipFrom(serialBase, Stream.SERIAL_BITS_PER_MILLI);
     table.put(RowKind.EPOCH.key(), numberRow(serialBase));
+  }
+
+  void leap(long losses) {
+    if (traces.isEnabled()) tailKeys.save(dedup, losses);
+    index.leap(losses);
   }
 
   void save() {
@@ -238,10 +267,16 @@ final class StreamState {
     var subject = index.subject(append.subject);
     var obstacle = obstacle(subject, append.version);
     if (obstacle == null && append.isProbe()) obstacle = Refused.DISK_FULL;
+    // A key that shares its hash may be put where later attempts do not meet it.
+    boolean isTraceable = traces.areKeptIn(serialBase) && !sendKeys.hasHashOf(append, timeMillis);
     var answer = sendKeys.admit(append, obstacle, subject.last + 1, timeMillis);
-    if (answer == null)
-      store(subject, append.tag, append.bodyBytes(), append.checksum, timeMillis, address, length);
-    return answer;
+    if (answer != null) return answer;
+    store(subject, append.tag, append.bodyBytes(), append.checksum, timeMillis, address, length);
+    if (isTraceable && subject.isEarlyInItsEpoch(subject.last, timeMillis)) {
+      long serial = subject.serial(subject.last);
+      traces.keepWithLast(subject.id, new SendTrace(subject.id, serial, append.key(), timeMillis));
+    }
+    return null;
   }
 
   private static @Nullable Refused obstacle(Subject subject, long version) {
@@ -288,6 +323,7 @@ final class StreamState {
       return new Done(0, true);
     }
     if (inbox.shutsOut(append.fences())) return Refused.STALE_VERSION;
+    var trace = traces.ofSource(append, span);
     var subject = index.subject(channel.subject());
     if (subject.sealed) return Refused.SEALED;
     var content = append.content();
@@ -302,6 +338,7 @@ final class StreamState {
               channel, append.number(), sequence, content.tag(), logIndex, append.memo()));
     int bodyBytes = content.body().length();
     store(subject, content.tag(), bodyBytes, content.checksum(), timeMillis, address, length);
+    if (trace != null) traces.keepWithLast(subject.id, trace);
     return new Done(sequence, false);
   }
 

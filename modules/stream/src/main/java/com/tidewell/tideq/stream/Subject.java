@@ -14,6 +14,7 @@ final class Subject extends RowCache.Row implements Encodable {
   private static final int SEALED = 1;
   private static final int LABELLED = 2;
   private static final int SLEEPS = 4;
+  private static final int TRACED = 8;
   private static final int BITS_BELOW_LABEL = 24;
 
   final long id;
@@ -31,6 +32,9 @@ final class Subject extends RowCache.Row implements Encodable {
 
   /** The start of the first page that the {@link SleepIndex} covers. */
   long sleepFrom = NEVER;
+
+  /** No later message has one of the {@link SendTraces}. */
+  long tracedThrough;
 
   /** The page of {@link #last}. */
   IndexPage tail;
@@ -59,6 +63,7 @@ final class Subject extends RowCache.Row implements Encodable {
     subject.sealed = (flags & SEALED) != 0;
     if ((flags & LABELLED) != 0) subject.labelledFrom = in.number();
     if ((flags & SLEEPS) != 0) subject.sleepFrom = in.number();
+    if ((flags & TRACED) != 0) subject.tracedThrough = in.number();
     subject.tail = new IndexPage(PageId.of(id, subject.last));
     subject.tail.readFrom(in);
     subject.setSerials(Serials.decode(in));
@@ -71,9 +76,11 @@ final class Subject extends RowCache.Row implements Encodable {
     out.u8(
         (sealed ? SEALED : 0)
             | (labelledFrom == NEVER ? 0 : LABELLED)
-            | (sleepFrom == NEVER ? 0 : SLEEPS));
+            | (sleepFrom == NEVER ? 0 : SLEEPS)
+            | (tracedThrough > floor ? TRACED : 0));
     if (labelledFrom != NEVER) out.number(labelledFrom);
     if (sleepFrom != NEVER) out.number(sleepFrom);
+    if (tracedThrough > floor) out.number(tracedThrough);
     out.value(tail).value(serials);
   }
 
@@ -86,8 +93,9 @@ final class Subject extends RowCache.Row implements Encodable {
     return sequence >= spanFirst ? spanBase + sequence : serials.of(sequence);
   }
 
-  long spanBeganMillis(long sequence) {
-    return serials.beganMillis(sequence);
+  /** Whether the message, which came at that time, may repeat a send of an earlier epoch. */
+  boolean isEarlyInItsEpoch(long sequence, long timeMillis) {
+    return timeMillis - serials.beganMillis(sequence) <= Stream.DEDUP_WINDOW_MILLIS;
   }
 
   long sequenceOf(long serial) {

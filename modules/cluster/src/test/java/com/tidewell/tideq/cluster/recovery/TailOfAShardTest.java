@@ -7,17 +7,21 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.api.topic.Topics;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.stream.Inbox;
+import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -170,7 +174,6 @@ class TailOfAShardTest extends UndoneMovesScenario {
   }
 
   @Test
-  @KnownBug("After `accept-loss`, a retried send can be both in its queue and where it had moved")
   void sendInTheTailWhoseRetryHadMovedAwayIsInOneQueue() {
     link(lost, healthy);
     var retried = cluster.sendOf("order");
@@ -185,7 +188,6 @@ class TailOfAShardTest extends UndoneMovesScenario {
   }
 
   @Test
-  @KnownBug("After `accept-loss`, a retried send can be both in its queue and where it had moved")
   void publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue() {
     var subscriber = lost;
     link(subscriber, healthy);
@@ -235,6 +237,70 @@ class TailOfAShardTest extends UndoneMovesScenario {
     cluster.simulation.runFor(10_000);
     assertThat(List.of(drain(lost), drain(middle), drain(healthy)))
         .containsExactly(List.of(), List.of(), List.of("first", "event"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 2", "true, 1", "true, 2"})
+  void attemptInTheTailFollowsItsRetryThroughNeighbours(boolean isPublish, int neighbours) {
+    var stays = new ArrayList<>(List.of(lost));
+    for (int i = 0; i < neighbours; i++) stays.add(neighbour("stay" + i));
+    stays.add(healthy);
+    var retried = isPublish ? publish("retried", lost) : cluster.sendOf("retried");
+    var givenUp = isPublish ? publish("given up", lost) : cluster.sendOf("given up");
+    if (isPublish) lost = queueOn(SHARD, Topics.entryName("events"), TestCluster.SETTINGS);
+    cutOffNodeOneAmid(givenUp, retried);
+    call(lost, retried);
+    awaitVisible(stays.getFirst(), 1);
+    for (int i = 1; i < stays.size(); i++)
+      move(stays.get(i - 1), stays.get(i), /* isRedrive= */ true, 1);
+    cluster.kill(4, 5);
+    cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);
+
+    recoverFromNodeOne();
+    cluster.simulation.runFor(30_000);
+
+    assertThat(drain(stays.removeFirst())).containsExactly("given up");
+    assertThat(drain(stays.removeLast())).containsExactly("retried");
+    for (var stay : stays) assertThat(drain(stay)).isEmpty();
+  }
+
+  @Test
+  void acknowledgedSendStaysThoughALaterOneWithItsIdHadMovedAway() {
+    var send = cluster.sendOf("order");
+    call(lost, send);
+    // The key expires after the cut, so the survivor still has it.
+    cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS - 10_000);
+    cutOffNodeOneAmid();
+    receive(lost, 1, 3_600);
+    call(lost, send);
+    move(lost, healthy, /* isRedrive= */ true, 1);
+
+    recoverFromNodeOne();
+
+    assertThat(List.of(drain(lost), drain(healthy)))
+        .containsExactly(List.of("order"), List.of("order"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acknowledgedSendStaysThoughAnotherCallWithItsHashHadMovedAway(boolean isDoubtful) {
+    IntFunction<Call.Send> order =
+        number -> {
+          long attempt =
+              isDoubtful ? AttemptTag.repeatable(1, number, number) : AttemptTag.first(number);
+          var body = Bytes.utf8("order " + number);
+          return new Call.Send(List.of(new Call.Outgoing(new DedupKey(5, 6, attempt), 0, 0, body)));
+        };
+    call(lost, order.apply(1));
+    cutOffNodeOneAmid();
+    receive(lost, 1, 3_600);
+    call(lost, order.apply(2));
+    move(lost, healthy, /* isRedrive= */ true, 1);
+
+    recoverFromNodeOne();
+
+    assertThat(List.of(drain(lost), drain(healthy)))
+        .containsExactly(List.of("order 1"), List.of("order 2"));
   }
 
   private void setPartner(Tenant.State state) {

@@ -156,7 +156,8 @@ public final class MoveCalls {
       next =
           next.movedBy(
               MoveId.after(envelope.move(), new Part(shard, subject), number, record.skipped()));
-    var memo = new MoveMemo(oldTag, envelope.move(), record.skipped());
+    var trace = stores.stream().traceOf(subject, sequence);
+    var memo = new MoveMemo(oldTag, envelope.move(), record.skipped(), trace);
     return new Call.Moved(number, tag, next.toBody(), memo.toBytes());
   }
 }

@@ -202,7 +202,7 @@ public final class Standings {
   private static Bytes memo(StrandedLease note, Which which) {
     var move = note.move();
     if (which == Which.GAPS) return new Encoder(40).value(move).toBytes();
-    return new MoveMemo(Tag.ofRedriven(note.lease().tag()), move.before(), move.skipped())
+    return new MoveMemo(Tag.ofRedriven(note.lease().tag()), move.before(), move.skipped(), null)
         .toBytes();
   }
 

@@ -41,7 +41,14 @@ final class RecalledMoves {
     long subject = move.source();
     var stream = stores.stream();
     var memo = MoveMemo.decode(move.memo());
-    var broughtBy = memo.broughtBy();
+    // If a retry made the move, the attempt that the survivor had logged takes its place.
+    var trace = memo.trace();
+    long attempt = trace == null ? 0 : stream.otherAttemptAt(trace);
+    var named = memo.broughtBy();
+    var broughtBy =
+        trace == null || attempt == 0 || named == null
+            ? named
+            : named.ofOtherAttempt(stream, trace, attempt);
     Consumer<MessageRecord> change =
         record -> {
           if (record.broughtBy() == null) record.setBroughtBy(broughtBy);
@@ -52,7 +59,10 @@ final class RecalledMoves {
               .skipping(memo.skipped())
               .arrive(Reply.Arrival.taken(move.arrival().sequence()), losses, stores.stateMillis());
         };
-    long sequence = stream.sequenceOf(subject, move.number());
+    long sequence =
+        trace != null && attempt != 0 && named == null && trace.subject() == subject
+            ? attempt
+            : stream.sequenceOf(subject, move.number());
     if (broughtBy == null
         || stores.entry(subject, sequence) != null
         || (broughtBy.arrivedAs(stream, subject, move.number())

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.stream.Inbox;
+import com.tidewell.tideq.stream.SendTrace;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,17 @@ public record MoveId(Part source, long number, long message, int count, int skip
   public @Nullable MoveId before() {
     int earlier = count - skipped - 1;
     return earlier <= 0 ? null : new MoveId(Part.NOWHERE, 0, message, earlier, 0);
+  }
+
+  /**
+   * This move as another attempt at the traced send would have made it, which has that sequence
+   * number in the same subject.
+   */
+  public MoveId ofOtherAttempt(Stream stream, SendTrace send, long sequence) {
+    long serial = stream.serial(send.subject(), sequence);
+    long other = (message - send.serial() + serial) | (mayBeOfACopy(message) ? COPY_BITS : 0);
+    if (count > 1) return new MoveId(source, number, other, count, skipped);
+    return new MoveId(source, isCopy() ? sequence : serial, other, count, skipped);
   }
 
   /** Whether it has its source and number. */

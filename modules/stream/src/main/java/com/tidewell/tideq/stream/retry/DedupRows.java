@@ -19,7 +19,7 @@ import java.util.List;
  */
 public final class DedupRows {
   /** A key, the answer that it got, and when. */
-  record Entry(DedupTable.Scoped key, long sequence, long timeMillis) {}
+  public record Entry(DedupTable.Scoped key, long sequence, long timeMillis) {}
 
   /** Takes an entry and its number. */
   @FunctionalInterface

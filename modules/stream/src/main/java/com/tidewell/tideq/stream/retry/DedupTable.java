@@ -246,6 +246,15 @@ public final class DedupTable {
       share.free(slices.removeFirst().memory);
   }
 
+  /** Up to so many of the last entries, the oldest first. Some may have expired. */
+  public List<DedupRows.Entry> newest(int most) {
+    var entries = new ArrayList<DedupRows.Entry>();
+    long firstRow = DedupRows.rowOf(Math.max(rows.first(), rows.end() - most));
+    for (long row = firstRow; !isEmpty() && row <= DedupRows.rowOf(rows.end() - 1); row++)
+      entries.addAll(rows.read(row));
+    return entries.subList(Math.max(0, entries.size() - most), entries.size());
+  }
+
   public long size() {
     return rows.size();
   }

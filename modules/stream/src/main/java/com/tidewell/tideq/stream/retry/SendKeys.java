@@ -53,6 +53,11 @@ public record SendKeys(DedupTable recent, RetriedKeys retried) {
     return null;
   }
 
+  /** Whether the window has an entry with this append's hash. */
+  public boolean hasHashOf(Append append, long nowMillis) {
+    return recent.mayHave(append) && !recent.withHash(scoped(append), nowMillis).isEmpty();
+  }
+
   /** The sequence number of a message in the window that is surely this send's own. */
   public OptionalLong findOwn(long subject, Stream.Key send, long nowMillis) {
     var key = Scoped.of(Use.APPEND, subject, send);

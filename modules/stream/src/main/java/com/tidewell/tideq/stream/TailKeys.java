@@ -1,0 +1,61 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.storage.Pages;
+import com.tidewell.tideq.stream.retry.DedupTable;
+import com.tidewell.tideq.stream.retry.DedupTable.Scoped;
+import java.util.ArrayList;
+
+/**
+ * The newest dedup keys of a loss's survivor. They would expire before a silent shard has told of
+ * their retries, so they are saved until the next loss but one.
+ *
+ * <p>Invariant: <b>two appends match only if one log would not have stored both.</b> So a message
+ * that matches one from the lost history had never committed.
+ */
+record TailKeys(Pages table) {
+  /** They are saved in one turn of the loop. */
+  private static final int MOST = 32_768;
+
+  void save(DedupTable window, long losses) {
+    var old = new ArrayList<Bytes>();
+    table.scan(
+        RowKind.TAIL_KEY.key(),
+        RowKind.TAIL_KEY.end(),
+        (key, row) -> {
+          if (new Decoder(row).number() < losses - 1) old.add(key);
+          return true;
+        });
+    old.forEach(table::delete);
+    for (var entry : window.newest(MOST)) {
+      var row = new Encoder(32).number(losses).number(entry.sequence()).number(entry.timeMillis());
+      AttemptTag.encode(row, entry.key().attempt());
+      table.put(rowKey(entry.key()), row.toBytes());
+    }
+  }
+
+  /** See {@link Stream#otherAttemptAt}. */
+  long otherAttemptAt(SendTrace send) {
+    var row = table.get(rowKey(Scoped.of(DedupTable.Use.APPEND, send.subject(), send.key())));
+    if (row == null) return 0;
+    var in = new Decoder(row);
+    var _ = in.number();
+    long sequence = in.number();
+    long apartMillis = Math.abs(in.number() - send.timeMillis());
+    long saved = AttemptTag.decode(in);
+    long attempt = send.key().attempt();
+    boolean isItself = apartMillis == 0 && attempt == saved;
+    boolean isOneCall =
+        (AttemptTag.isDoubtful(attempt) || AttemptTag.isDoubtful(saved))
+            ? attempt == saved
+            : AttemptTag.mayRepeat(attempt, saved);
+    return isOneCall && !isItself && apartMillis < Stream.DEDUP_WINDOW_MILLIS ? sequence : 0;
+  }
+
+  private static Bytes rowKey(Scoped key) {
+    return RowKind.TAIL_KEY.key(key.high(), key.low());
+  }
+}
