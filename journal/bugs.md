@@ -9,6 +9,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)
 - [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
+- [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
 - [A transfer to a new target left dead letters in silence](bugs/transfer-forgot-last-receives.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
@@ -84,7 +85,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A shard that recovered beside a dead one doubled and missed moved messages](bugs/loss-beside-an-outage.md)
 - [After a loss, a FIFO send overtook the copies that a topic sent again](bugs/fifo-send-overtook-resent-copies.md)
 - [After a loss, a topic's copy that had moved on was in both queues](bugs/moved-copy-was-sent-again.md)
-- [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
 - [An accepted loss gave one ID to two messages](bugs/survivors-tail-reused-ids.md)
 - [An oversized send was left in doubt](bugs/oversized-send-left-in-doubt.md)
 - [A restore dropped a living partner's grant](bugs/restore-dropped-a-living-partner.md)

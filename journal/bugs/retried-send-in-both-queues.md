@@ -1,6 +1,6 @@
 # After a loss, a retried send was in its queue and in the dead-letter queue
 
-**Fixed** once the upgrade is finalized, for sends with a dedup ID or a unique invocation ID. Nothing was lost.
+**Fixed in part:** once the upgrade is finalized, for sends with a dedup ID or a unique invocation ID. Nothing was lost.
 
 **Found by** an independent test of recovery, on five real nodes.
 
@@ -43,11 +43,11 @@ The first design differed in three points.
 
 **Cost.** One more log entry in each term that takes a send. A traced send writes two more rows, and keeps about 70 bytes until it is released. A loss leaves up to 2 MB of keys, until the next loss but one. The cost in speed was not measured.
 
-**Tests.** In `TailOfAShardTest`, `sendInTheTailWhoseRetryHadMovedAwayIsInOneQueue` and `publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue` failed before. `attemptInTheTailFollowsItsRetryThroughNeighbours` has longer chains. The two that begin with `acknowledgedSendStays` guard against a loss.
+**Tests.** In `TailOfAShardTest`, `sendInTheTailWhoseRetryHadMovedAwayIsInOneQueue` and `publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue` failed before. `attemptInTheTailFollowsItsRetryThroughNeighbours` has longer chains. The two that begin with `acknowledgedSendStays` guard against a loss. `SendTracesTest` shows that tracing stops and its rows go, and `UpgradeTest` that nothing is traced before finalizing.
 
 ## What remains
 
-All from reading. Each leaves a double, and loses nothing.
+The first has a `@KnownBug` test in `TailOfAShardTest`, and the others are from reading. Each leaves a double, and loses nothing.
 
 - Under a doubtful ID, an SDK's retry cannot be told from a fork's equal message. Only a node's own repeat of one request matches.
 - The retry came more than a window after the first attempt, or shared its hash with another call.

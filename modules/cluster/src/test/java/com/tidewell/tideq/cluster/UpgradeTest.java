@@ -39,6 +39,28 @@ class UpgradeTest {
     assertThat(versions(cluster)).containsExactly(version, version, version, version);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void noSendIsTracedUntilTheUpgradeIsFinalized(int version) {
+    var cluster = TestCluster.onVersion(version, 1, 3, 1);
+    cluster.passLead(0, 3);
+    var orders = cluster.create(1, "orders");
+    long subject = orders.parts().getFirst().subject();
+    var stream = cluster.node(1).shards().getFirst().stream();
+    cluster.send(1, orders, "first");
+    cluster.kill(3);
+    cluster.simulation.runFor(5_000);
+
+    cluster.send(1, orders, "before");
+    assertThat(finalizeUpgrade(cluster, Set.of(3))).containsExactly(3);
+    cluster.simulation.runFor(5_000);
+    cluster.send(1, orders, "after");
+    cluster.simulation.runFor(1_000);
+
+    assertThat(stream.traceOf(subject, 2)).isNull();
+    assertThat(stream.traceOf(subject, 3)).isNotNull();
+  }
+
   @Test
   void aSilentMemberMustBeNamedAndFollowsWhenItIsBack() {
     var cluster = TestCluster.unfinalized(1, 3, 2);

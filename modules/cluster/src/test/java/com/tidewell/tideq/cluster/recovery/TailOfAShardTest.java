@@ -14,6 +14,7 @@ import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.stream.Inbox;
 import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
@@ -188,6 +189,20 @@ class TailOfAShardTest extends UndoneMovesScenario {
   }
 
   @Test
+  @KnownBug("After `accept-loss`, a send retried under a doubtful ID can be in two queues")
+  void doubtfulSendInTheTailWhoseRetryHadMovedAwayIsInOneQueue() {
+    link(lost, healthy);
+    cutOffNodeOneAmid(sendWithOneHash("order", AttemptTag.repeatable(1, 1, 1)));
+    call(lost, sendWithOneHash("order", AttemptTag.repeatable(2, 21, 2)));
+    failAll(lost);
+    awaitVisible(healthy, 1);
+
+    recoverFromNodeOne();
+
+    assertThat(List.of(drain(lost), drain(healthy))).containsExactly(List.of(), List.of("order"));
+  }
+
+  @Test
   void publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue() {
     var subscriber = lost;
     link(subscriber, healthy);
@@ -288,8 +303,7 @@ class TailOfAShardTest extends UndoneMovesScenario {
         number -> {
           long attempt =
               isDoubtful ? AttemptTag.repeatable(1, number, number) : AttemptTag.first(number);
-          var body = Bytes.utf8("order " + number);
-          return new Call.Send(List.of(new Call.Outgoing(new DedupKey(5, 6, attempt), 0, 0, body)));
+          return sendWithOneHash("order " + number, attempt);
         };
     call(lost, order.apply(1));
     cutOffNodeOneAmid();
@@ -301,6 +315,11 @@ class TailOfAShardTest extends UndoneMovesScenario {
 
     assertThat(List.of(drain(lost), drain(healthy)))
         .containsExactly(List.of("order 1"), List.of("order 2"));
+  }
+
+  private static Call.Send sendWithOneHash(String body, long attempt) {
+    var key = new DedupKey(5, 6, attempt);
+    return new Call.Send(List.of(new Call.Outgoing(key, 0, 0, Bytes.utf8(body))));
   }
 
   private void setPartner(Tenant.State state) {
