@@ -4,6 +4,8 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+Each that a user can meet has a line in the README's [known issues](../README.md#known-issues), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
+
 - [Every retry of a tenant's creation gets 503](bugs/retried-tenant-creation-gets-503.md)
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)
 - [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)
@@ -24,6 +26,9 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Shards shared a small follower's room, and none got level](bugs/catch-ups-shared-a-small-disk.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
+- [An accepted loss took messages that had moved before the upgrade was finalized](bugs/former-moves-were-lost.md), which is left for bodies that were freed, and moves that their source lost
+- [After a loss, a topic's copy that had moved on was in both queues](bugs/moved-copy-was-sent-again.md), which is left for copies from before version 8
+- [Long walks in the queue engine, and two leads apart](bugs/long-walks.md), of which reading a dead letter by its ID is open
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
 - [What the harness and the simulator left out](bugs/harness-blind-spots.md)
 - [`metrics-token` waits in silence for hung nodes](bugs/metrics-token-waits.md)
@@ -54,6 +59,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bugs/named-receive-has-no-order.md)
 - [A receive was empty while a message waited](bugs/empty-while-a-message-waited.md)
 - [Nodes that are cut off accept a revoked key](bugs/cut-off-nodes-accept-a-revoked-key.md)
+- [A request that was held for over five minutes was taken for a new call](bugs/held-past-its-key.md), which is left for sends
+- [A copy of a cluster talked to the original](bugs/copy-reaches-original.md), which is left for a node at its stopped original's address
 - [Three retries that no node can recognise](bugs/retries-that-no-header-tells.md)
 - [A FIFO queue does not apply its dedup window to a topic's copies](bugs/copy-passes-the-queues-dedup.md), which is a choice between two promises
 - [With no ID, a slow client's change gets 503 after a faster client made the same one](bugs/slow-clock-change-refused.md)
@@ -84,7 +91,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A restore through a node of 0.3.0 revived a grant](bugs/old-node-restored-unscreened.md)
 - [A shard that recovered beside a dead one doubled and missed moved messages](bugs/loss-beside-an-outage.md)
 - [After a loss, a FIFO send overtook the copies that a topic sent again](bugs/fifo-send-overtook-resent-copies.md)
-- [After a loss, a topic's copy that had moved on was in both queues](bugs/moved-copy-was-sent-again.md)
 - [An accepted loss gave one ID to two messages](bugs/survivors-tail-reused-ids.md)
 - [An oversized send was left in doubt](bugs/oversized-send-left-in-doubt.md)
 - [A restore dropped a living partner's grant](bugs/restore-dropped-a-living-partner.md)
@@ -212,7 +218,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A suspended tenant's unmarked repeat was refused though it took effect](bugs/suspended-tenants-repeat.md)
 - [After a flood of changes, a retry undid a newer one](bugs/flood-forgot-a-change.md)
 - [After a full survivor's recovery, a moved message came again after its delete, or was in two queues](breaking-the-recovery.md#fixed)
-- [A copy of a cluster talked to the original](bugs/copy-reaches-original.md)
 - [A dead letter that a loss had moved again lost its lease](bugs/lost-arrival-lost-its-lease.md)
 - [Queues that an earlier release had salvaged stayed broken after the upgrade](bugs/queues-of-an-old-salvage.md)
 - [The second `join --replaces` after a loss got 503](bugs/second-replacement-refused.md)
@@ -283,7 +288,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A restoration that lost its donor left a mixture of two catalogs](bugs/half-restored-catalog.md)
 - [A client with no key shut out every tenant's sends](bugs/half-sent-bodies.md)
 - [The shipped HAProxy file never recovered from a burst of connections](bugs/haproxy-collapsed.md)
-- [A request that was held for over five minutes was taken for a new call](bugs/held-past-its-key.md)
 - [A held refusal kept a copy of its request](bugs/held-refusal-kept-its-request.md)
 - [A hold stopped a queue and its workers for as long as a link was cut](bugs/hold-outlasted-a-cut.md)
 - [A leader's last entry was lost though a follower had told it of that](bugs/holder-died-before-it-could-win.md)
@@ -325,7 +329,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Move tasks ran nodes out of heap](bugs/move-tasks-stopped-nodes.md)
 - [One group kept another from catching up, and after an accepted loss a message came twice](bugs/moved-message-came-twice.md)
 - [A state store waited for its stream's appends, and after an accepted loss deleted messages returned](bugs/twin-waited-behind-appends.md)
-- [An accepted loss took messages that had moved before the upgrade was finalized](bugs/former-moves-were-lost.md)
 - [After a move, discovery and new certificates named a node's old host](bugs/moved-node-kept-old-host.md)
 - [Moves filled the disks that they went to, and then never ended](bugs/moves-filled-their-targets.md)
 - [A dead letter that arrived after its source was created again failed every move task](bugs/nameless-dead-letter.md)
@@ -431,7 +434,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A count had one message more than were live](bugs/counted-after-its-target-deleted-it.md)
 - [`CreateQueue` got 503 just after two nodes paused](bugs/creation-just-after-a-pause.md)
 - [`join --replaces` cannot reuse the dead node's address in a cluster of three](bugs/join-at-a-dead-nodes-address.md)
-- [Long walks in the queue engine, and two leads apart](bugs/long-walks.md)
 - [Two statements that the engine did not keep to the letter](bugs/past-max-receive-count.md)
 - [Three pages of the manual left a case out](bugs/three-pages-said-too-little.md)
 - [Two failures of the fault harness that nobody had judged](bugs/unjudged-harness-failures.md)
