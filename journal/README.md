@@ -188,6 +188,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Metrics that cost the data path nothing](metrics-without-cost.md)
 - [A console without sessions](a-console-without-sessions.md)
 - [Following the manual](following-the-manual.md)
+- [The manual against itself, and against the requirements](the-manual-against-itself.md)
 - [Saying what is so, on call and in the console](saying-what-is-so.md)
 
 ## The code

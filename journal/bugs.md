@@ -32,6 +32,8 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
 - [What the harness and the simulator left out](bugs/harness-blind-spots.md)
 - [`metrics-token` waits in silence for hung nodes](bugs/metrics-token-waits.md)
+- [A receive that cannot decrypt voids the last worker's receipt](the-manual-against-itself.md#a-receive-that-cannot-decrypt)
+- [A mass expiry behind a long delay holds up its queue](the-manual-against-itself.md#a-mass-expiry-behind-a-long-delay)
 - [Markers of deleted queues stay for ever](bugs/markers-stay.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
@@ -431,7 +433,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 ## Not bugs
 
 - [A full survivor's recovery logged "found no copy"](bugs/full-survivor-found-no-copy.md)
-- [A count had one message more than were live](bugs/counted-after-its-target-deleted-it.md)
+- [A count had one message more than were live](bugs/counted-after-its-target-deleted-it.md), which has [since been fixed](bugs/deleted-letter-shown-by-source.md) all the same
 - [`CreateQueue` got 503 just after two nodes paused](bugs/creation-just-after-a-pause.md)
 - [`join --replaces` cannot reuse the dead node's address in a cluster of three](bugs/join-at-a-dead-nodes-address.md)
 - [Two statements that the engine did not keep to the letter](bugs/past-max-receive-count.md)
