@@ -660,3 +660,9 @@ Not done: the loss of a device's own cache under `O_DIRECT`, which takes other h
 | Seed 1881 on `342fae93` broke `EMPTY_MEANS_EMPTY`. | A new leader's log was cut short, and it set messages aside for a second while it repaired them. The promise excepts a message that cannot be read, and the check did not. | In the simulator, a message is excused from a disk's damage after its send until all copies have been audited. That covers more than the messages that were hit. An independent reading asked for that end, which the first version lacked. |
 | None of the 100 seeds of accepted losses had rot on a survivor. | Few stories can have it, and a change of the code had shifted them. | The same 100 must pass, and further ones too until it is met, up to 500. |
 | Seed 7000489 never became sound. | [An old disk that cannot be judged](bugs/sound-old-disk-diverged.md) | The operator empties it. |
+
+## A refusal that the manual states, and the simulator did not know
+
+Seeds 1012034 and 5015033 on `5963c485` said that nothing had overtaken a refused change. Both had set 4 s, released the message, and over 1.5 s later asked for 4 s again with no ID.
+That is the same bytes as [a held first call](bugs/held-change-with-no-id.md), and the manual says that it gets 503. `ChangeOrder` allowed that refusal only after a longer timeout, since nobody had told it of the fix for releases.
+It now allows it after a release too, for a timeout that the lease has had. `ChangeOrderTest` has both sides. With that change alone, both seeds pass on that commit.

@@ -50,6 +50,11 @@ final class ChangeOrder {
     private boolean succeededBefore(Attempt other) {
       return succeeded && endNanos < other.startNanos;
     }
+
+    @Override
+    public String toString() {
+      return "%s to %d s, attempt %d".formatted(job, seconds, AttemptStamp.number(stamp));
+    }
   }
 
   /** A stored message. A publish makes one for each subscriber, all with the same key. */
@@ -81,9 +86,9 @@ final class ChangeOrder {
     others.removeIf(other -> other.leftNoMark && !other.isOfOneCallWith(attempt));
     boolean refused = verdict == Verdict.OVERTAKEN || verdict == Verdict.OVERTAKEN_IN_DOUBT;
     if (refused && !mayBeOvertaken(attempt, datedNanos, others))
-      throw new AssertionError("order of changes: nothing overtook a change of " + attempt.job);
+      throw new AssertionError("order of changes: nothing overtook a change of " + attempt);
     if (verdict == Verdict.OK && wasOvertaken(attempt, others))
-      throw new AssertionError("order of changes: an overtaken one was made on " + attempt.job);
+      throw new AssertionError("order of changes: an overtaken one was made on " + attempt);
     attempt.leftNoMark = LEAVE_NO_MARK.contains(verdict);
     attempt.endNanos = nowNanos;
     attempt.succeeded = verdict == Verdict.OK;
@@ -103,17 +108,18 @@ final class ChangeOrder {
                 : other.endNanos >= callNanos - SLACK_NANOS);
   }
 
-  /** With no ID: its lease has had that timeout, and a longer one may have been the last. */
+  /** With no ID: its lease has had that timeout, and a longer one or a release may be the last. */
   private static boolean looksLikeARepeat(Attempt late, List<Attempt> others) {
     var ofItsLease =
         others.stream().filter(other -> other.job.receipt().equals(late.job.receipt())).toList();
     return !AttemptStamp.hasId(late.stamp)
         && ofItsLease.stream().anyMatch(other -> other.seconds == late.seconds)
         && ofItsLease.stream()
-            .filter(other -> other.seconds > late.seconds)
-            .anyMatch(longer ->
+            .filter(other -> other.seconds != late.seconds)
+            .filter(other -> other.seconds > late.seconds || other.seconds == 0)
+            .anyMatch(last ->
                 ofItsLease.stream()
-                    .noneMatch(next -> longer.succeededBefore(next) && next.succeededBefore(late)));
+                    .noneMatch(next -> last.succeededBefore(next) && next.succeededBefore(late)));
   }
 
   /** By a later attempt at its call, or by another call after a copy of itself. */

@@ -8,7 +8,10 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.harness.history.Event;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ChangeOrderTest {
   private final ChangeOrder order = new ChangeOrder();
@@ -46,5 +49,27 @@ class ChangeOrderTest {
   @Test
   void changeOfAnotherSubscribersCopyOvertakesNothing() {
     assertThatCode(() -> repeatAfterAChangeOf(job(2, 2))).doesNotThrowAnyException();
+  }
+
+  @Test
+  void changeWithNoIdMayBeRefusedIfItReturnsAReleasedMessageToAnEarlierTimeout() {
+    assertThatCode(() -> refuseWithNoIdAfter(4, 0, 4)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0, 3", "4, 1, 4", "0, 1, 1", "4, 0, 0"})
+  void changeWithNoIdThatUndoesNothingOrIsNewMustBeMade(int first, int second, int refused) {
+    assertThatThrownBy(() -> refuseWithNoIdAfter(first, second, refused))
+        .hasMessageContaining("nothing overtook");
+  }
+
+  /** The three are a minute apart. */
+  private void refuseWithNoIdAfter(int... seconds) {
+    for (int i = 0; i < seconds.length; i++) {
+      nowNanos += TimeUnit.MINUTES.toNanos(1);
+      var attempt =
+          order.begin(job(1, 1), seconds[i], AttemptStamp.anonymous(order.newCall()), nowNanos);
+      order.end(attempt, i < 2 ? Verdict.OK : Verdict.OVERTAKEN, nowNanos, nowNanos + 1);
+    }
   }
 }
