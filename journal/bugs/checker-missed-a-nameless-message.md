@@ -10,6 +10,6 @@
 
 **Wrong guess.** A late attempt of an earlier purge had taken a newer send. Fifteen reruns passed, three of them with ten times the purges. With a thirtieth of the receives, the first run failed three times, and the mended checker found an ID for each such message in that same record.
 
-**Fix.** `CensusCheck` demands each known ID as before, and one unknown ID for each message that must be there and has none. An independent reading showed two wrong histories that this let pass. So one ID must also fit all of such a message's listings, and none from before its send.
+**Fix.** `CensusCheck` demands each known ID as before, and one unknown ID for each message that must be there and has none. An independent reading showed two wrong histories that this let pass. So one ID must also fit all of such a message's listings, and none from before its send. Those two rules still let one ID serve two messages beside an older stranger, so one matching replaced them: each such message needs a fitting ID of its own.
 
-**Tests.** In `CensusCheckTest`: `messageThatIsKnownToBeStoredIsListedUnderAStrangeId`, and for the strictness `listingMayNotSkipSuchAMessage` and `strangeIdDoesNotStandInForAKnownOne`.
+**Tests.** In `CensusCheckTest`: `messageThatIsKnownToBeStoredIsListedUnderAStrangeId`, and for the strictness `listingMayNotSkipSuchAMessage`, `oneIdDoesNotStandInForTwoMessages` and `strangeIdDoesNotStandInForAKnownOne`.

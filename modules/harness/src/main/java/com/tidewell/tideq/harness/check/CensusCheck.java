@@ -5,7 +5,11 @@ import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.Fingerprint;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,8 +22,8 @@ import java.util.stream.Stream;
 final class CensusCheck {
   private final Intervals present = new Intervals();
 
-  /** Those of the present messages whose ID no client has learned. */
-  private final Intervals nameless = new Intervals();
+  /** Those of the present messages whose ID some client has learned. */
+  private final Intervals named = new Intervals();
 
   private final Intervals perhapsPresent = new Intervals();
   private final Intervals inFlight = new Intervals();
@@ -41,8 +45,8 @@ final class CensusCheck {
   private void add(Message message) {
     Lifetime life = message.lifetime();
     present.add(life.existsBy(), life.mayBeGoneFrom());
-    if (message.id() == Fingerprint.NONE) {
-      nameless.add(life.existsBy(), life.mayBeGoneFrom());
+    if (message.id() != Fingerprint.NONE) {
+      named.add(life.existsBy(), life.mayBeGoneFrom());
     }
     for (int copy = 0; copy < message.mostCopies(); copy++) {
       perhapsPresent.add(life.mayExistFrom(), life.goneBy());
@@ -86,32 +90,54 @@ final class CensusCheck {
   private void checkListings(List<Event.Listing> listings) {
     var spans = new Intervals();
     listings.forEach(listing -> spans.add(startOf(listing), endOf(listing)));
-    int[] required = present.enclosing(spans);
-    int[] requiredNameless = nameless.enclosing(spans);
+    int[] required = named.enclosing(spans);
     for (int i = 0; i < listings.size(); i++) {
-      checkListing(listings.get(i), required[i], requiredNameless[i]);
+      checkListing(listings.get(i), required[i]);
     }
+    matchNameless(listings);
+  }
+
+  /** Each message that a listing needs, and whose ID is unknown, must have a strange ID to itself. */
+  private void matchNameless(List<Event.Listing> listings) {
+    var holders = new HashMap<Long, Set<Long>>();
     for (Message message : queue.messages()) {
-      if (message.id() == Fingerprint.NONE && message.lifetime().existsBy() != Call.NEVER) {
-        checkOneIdFits(message, listings);
+      if (message.id() != Fingerprint.NONE || message.lifetime().existsBy() == Call.NEVER) {
+        continue;
+      }
+      var fitting = idsThatFit(message, listings);
+      if (fitting.isPresent() && !takeOneOf(fitting.get(), holders, new HashSet<>())) {
+        queue.report(Promise.EXACT_LISTINGS, message, "no listed ID can be its");
       }
     }
   }
 
-  /** Some unknown ID must be in every listing that needs the message, and in none before it. */
-  private void checkOneIdFits(Message message, List<Event.Listing> listings) {
-    var fitting =
-        listings.stream()
-            .filter(listing -> listing.complete() && mustList(listing, message))
-            .map(listing -> strangersIn(listing.pages().stream()))
-            .reduce((some, others) -> Sets.intersection(some, others).immutableCopy());
+  /** Those in every listing that needs the message, if any does, and in none before its send. */
+  private Optional<Set<Long>> idsThatFit(Message message, List<Event.Listing> listings) {
     var earlier =
         listings.stream()
             .flatMap(listing -> listing.pages().stream())
             .filter(page -> page.call().endNanos() < message.firstSentNanos());
-    if (fitting.isPresent() && strangersIn(earlier).containsAll(fitting.get())) {
-      queue.report(Promise.EXACT_LISTINGS, message, "no listed ID can be its");
+    return listings.stream()
+        .filter(listing -> listing.complete() && mustList(listing, message))
+        .map(listing -> strangersIn(listing.pages().stream()))
+        .reduce((some, others) -> Sets.intersection(some, others).immutableCopy())
+        .map(inAll -> Sets.difference(inAll, strangersIn(earlier)).immutableCopy());
+  }
+
+  /**
+   * Takes an ID that is free, or whose holder can take another.
+   *
+   * @param holders for each ID that is taken, all that fit its holder
+   */
+  private static boolean takeOneOf(Set<Long> ids, Map<Long, Set<Long>> holders, Set<Long> tried) {
+    for (long id : ids) {
+      if (tried.add(id)
+          && (!holders.containsKey(id) || takeOneOf(holders.get(id), holders, tried))) {
+        holders.put(id, ids);
+        return true;
+      }
     }
+    return false;
   }
 
   private Set<Long> strangersIn(Stream<Event.Page> pages) {
@@ -121,24 +147,21 @@ final class CensusCheck {
         .collect(Collectors.toSet());
   }
 
-  private void checkListing(Event.Listing listing, int required, int requiredNameless) {
+  private void checkListing(Event.Listing listing, int required) {
     var listed = new LongOpenHashSet();
     int found = 0;
-    int strangers = 0;
     for (Event.Page page : listing.pages()) {
       for (long id : page.messageIds()) {
         Message message = queue.withId(id);
         if (!listed.add(id)) {
           Call call = page.call();
           queue.report(Promise.EXACT_LISTINGS, () -> "page " + call + " repeats " + message);
-        } else if (message == null) {
-          strangers++;
-        } else if (mustList(listing, message)) {
+        } else if (message != null && mustList(listing, message)) {
           found++;
         }
       }
     }
-    int skipped = required - found - Math.min(strangers, requiredNameless);
+    int skipped = required - found;
     if (listing.complete() && skipped > 0) {
       queue.report(Promise.EXACT_LISTINGS, () -> describeGap(listing, listed, skipped));
     }
@@ -151,6 +174,7 @@ final class CensusCheck {
             listing.pages().getFirst().call(),
             skipped,
             queue.messages().stream()
+                .filter(message -> message.id() != Fingerprint.NONE)
                 .filter(message -> mustList(listing, message) && !listed.contains(message.id()))
                 .limit(1)
                 .toList());

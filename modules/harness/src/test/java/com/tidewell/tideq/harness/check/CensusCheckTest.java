@@ -5,10 +5,13 @@ import static com.tidewell.tideq.harness.check.Story.page;
 import static com.tidewell.tideq.harness.check.Story.unknown;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.Fingerprint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CensusCheckTest {
   private final Story story = new Story().send(ok(0, 1), 1).send(ok(0, 1), 2);
@@ -157,8 +160,31 @@ class CensusCheckTest {
     assertThat(story.broken()).containsOnly(Promise.EXACT_LISTINGS);
   }
 
-  /** A refusal can say that a send is stored, and not give its ID. */
+  @Test
+  void oneIdDoesNotStandInForTwoMessages() {
+    story.send(unknown(0, 1), 7).list(page(ok(2, 3), 1, 2, 7));
+    storeWithNoId(ok(4, 5), 8);
+    storeWithNoId(ok(4, 5), 9).list(page(ok(6, 7), 1, 2, 7, 8));
+
+    assertThat(story.broken()).containsOnly(Promise.EXACT_LISTINGS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 9", "9, 8"})
+  void messageThatTwoIdsFitLeavesTheOneThatAnotherNeeds(long early, long late) {
+    storeWithNoId(ok(0, 4), early);
+    story.list(page(ok(2, 3), 1, 2, early));
+    storeWithNoId(ok(4, 5), late).list(page(ok(6, 7), 1, 2, 8, 9));
+
+    assertThat(story.broken()).isEmpty();
+  }
+
   private Story storeWithNoId(long key) {
-    return story.with(new Event.Send(ok(0, 1), key, key, 0, 0, Fingerprint.NONE));
+    return storeWithNoId(ok(0, 1), key);
+  }
+
+  /** A refusal can say that a send is stored, and not give its ID. */
+  private Story storeWithNoId(Call call, long key) {
+    return story.with(new Event.Send(call, key, key, 0, 0, Fingerprint.NONE));
   }
 }
