@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -25,15 +24,15 @@ final class DataLoss {
   /** Enough for a restarted node to greet its peers. */
   private static final long GREETING_MILLIS = 300;
 
+  /** A node's disk, and how many losses had been accepted when it was taken. */
+  private record Backup(SimDisk.Image image, long losses) {}
+
   private final World world;
   private final Dice dice;
   private final Partitions partitions;
   private final BitRot bitRot;
   private final Runnable mendAll;
-  private final Map<Integer, SimDisk.Image> backups = new HashMap<>();
-
-  /** How many losses had been accepted when each of those was taken. */
-  private final Map<Integer, Long> lossesAtBackup = new HashMap<>();
+  private final Map<Integer, Backup> backups = new HashMap<>();
 
   /** The nodes that were last given a disk from before an accepted loss. */
   private final Set<Machine> outdated = new LinkedHashSet<>();
@@ -51,11 +50,11 @@ final class DataLoss {
   }
 
   void restoreBackup(Machine victim) {
-    strike(victim, false, image -> victim.disk().copyFrom(image.get()));
+    strike(victim, false, backup -> victim.disk().copyFrom(putBack(victim, backup)));
   }
 
   void rollBack(Machine victim) {
-    strike(victim, true, image -> victim.disk().rollBack(image.get()));
+    strike(victim, true, backup -> victim.disk().rollBack(putBack(victim, backup)));
   }
 
   void damage(Machine victim) {
@@ -91,17 +90,10 @@ final class DataLoss {
     }
   }
 
-  private void strike(
-      Machine victim, boolean needsWitness, Consumer<Supplier<SimDisk.Image>> loss) {
+  private void strike(Machine victim, boolean needsWitness, Consumer<Backup> loss) {
     if (!becomesSound()) return;
-    var backup = backups.get(victim.id());
-    var fresh = victim.disk().image();
-    backups.put(victim.id(), fresh);
-    long losses =
-        Stream.of("lost catalogs", "lost shards")
-            .mapToLong(what -> world.trace.tally().getOrDefault(what, 0L))
-            .sum();
-    var lossesThen = lossesAtBackup.put(victim.id(), losses);
+    var fresh = new Backup(victim.disk().image(), acceptedLosses());
+    var old = backups.put(victim.id(), fresh);
     // With a bystander left behind, commits rest on the copy that is about to be lost.
     var bystander = dice.anyOf(world.machines());
     if (!bystander.equals(victim)) partitions.isolateUntilHealed(bystander);
@@ -109,13 +101,8 @@ final class DataLoss {
     world.trace.say("fault", "%s loses data, with %s as the bystander", victim, bystander);
     world.trace.count("losses of data", 1);
     victim.tamper();
-    boolean isOld = backup != null && dice.oneIn(2);
     outdated.remove(victim);
-    loss.accept(() -> {
-      if (!isOld || backup == null) return fresh;
-      if (lossesThen != null && lossesThen < losses) outdated.add(victim);
-      return backup;
-    });
+    loss.accept(old != null && dice.oneIn(2) ? old : fresh);
     if (needsWitness) {
       victim.start();
       world.simulation.runFor(GREETING_MILLIS);
@@ -128,6 +115,17 @@ final class DataLoss {
     }
     victim.start();
     partitions.heal();
+  }
+
+  private SimDisk.Image putBack(Machine victim, Backup backup) {
+    if (backup.losses() < acceptedLosses()) outdated.add(victim);
+    return backup.image();
+  }
+
+  private long acceptedLosses() {
+    return Stream.of("lost catalogs", "lost shards")
+        .mapToLong(what -> world.trace.tally().getOrDefault(what, 0L))
+        .sum();
   }
 
   private boolean becomesSound() {
