@@ -189,6 +189,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Metrics counted a message that its target had deleted](bugs/metrics-counted-a-moved-message.md)
 - [A topic could outgrow its nodes and its backups](bugs/topics-had-no-size-limit.md)
 - [A transfer's new notes brought two losses, and smaller faults](bugs/transfer-notes-trusted-too-far.md)
+- [The check of fairness did not wait for a receive that its client had given up](bugs/fairness-judged-too-soon.md)
 - [Two of 100,000 seeds failed for faults of the simulator](bugs/two-false-alarms-of-the-simulator.md)
 - [Two sends were acknowledged, and one was stored](bugs/two-sends-one-stored.md)
 - [Unlisted differences from SNS](bugs/unlisted-differences-from-sns.md)

@@ -13,7 +13,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 ## Stalls and refusals
 
 - A FIFO move task still waited for the dead shard of its deleted target, with one dead letter in flight.
-- Seed 3500668 on `342fae93` found a quiet group's message unreceived after three receives, a second after its leader's log was damaged. Nothing was set aside as unreadable, which was the first guess. Those receives skipped exactly ten messages, that one among them. So we infer that an earlier attempt had picked them and was still reading their bodies. The check is unchanged.
 - Shards share a small follower's room as it catches up. With one node dead, four that lacked 170 MB each filled its 300 MB together, and all stayed closed, though any one would have fitted. `Replication.canBecomeLevel` weighs each alone. That was repeated on real nodes, and nothing was lost.
 - A FIFO move task's pick makes a group of each visible message that is not its own, with no check of memory. Try many delayed groups that end amid a slow task.
 - PHP did not trust the cluster through `AWS_CA_BUNDLE`, and an empty signing region gets `SignatureDoesNotMatch`.

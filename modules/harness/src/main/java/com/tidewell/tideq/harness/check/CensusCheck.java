@@ -97,7 +97,9 @@ final class CensusCheck {
     matchNameless(listings);
   }
 
-  /** Each message that a listing needs, and whose ID is unknown, must have a strange ID to itself. */
+  /**
+   * Each message that a listing needs, and whose ID is unknown, must have a strange ID to itself.
+   */
   private void matchNameless(List<Event.Listing> listings) {
     var holders = new HashMap<Long, Set<Long>>();
     for (Message message : queue.messages()) {

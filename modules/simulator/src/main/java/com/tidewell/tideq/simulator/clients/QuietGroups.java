@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simulator.faults.MinorityFaults;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -26,6 +27,12 @@ final class QuietGroups {
   private boolean drained;
   private LagExcuse excuse = new LagExcuse();
 
+  /** Until then a receive that got no answer may still be reading the bodies that it chose. */
+  private long settledMillis;
+
+  /** A message that only such a receive can still take, or 0. No other is made meanwhile. */
+  private long overdue;
+
   /** It is repeated until its call succeeds. */
   private Runnable step = this::sendQuiet;
 
@@ -45,6 +52,10 @@ final class QuietGroups {
 
   void drain() {
     drained = true;
+    if (overdue != 0) {
+      client.world().simulation.runFor(Math.max(0, settledMillis - nowMillis()));
+      demandReceived(client.wire().insist(QUEUE, new Call.Get(overdue)));
+    }
     var _ = client.wire().insist(QUEUE, new Call.Purge(Letter.newDedupKey(client.dice())));
   }
 
@@ -59,10 +70,17 @@ final class QuietGroups {
   }
 
   private void expectWithin(int receives, long serial) {
-    step =
-        receives == 0
-            ? () -> call(new Call.Get(serial), this::demandReceived)
-            : () -> receive(receives, serial);
+    step = receives == 0 ? () -> judge(serial) : () -> receive(receives, serial);
+  }
+
+  private void judge(long serial) {
+    boolean isSettled = nowMillis() >= settledMillis;
+    call(
+        new Call.Get(serial),
+        found -> {
+          if (isSettled || !isUnreceived(found)) demandReceived(found);
+          else overdue = serial;
+        });
   }
 
   /** Nothing is deleted, so the backlog lasts. */
@@ -74,7 +92,7 @@ final class QuietGroups {
   }
 
   private boolean excuses(boolean isBehind) {
-    return excuse.covers(isBehind, client.wire().flaky, client.world().simulation.nowMillis());
+    return excuse.covers(isBehind, client.wire().flaky, nowMillis());
   }
 
   private void watchTheLeader() {
@@ -100,10 +118,15 @@ final class QuietGroups {
             local -> local.shard() == part.shard() && local.stream().last(part.subject()) < sent);
   }
 
+  private static boolean isUnreceived(Reply.Messages found) {
+    return found.messages().stream().anyMatch(message -> message.receiveCount() == 0);
+  }
+
   private void demandReceived(Reply.Messages found) {
-    if (found.messages().stream().anyMatch(message -> message.receiveCount() == 0))
+    if (isUnreceived(found))
       throw new AssertionError("fairness: a quiet group waits behind a backlog: " + found);
     client.world().trace.count("quiet groups served", found.messages().size());
+    overdue = 0;
     sendQuiet();
   }
 
@@ -117,7 +140,13 @@ final class QuietGroups {
             answer -> {
               busy = false;
               if (answer.ok()) next.accept(answer.get());
+              else if (call instanceof Call.Receive)
+                settledMillis = nowMillis() + MinorityFaults.ANY_MILLIS;
             });
+  }
+
+  private long nowMillis() {
+    return client.world().simulation.nowMillis();
   }
 
   private Call.Outgoing message(long group) {
