@@ -12,6 +12,6 @@
 
 **Fix.** `QueueChanges.update` carries a pending change through before any answer that rests on it, as creations and deletions already did.
 
-**Test.** `InterruptedChangeTest.aRefusalThatRestsOnAnInterruptedChangeComesOnlyOnceThatIsInForce`.
+**Tests.** In `InterruptedChangeTest`, `aRefusalThatRestsOnAnInterruptedChangeComesOnlyOnceThatIsInForce` and `soDoesTheRefusalOfAnOversizedChange`. The first fix had missed the second case. With its fix taken out, the shard still takes a send under the older route, and that test fails.
 
 **Cost.** While a change waits for a dead shard, a second change that would be refused gets 503 in place of its 400.

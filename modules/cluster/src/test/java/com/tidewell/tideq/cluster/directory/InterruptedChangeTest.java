@@ -14,6 +14,7 @@ import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
@@ -67,6 +68,29 @@ class InterruptedChangeTest {
   /** As the retry of a RemovePermission with no ID is told that there is no such grant. */
   @Test
   void aRefusalThatRestsOnAnInterruptedChangeComesOnlyOnceThatIsInForce() {
+    var alreadySo = new AlreadySoException(new IllegalArgumentException());
+
+    var failure =
+        refusalAmidAnInterruptedChange(_ -> {
+          throw alreadySo;
+        });
+
+    assertThat(failure).isSameAs(alreadySo);
+  }
+
+  @Test
+  void soDoesTheRefusalOfAnOversizedChange() {
+    String policy = "x".repeat((int) QueueSettings.MAX_STORED_BYTES);
+
+    var failure =
+        refusalAmidAnInterruptedChange(
+            now -> now.with(draft -> draft.documents.put("Policy", policy)));
+
+    assertThat(failure).isInstanceOf(RejectedException.class).hasMessageContaining("bytes in all");
+  }
+
+  /** Checks that the interrupted change is in force by the time of that refusal. */
+  private static Throwable refusalAmidAnInterruptedChange(UnaryOperator<QueueSettings> refused) {
     var cluster = new TestCluster(1, 6, 2);
     var before = cluster.create(1, "jobs");
     var changed = TestCluster.settings(77);
@@ -77,20 +101,15 @@ class InterruptedChangeTest {
         () -> directory.allKnown(ACCOUNT, "jobs").getFirst().settings().equals(changed));
     cluster.kill(ACTOR);
 
-    var alreadySo = new AlreadySoException(new IllegalArgumentException());
-    UnaryOperator<QueueSettings> retry =
-        now -> {
-          if (now.equals(changed)) throw alreadySo;
-          return changed;
-        };
+    UnaryOperator<QueueSettings> retry = now -> now.equals(changed) ? refused.apply(now) : changed;
     var failure =
         cluster.on(
             leader,
             node -> node.directory().update(ACCOUNT, "jobs", retry).handle((_, thrown) -> thrown));
 
-    assertThat(failure).isSameAs(alreadySo);
     assertThat(cluster.refusal(cluster.call(leader, before, cluster.sendOf("late"))))
         .isEqualTo(Refusal.STALE_ROUTE);
+    return failure;
   }
 
   @Test
