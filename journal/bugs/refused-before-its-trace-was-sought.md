@@ -21,6 +21,9 @@ That test's rerun then gave one 403 to a receive amid its tenant's removal. A re
 
 **A send with only a dedup ID** was missed too, by the same test's finding. A revoked key's request cannot be verified, so it is not parsed: `RequestIds` searches its bytes for the names of a dedup ID or a group. A false match gets 503 for 403, in the same short time. `aSendWithOnlyADedupIdIsInDoubtOnceItsKeyHasEnded` failed before.
 
+**Such a send amid a suspension** was the case between those two, as the next independent test found: 5 to 31 refusals in a run. Its shard stopped it, so no trace was sought, and `SuspendedCalls` put only a call with an invocation ID in doubt. That class now asks `RequestIds` too. `aSendWithOnlyADedupIdIsInDoubtIfItsShardStopsItsCaller` failed before, in its four cases of a suspension.
+A wrong guess was that a publish drops its body before `RequestIds` reads it. Only the actions on futures do, and none of them has a dedup ID: that test's two cases of an ended key passed before.
+
 **Rejected.** Keeping a revoked key's secret, so that its calls could look for their traces. That is exact, but a leaked key would go on spending its tenant's quota and asking for dedup IDs.
 Also 503 for every forgotten receipt after a purge: each worker that held a purged message would retry in vain, to spare a repeat whose message is gone either way.
 

@@ -240,6 +240,31 @@ class RefusedRepeatTest {
     assertThat(node.call("SendMessage", fields).status()).isEqualTo(403);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "AmazonSQS.SendMessage, TENANT_SUSPENDED",
+    "AmazonSQS.SendMessageBatch, TENANT_SUSPENDED",
+    "AmazonSNS.Publish, TENANT_SUSPENDED",
+    "AmazonSNS.PublishBatch, TENANT_SUSPENDED",
+    "AmazonSNS.Publish, NO_SUCH_KEY",
+    "AmazonSNS.PublishBatch, NO_SUCH_KEY"
+  })
+  void aSendWithOnlyADedupIdIsInDoubtIfItsShardStopsItsCaller(String target, Refusal why) {
+    node.exchange(node.request(FakeCatalog.TENANT, "AmazonSNS.CreateTopic", "{'Name':'news'}"));
+    String fields =
+        "{'QueueUrl':'jobs','TopicArn':'arn:aws:sns:us-east-1:111122223333:news',%1$s,"
+            + "'Entries':[{'Id':'a',%1$s}],'PublishBatchRequestEntries':[{'Id':'a',%1$s}]}";
+    String body = "'MessageBody':'hello','Message':'hello'";
+    String send =
+        node.request(
+            FakeCatalog.TENANT, target, fields.formatted(body + ",'MessageDeduplicationId':'a'"));
+    String withNoId = node.request(FakeCatalog.TENANT, target, fields.formatted(body));
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+
+    assertThat(refusedByItsShard(send, why).status()).isEqualTo(503);
+    assertThat(refusedByItsShard(withNoId, why).status()).isEqualTo(403);
+  }
+
   @Test
   void aReceiveIsInDoubtIfOnlyItsShardHasHeardThatItsTenantIsShutOut() {
     String receive = node.request("ReceiveMessage", JOBS, attempt(BOTO, 1));

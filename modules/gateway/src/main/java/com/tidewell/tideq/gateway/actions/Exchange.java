@@ -17,6 +17,7 @@ import com.tidewell.tideq.gateway.http.AnswerCharge;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.retry.Invocation;
+import com.tidewell.tideq.gateway.retry.RequestIds;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.CostlyWork;
@@ -193,6 +194,11 @@ public final class Exchange implements Encodable, Prefetchable {
   /** Whether an attempt at this call, the client's or this node's, may have changed something. */
   public boolean mayHaveActed() {
     return !onlyLooks() && (attempts.areInDoubt() || invocation().isRetry());
+  }
+
+  /** Whether another request may be a copy of this call. A send keeps its body to the end. */
+  boolean mayHaveId() {
+    return RequestIds.mayHaveOne(http);
   }
 
   boolean onlyLooks() {

@@ -75,9 +75,7 @@ final class SuspendedCalls {
 
   /** A worker must learn that it is shut out, so only its trace puts a receive in doubt. */
   private static boolean mayHaveWritten(Exchange exchange) {
-    return exchange.kind() != Kind.RECEIVE
-        && !exchange.onlyLooks()
-        && exchange.invocation().hasId();
+    return exchange.kind() != Kind.RECEIVE && !exchange.onlyLooks() && exchange.mayHaveId();
   }
 
   private static Tenants tenants(Exchange exchange) {
