@@ -6,7 +6,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 Each that a user can meet has a line in the README's [known issues](../README.md#known-issues), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
 
-- [Every retry of a tenant's creation gets 503](bugs/retried-tenant-creation-gets-503.md)
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)
 - [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)
 - [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
@@ -70,6 +69,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [Every retry of a tenant's creation got 503](bugs/retried-tenant-creation-gets-503.md)
 - [A node with a harmless old disk was said to have diverged](bugs/sound-old-disk-diverged.md)
 - [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [Once all founders were replaced, a new node died at its start](bugs/new-node-knew-no-member.md)

@@ -149,6 +149,44 @@ class TenantAdminTest {
     }
   }
 
+  @Test
+  void aRetriedCreationGetsAKeyOfTheTenantThatItMade() throws Exception {
+    var call = creation(Map.of("name", name)).withInvocation(Invocation.first());
+
+    try (var client = new Client(1, cluster.file().trust())) {
+      var lost = answer(client, 1, call).json();
+      String url = sdk(1, lost).createQueue(r -> r.queueName("jobs")).queueUrl();
+      var retry = answer(client, 2, call.nextAttempt());
+
+      assertThat(retry.status()).isEqualTo(200);
+      assertThat(retry.json().path("accountId")).isEqualTo(lost.path("accountId"));
+      assertThat(sdk(1, retry.json()).listQueues().queueUrls()).containsExactly(url);
+      assertThat(answer(client, 3, call).status()).as("a late first attempt").isEqualTo(503);
+      assertThat(answer(client, 3, call.withInvocation(Invocation.first())).errorCode())
+          .isEqualTo("TenantExists");
+    }
+  }
+
+  @Test
+  void aRefusedRetryOfAChangeThatSucceededIsToldWhy() throws Exception {
+    var invocation = Invocation.first();
+    var forAnotherAccount = creation(Map.of("name", name, "accountId", "000000004713"));
+
+    try (var client = new Client(1, cluster.file().trust())) {
+      answer(client, 1, creation(Map.of("name", name)).withInvocation(invocation));
+      var refused = answer(client, 2, forAnotherAccount.withInvocation(invocation.next()));
+
+      assertThat(refused.status()).isEqualTo(503);
+      assertThat(refused.json().path("message").asString())
+          .contains("An earlier attempt may have taken effect", "TenantExists");
+    }
+  }
+
+  private Call creation(Map<String, String> request) throws IOException {
+    byte[] json = JsonMapper.shared().writeValueAsBytes(request);
+    return new Call(cluster.file().admin(), Actions.admin("CreateTenant"), json);
+  }
+
   private Outcome.Answered answer(Client client, int node, Call call) {
     return (Outcome.Answered) client.connection(cluster.endpoint(node)).call(call).join();
   }

@@ -63,8 +63,7 @@ final class Caller {
 
   /** Needs room. {@code done} gets a success or a refusal, and has room for one call again. */
   void call(Call call, Consumer<Outcome.Answered> done) {
-    new Attempts(CallTally.Kind.OTHER, null, System.nanoTime(), Call::nextAttempt, done)
-        .begin(call);
+    call(null, call, Call::nextAttempt, done);
   }
 
   /**
@@ -82,7 +81,7 @@ final class Caller {
 
   /** After a failed attempt, {@code again} makes the next. */
   void call(
-      BenchQueue queue, Call call, UnaryOperator<Call> again, Consumer<Outcome.Answered> done) {
+      @Nullable BenchQueue queue, Call call, UnaryOperator<Call> again, Consumer<Outcome.Answered> done) {
     new Attempts(CallTally.Kind.OTHER, queue, System.nanoTime(), again, done).begin(call);
   }
 

@@ -25,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -133,6 +134,11 @@ final class Session implements AutoCloseable {
 
   /** As {@link #callAll}, but hands over refusals too. {@code answers} runs on the main loop. */
   void tryAll(int count, IntFunction<Call> calls, ObjIntConsumer<Outcome.Answered> answers) {
+    tryAll(count, calls, Call::nextAttempt, answers);
+  }
+
+  /** After a failed attempt, {@code again} makes the next. */
+  void tryAll(int count, IntFunction<Call> calls, UnaryOperator<Call> again, ObjIntConsumer<Outcome.Answered> answers) {
     var finished = new AtomicInteger();
     mainLoop()
         .execute(
@@ -144,7 +150,9 @@ final class Session implements AutoCloseable {
                 while (started < count && bulk.hasRoom()) {
                   int index = started++;
                   bulk.call(
+                      null,
                       calls.apply(index).withInvocation(Invocation.first()),
+                      again,
                       answer -> {
                         answers.accept(answer, index);
                         finished.incrementAndGet();

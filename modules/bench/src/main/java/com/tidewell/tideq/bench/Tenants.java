@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.client.Invocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,7 @@ final class Tenants {
     session.tryAll(
         tenants.size(),
         calls,
+        Tenants::asNewCall,
         (answer, i) -> {
           if (answer.isSuccess()) {
             keys.put(tenants.get(i), keyIn(answer.json()));
@@ -114,6 +116,7 @@ final class Tenants {
     session.tryAll(
         1,
         _ -> create,
+        Tenants::asNewCall,
         (answer, _) -> {
           if (!answer.isSuccess() && !answer.errorCode().equals("TenantExists"))
             session.troubles.abandon(create, answer);
@@ -122,6 +125,11 @@ final class Tenants {
         1,
         _ -> adminCall("CreateKey", "tenant", sharedName()),
         (key, _) -> keys.put(0, keyIn(key)));
+  }
+
+  /** A marked retry is never told TenantExists: it gets 503 in place of any refusal. */
+  private static Call asNewCall(Call creation) {
+    return creation.withInvocation(Invocation.first());
   }
 
   private String sharedName() {

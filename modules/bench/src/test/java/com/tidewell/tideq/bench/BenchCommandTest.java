@@ -118,6 +118,17 @@ class BenchCommandTest {
   }
 
   @Test
+  void setUpOutlastsTheLostAnswerToATenantsCreation() {
+    var calls = new AtomicInteger();
+    cluster.losesAnswer = action -> action.equals("CreateTenant") && calls.incrementAndGet() == 1;
+
+    var result = bench("--json --window 8" + BRIEFLY);
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(calls).hasValueGreaterThan(1);
+  }
+
+  @Test
   void lostAnswersAreRetriedUnderTheSameInvocationId() {
     var calls = new AtomicInteger();
     cluster.losesAnswer = action -> action.endsWith("Message") && calls.incrementAndGet() % 10 == 0;

@@ -96,8 +96,9 @@ final class FakeCluster implements AutoCloseable {
         if (losesAnswer.test(action)) {
           return;
         }
-      } else if (action.equals("ChangeMessageVisibility")) {
-        // The receipt is void by now, and a retry cannot be told that it did nothing.
+      } else if (action.equals("ChangeMessageVisibility") || action.equals("CreateTenant")) {
+        // The receipt is void by now or the name taken, and a retry cannot be told that it did
+        // nothing.
         exchange.sendResponseHeaders(503, -1);
         return;
       }

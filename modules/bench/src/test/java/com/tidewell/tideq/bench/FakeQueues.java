@@ -36,6 +36,7 @@ final class FakeQueues {
   private final Map<String, Claim> claims = new ConcurrentHashMap<>();
   private final Map<String, String> deadLetterUrls = new ConcurrentHashMap<>();
   private final Set<String> staleReceipts = ConcurrentHashMap.newKeySet();
+  private final Set<String> tenantNames = ConcurrentHashMap.newKeySet();
   final AtomicInteger sent = new AtomicInteger();
   final AtomicInteger tenants = new AtomicInteger();
   final Queue<JsonNode> requests = new ConcurrentLinkedQueue<>();
@@ -48,7 +49,9 @@ final class FakeQueues {
     return switch (action) {
       case "NodeInfo" -> Map.of("cpuMillis", System.nanoTime() / 1_000_000);
       case "CreateTenant" ->
-          Map.of("accessKey", "key" + tenants.incrementAndGet(), "secretKey", "secret");
+          tenantNames.add(request.required("name").asString())
+              ? Map.of("accessKey", "key" + tenants.incrementAndGet(), "secretKey", "secret")
+              : Map.of("__type", "sqs#TenantExists");
       case "CreateQueue", "GetQueueUrl" -> create(request);
       case "ChangeMessageVisibility" -> changeVisibility(request);
       case "SendMessage" -> send(url, List.of(request));

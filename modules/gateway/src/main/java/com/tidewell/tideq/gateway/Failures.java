@@ -36,14 +36,7 @@ final class Failures {
   /** The exchange is null unless the failure came from what the action found in the cluster. */
   Response answer(RequestHead head, String requestId, Throwable failure, @Nullable Exchange begun) {
     var cause = Refusals.unwrap(failure);
-    var error =
-        switch (cause) {
-          case SqsException known -> known;
-          case RefusedException refused -> Refusals.explain(refused.refusal());
-          case RejectedException rejected -> SqsError.REJECTED.because(rejected.reason());
-          case CancellationException _ -> Refusals.explain(Refusal.UNAVAILABLE);
-          case Throwable bug -> report(bug);
-        };
+    var error = explain(cause);
     // A worker that stops hangs up on its long poll, and that is no failure of ours.
     if (!(cause instanceof CancellationException)) {
       traffic.failed(error.error());
@@ -54,6 +47,18 @@ final class Failures {
     return Service.SNS.isNamedIn(head)
         ? response(Protocol.of(head).ofSns(), SnsErrors.translate(error), requestId)
         : response(Protocol.of(head), error, requestId);
+  }
+
+  private SqsException explain(Throwable cause) {
+    return switch (cause) {
+      case SqsException known -> known;
+      case RefusedException refused when refused.getCause() instanceof Throwable withheld ->
+          explain(Refusals.unwrap(withheld)).inDoubt();
+      case RefusedException refused -> Refusals.explain(refused.refusal());
+      case RejectedException rejected -> SqsError.REJECTED.because(rejected.reason());
+      case CancellationException _ -> Refusals.explain(Refusal.UNAVAILABLE);
+      case Throwable bug -> report(bug);
+    };
   }
 
   private static Response response(Protocol protocol, SqsException failure, String requestId) {

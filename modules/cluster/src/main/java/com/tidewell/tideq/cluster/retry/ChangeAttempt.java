@@ -53,10 +53,10 @@ public final class ChangeAttempt {
   <T> void run(Job<T> job, BiConsumer<Job<T>, ChangeAttempt> change) {
     change.accept(
         job.part(
-            result -> answer(job, true, () -> job.succeed(result)),
+            result -> answer(job, null, () -> job.succeed(result)),
             failure -> {
               Runnable fail = () -> job.fail(failure);
-              if (isFinal(failure)) undo.accept(job, () -> answer(job, false, fail));
+              if (isFinal(failure)) undo.accept(job, () -> answer(job, failure, fail));
               else if (leavesNoNote(failure)) undo.accept(job, fail);
               else fail.run();
             }),
@@ -137,11 +137,12 @@ public final class ChangeAttempt {
     noted = true;
   }
 
-  private void answer(Job<?> job, boolean succeeds, Runnable answer) {
+  private void answer(Job<?> job, @Nullable RuntimeException refusal, Runnable answer) {
     long asOf = catalog.revision();
-    if (!succeeds && (hasSucceeded() || mayHaveSucceeded())) {
+    boolean succeeds = refusal == null;
+    if (refusal != null && (hasSucceeded() || mayHaveSucceeded())) {
       // A refusal would say that the call has done nothing.
-      job.refuse(Refusal.UNAVAILABLE);
+      job.fail(RefusedException.withholding(refusal));
     } else if (call == null
         || noted
         || recent.find(call) != null
@@ -150,7 +151,7 @@ public final class ChangeAttempt {
     } else if (!recent.hasRoomFor(asker, call)) {
       job.refuse(Refusal.TOO_MANY_CHANGES);
     } else {
-      Job<Boolean> noting = job.part(_ -> answer(job, succeeds, answer), job::fail);
+      Job<Boolean> noting = job.part(_ -> answer(job, refusal, answer), job::fail);
       catalog.write(
           noting,
           asOf,

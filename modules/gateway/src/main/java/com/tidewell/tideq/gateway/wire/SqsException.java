@@ -35,7 +35,11 @@ public final class SqsException extends RuntimeException {
   public SqsException afterUnansweredAttempt() {
     // These two say themselves that such a call has had its effect.
     boolean owned = error == SqsError.PURGE_IN_PROGRESS || error == SqsError.QUEUE_DELETED_RECENTLY;
-    if (conclusive || owned || !error.isSendersFault()) return this;
+    return conclusive || owned || !error.isSendersFault() ? this : inDoubt();
+  }
+
+  /** A 503 that names this error. */
+  public SqsException inDoubt() {
     // SDKs slow down by the code.
     var told = error == SqsError.THROTTLED ? SqsError.THROTTLED_RETRY : SqsError.UNAVAILABLE;
     return told.because(
