@@ -69,6 +69,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [With slow disks, a purge got its 503 after 13 s](bugs/each-step-waited-anew.md)
 - [Every retry of a tenant's creation got 503](bugs/retried-tenant-creation-gets-503.md)
 - [A node with a harmless old disk was said to have diverged](bugs/sound-old-disk-diverged.md)
 - [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)

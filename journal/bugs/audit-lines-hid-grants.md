@@ -10,4 +10,4 @@
 
 **Fix.** The log reads as much as a policy can hold, and writes `rehearse` and `keepGrantsOf`. A test of that fix found that with `--founding` only a third, `barActive`, tells whether grants are kept, so it is written too. What a restore created is still told only by the command's own table.
 
-**Tests.** In `AuditLogTest`, `aTopicsLongPolicyIsRecordedWhole` and `aRestoreSaysWhetherItIsRehearsedAndWhoseGrantsItKeeps`.
+**Tests.** In `AuditLogTest`, `aTopicsLongPolicyIsRecordedWhole` and `aRestoreSaysWhetherItIsRehearsedAndWhoseGrantsItKeeps`. The second fails with the three parameters taken off the list.

@@ -12,7 +12,7 @@
 
 - A retry adds a key to the tenant that its call made, as a retried `CreateKey` does. No secret is given twice, which had been [the objection](../late-retries.md) to a success. A key is sealed for its account, and each attempt draws a new account, so the gateway asks `Tenants.createdBy` first and `LaneTenants.create` is unchanged. An attempt that races the first one's write gets 503, and the next succeeds.
 - A withheld refusal is the cause of its `UNAVAILABLE`, and the 503 names it.
-- The load generator repeats a creation as a new call. With `--shared-queue` the tenant may be another part's, and no marked retry is ever told `TenantExists`. Nodes of 0.3.0 need that too.
+- The load generator repeats a creation as a new call. Where parts share a queue the tenant may be another's, and no marked retry is ever told `TenantExists`. Nodes of 0.3.0 need that too.
 
 **The note's account is not enough,** as the first plan had it: a tenant can be removed, and created again with its name and account. So the tenant must also have a key that is no younger than the note. That also keeps a retry from giving access back after the first key was revoked.
 

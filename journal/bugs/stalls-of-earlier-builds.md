@@ -24,4 +24,4 @@ An independent test went through these and the [leads](../leads.md) on `4a23540c
 | A zone's return | Three rates | Saturated, the rate nearly halves if the return meets the clients' timeouts. Sends of 30 to 36 s fit two timeouts of 15 s. |
 | Not ready 120 s after a pause | Each pair of four nodes | Ready in 2.3 s |
 | No new key for 12 s; a resume of 22 s | Seven and six cuts | 0.9 s and 2.4 s at most |
-| A wide purge's 503 after 13 s | Five phases of slow disks | **It repeats,** at up to 12.8 s, as in 0.3.0. Each of its steps seems to have its own 10 s. |
+| A wide purge's 503 after 13 s | Five phases of slow disks | **It repeats,** at up to 12.8 s, as in 0.3.0. Each of its steps had its own 10 s, [which is fixed](each-step-waited-anew.md). |

@@ -81,7 +81,10 @@ final class Caller {
 
   /** After a failed attempt, {@code again} makes the next. */
   void call(
-      @Nullable BenchQueue queue, Call call, UnaryOperator<Call> again, Consumer<Outcome.Answered> done) {
+      @Nullable BenchQueue queue,
+      Call call,
+      UnaryOperator<Call> again,
+      Consumer<Outcome.Answered> done) {
     new Attempts(CallTally.Kind.OTHER, queue, System.nanoTime(), again, done).begin(call);
   }
 

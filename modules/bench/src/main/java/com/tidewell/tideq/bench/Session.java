@@ -138,7 +138,11 @@ final class Session implements AutoCloseable {
   }
 
   /** After a failed attempt, {@code again} makes the next. */
-  void tryAll(int count, IntFunction<Call> calls, UnaryOperator<Call> again, ObjIntConsumer<Outcome.Answered> answers) {
+  void tryAll(
+      int count,
+      IntFunction<Call> calls,
+      UnaryOperator<Call> again,
+      ObjIntConsumer<Outcome.Answered> answers) {
     var finished = new AtomicInteger();
     mainLoop()
         .execute(

@@ -52,7 +52,7 @@ final class Failures {
   private SqsException explain(Throwable cause) {
     return switch (cause) {
       case SqsException known -> known;
-      case RefusedException refused when refused.getCause() instanceof Throwable withheld ->
+      case RefusedException refused when refused.getCause() instanceof RuntimeException withheld ->
           explain(Refusals.unwrap(withheld)).inDoubt();
       case RefusedException refused -> Refusals.explain(refused.refusal());
       case RejectedException rejected -> SqsError.REJECTED.because(rejected.reason());

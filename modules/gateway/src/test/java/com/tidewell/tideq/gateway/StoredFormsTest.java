@@ -66,7 +66,7 @@ class StoredFormsTest {
     call("PurgeQueue", "{'QueueUrl':'jobs'}");
     call("DeleteQueue", "{'QueueUrl':'jobs'}");
     node.shards.calls.forEach(call -> describe(call, finalized));
-    lines.add(node.catalog.stamps.toString().replaceAll(", arrivedMillis=-?\\d+", ""));
+    lines.add(node.catalog.stamps.toString().replaceAll(", dueMillis=-?\\d+", ""));
 
     var recorded = Resources.readLines(Resources.getResource("stored-forms.txt"), UTF_8);
     // From version 7, a standard queue's tag has the group's hash, as a FIFO queue's always had.

@@ -8,19 +8,19 @@ import com.tidewell.tideq.base.AttemptTag;
  * @param hash the same for every attempt
  * @param attempt an {@link AttemptTag}
  * @param signedSeconds by the client's clock, which is the one that its retry goes by too
- * @param arrivedMillis by the cluster clock. The attempt has no effect long after that.
+ * @param dueMillis by the cluster clock. The attempt is given up then, and writes nothing later.
  */
-public record CallStamp(long hash, long attempt, long signedSeconds, long arrivedMillis) {
+public record CallStamp(long hash, long attempt, long signedSeconds, long dueMillis) {
   /** For one that is only arriving, or whose arrival does not matter. */
   public CallStamp(long hash, long attempt, long signedSeconds) {
     this(hash, attempt, signedSeconds, Long.MAX_VALUE);
   }
 
-  public CallStamp arrivedAt(long millis) {
+  public CallStamp dueAt(long millis) {
     return new CallStamp(hash, attempt, signedSeconds, millis);
   }
 
   public CallStamp withAttempt(long tag) {
-    return new CallStamp(hash, tag, signedSeconds, arrivedMillis);
+    return new CallStamp(hash, tag, signedSeconds, dueMillis);
   }
 }

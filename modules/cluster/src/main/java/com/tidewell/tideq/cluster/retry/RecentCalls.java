@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +84,7 @@ public final class RecentCalls {
       long account,
       @Nullable CallStamp call,
       BiConsumer<Job<T>, ChangeAttempt> change) {
-    if (call != null) job.limitToLifeFrom(call.arrivedMillis());
+    if (call != null) job.limitTo(call.dueMillis());
     catalog.sync(job, () -> new ChangeAttempt(catalog, this, account, call).run(job, change));
   }
 
@@ -187,7 +186,7 @@ public final class RecentCalls {
 
   /** The queues of that name that may have been deleted within a dedup window. */
   public List<FormerQueue> formerQueues(QueueName name) {
-    return formerQueues(name, note -> note.isOfYoungDeletion(this::mayBeYoung));
+    return queuesOf(youngDeletions(name).stream());
   }
 
   /** Their notes, the oldest first. */
@@ -200,14 +199,11 @@ public final class RecentCalls {
    * lasts.
    */
   public List<FormerQueue> possibleFormerQueues(QueueName name) {
-    return formerQueues(name, note -> isInReach(note.notedSeconds()));
+    return queuesOf(inRow(hashOf(name)).filter(note -> isInReach(note.notedSeconds())));
   }
 
-  private List<FormerQueue> formerQueues(QueueName name, Predicate<Note> wanted) {
-    return inRow(hashOf(name))
-        .filter(wanted)
-        .flatMap(note -> Stream.ofNullable(note.deleted()))
-        .toList();
+  private static List<FormerQueue> queuesOf(Stream<Note> notes) {
+    return notes.flatMap(note -> Stream.ofNullable(note.deleted())).toList();
   }
 
   /**

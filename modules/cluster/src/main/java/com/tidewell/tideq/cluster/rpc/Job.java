@@ -93,11 +93,9 @@ public final class Job<T> {
     return new Job<>(loop, outcome, startMillis, patienceMillis, pinnedBytes);
   }
 
-  /** For a call that arrived at that moment of the cluster clock: it must not outlive its life. */
-  public void limitToLifeFrom(long arrivedMillis) {
-    if (arrivedMillis < startMillis)
-      patienceMillis =
-          Math.min(patienceMillis, CallLimits.LIFE_MILLIS - (startMillis - arrivedMillis));
+  /** Its writes, and the parts that begin from now on, end by that moment of the cluster clock. */
+  public void limitTo(long dueMillis) {
+    if (dueMillis < startMillis + patienceMillis) patienceMillis = dueMillis - startMillis;
   }
 
   /** By the cluster clock. */

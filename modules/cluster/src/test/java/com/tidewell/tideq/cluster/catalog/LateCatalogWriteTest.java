@@ -14,6 +14,7 @@ import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.cluster.TestCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +93,7 @@ class LateCatalogWriteTest {
     long arrivedMillis = cluster.node(GATEWAY).backend(1).loop().clusterClock().nowMillis();
     cluster.simulation.runFor(12_000);
 
-    var _ = tag(5_000, new CallStamp(1, AttemptTag.ANY, 0, arrivedMillis));
+    var _ = tag(5_000, new CallStamp(1, AttemptTag.ANY, 0, arrivedMillis + CallLimits.LIFE_MILLIS));
     cluster.simulation.runFor(20_000);
 
     assertThat(cluster.lookUp(1, "jobs").settings()).isEqualTo(queue.settings());

@@ -185,7 +185,7 @@ class DirectoryTest {
     var cluster = new TestCluster(10, 5, 5);
     var queue = queueOnNodes4And5(cluster);
     var gateway = cluster.node(1).backend(1);
-    var call = new CallStamp(1, AttemptTag.ANY, 0, gateway.loop().clusterClock().nowMillis());
+    var call = new CallStamp(1, AttemptTag.ANY, 0);
     var deletion = cluster.begin(1, node -> node.directory().delete(ACCOUNT, queue.name(), call));
     cluster.simulation.runUntil(
         () -> gateway.directory().lastDeletion(ACCOUNT, queue.name()) != null);

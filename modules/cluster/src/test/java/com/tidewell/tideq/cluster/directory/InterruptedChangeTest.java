@@ -80,7 +80,7 @@ class InterruptedChangeTest {
 
   @Test
   void soDoesTheRefusalOfAnOversizedChange() {
-    String policy = "x".repeat((int) QueueSettings.MAX_STORED_BYTES);
+    String policy = "x".repeat(QueueSettings.MAX_STORED_BYTES);
 
     var failure =
         refusalAmidAnInterruptedChange(

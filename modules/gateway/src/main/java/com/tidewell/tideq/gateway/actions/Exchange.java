@@ -468,7 +468,17 @@ public final class Exchange implements Encodable, Prefetchable {
     expectedChange = null;
     var stamp = context.keys().change(invocation(), action(), name, details);
     if (!caller().isActive()) throw SuspendedCalls.refuseChange(this, stamp);
-    return stamp.arrivedAt(arrivedMillis());
+    long dueMillis = arrivedMillis() + CallLimits.LIFE_MILLIS;
+    // An operator's call may have waited for silent nodes, which is no wait for a majority.
+    if (!caller().isAdmin())
+      dueMillis =
+          Math.min(dueMillis, backend().loop().clusterClock().nowMillis() + patienceMillis());
+    return stamp.dueAt(dueMillis);
+  }
+
+  /** What is left of the wait for a majority that all the steps of a change share. */
+  long patienceMillis() {
+    return Math.max(0, CallLimits.PATIENCE_MILLIS - elapsedMillis());
   }
 
   QueueName queueName() {

@@ -2,6 +2,8 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.wire.Result;
@@ -102,7 +104,7 @@ final class Guards {
               var action = ON_CATALOG.contains(name) ? withCurrentKey(plain) : plain;
               if (LOOKING.contains(name)) return action;
               if (RECEIVING.contains(name)) return needing(Scope.Right.RECEIVE, action);
-              var managing = needing(Scope.Right.MANAGE, action);
+              var managing = needing(Scope.Right.MANAGE, isChange(name) ? inTime(action) : action);
               return switch (name) {
                 case "CreateQueue" -> Audit.ifItSets(List.of(Audit.POLICY), managing);
                 case "SetQueueAttributes" -> Audit.ifItSets(Audit.ATTRIBUTES, managing);
@@ -122,6 +124,23 @@ final class Guards {
               var checked = WITHOUT_CATALOG.contains(name) ? action : withCurrentKey(action);
               return withCopy(READING.contains(name) ? checked : Audit.of(checked));
             }));
+  }
+
+  /** Of the actions that need the right to manage. */
+  private static boolean isChange(String name) {
+    return ON_CATALOG.contains(name) || name.equals("PurgeQueue");
+  }
+
+  /** Each of its steps would wait anew. Once it has been answered, it calls no further shard. */
+  static Action inTime(Action action) {
+    return exchange -> {
+      var outcome = action.run(exchange).copy();
+      if (outcome.isDone()) return outcome;
+      Runnable giveUp =
+          () -> outcome.completeExceptionally(new RefusedException(Refusal.UNAVAILABLE));
+      var timer = exchange.backend().loop().schedule(exchange.patienceMillis(), giveUp);
+      return outcome.whenComplete((_, _) -> timer.cancel());
+    };
   }
 
   private static Action onEveryNode(Action action) {

@@ -34,6 +34,6 @@ final class SnsActions {
   private SnsActions() {}
 
   private static Action changing(Action action) {
-    return Guards.needing(Scope.Right.MANAGE, Guards.withCurrentKey(action));
+    return Guards.needing(Scope.Right.MANAGE, Guards.inTime(Guards.withCurrentKey(action)));
   }
 }
