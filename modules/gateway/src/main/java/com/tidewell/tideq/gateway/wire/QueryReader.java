@@ -216,6 +216,8 @@ final class QueryReader {
     for (String action : List.of("SendMessage", "DeleteMessage", "ChangeMessageVisibility"))
       all.add(new Repeated(action + "BatchRequestEntry", "Entries", null));
     for (var map : MapShape.values()) all.add(new Repeated(map.element(), map.member(), map.key()));
+    // The SDKs for Java write this one in TagQueue.
+    all.add(new Repeated("Tags", MapShape.TAGS.member(), MapShape.TAGS.key()));
     return all.toArray(Repeated[]::new);
   }
 }

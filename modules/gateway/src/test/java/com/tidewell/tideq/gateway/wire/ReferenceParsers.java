@@ -136,7 +136,8 @@ final class ReferenceParsers {
       if (LISTS.containsKey(name))
         value = items(child).stream().map(ReferenceParsers::value).toList();
       for (var shape : MapShape.values()) {
-        if (!shape.element().equals(name)) continue;
+        if (!shape.element().equals(name) && !(shape == MapShape.TAGS && name.equals("Tags")))
+ continue;
         member = shape.member();
         value = map(shape, child);
       }
