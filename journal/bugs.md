@@ -71,6 +71,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 - [With slow disks, a purge got its 503 after 13 s](bugs/each-step-waited-anew.md)
 - [Every retry of a tenant's creation got 503](bugs/retried-tenant-creation-gets-503.md)
+- [The SDKs for Java could not tag a queue through the Query protocol](bugs/java-could-not-tag.md)
+- [A new node took the founding key while its copy of the catalog arrived](bugs/first-page-passed-for-a-copy.md)
 - [A node with a harmless old disk was said to have diverged](bugs/sound-old-disk-diverged.md)
 - [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [Once all founders were replaced, a new node died at its start](bugs/new-node-knew-no-member.md)

@@ -315,7 +315,7 @@ public final class Catalog {
 
   /** Whether this node has a copy to serve from, however old. */
   public boolean hasCopy() {
-    return isInTouch() || !copy().isEmpty();
+    return isInTouch() || copy().hasBeenWhole();
   }
 
   /** Whether a catalog replica has brought the copy level with itself since this node started. */

@@ -29,6 +29,9 @@ final class CatalogCopy {
   private static final Bytes REMOVED_KEY = Bytes.wrap(new byte[] {2});
   private static final Bytes LOSS_NUMBER_KEY = Bytes.wrap(new byte[] {3});
 
+  /** Written when a whole copy first takes a page that is not the last. */
+  private static final Bytes ONCE_WHOLE_KEY = Bytes.wrap(new byte[] {4});
+
   /** The removals in one record of the log, which has a limit. */
   private static final int REMOVALS_PER_RECORD = 10_000;
 
@@ -44,6 +47,8 @@ final class CatalogCopy {
 
   /** Whether the copy is exactly the catalog as of {@link #saved}, and not between two pages. */
   private boolean whole;
+
+  private volatile boolean hasBeenWhole;
 
   /** As in {@link CopyStamp}. It stays while nothing changes, since an earlier one proves more. */
   private LogPosition logPosition = LogPosition.UNKNOWN;
@@ -110,6 +115,7 @@ final class CatalogCopy {
       whole = in.bool();
       if (in.remaining() > 0) logPosition = LogPosition.decode(in);
     }
+    hasBeenWhole = wholeRevision() > 0 || position.get(ONCE_WHOLE_KEY) != null;
     entries.scanFrom(
         Bytes.EMPTY,
         (_, value) -> {
@@ -205,15 +211,16 @@ final class CatalogCopy {
 
   /** Whether it holds nothing, and nothing has begun to arrive. */
   boolean isBlank() {
-    return cursor == 0 && reloadAt == 0 && isEmpty();
+    return cursor == 0 && reloadAt == 0 && saved == 0;
   }
 
   long revision() {
     return saved;
   }
 
-  boolean isEmpty() {
-    return saved == 0;
+  /** Until then it may lack any entry, such as the key that replaced the founding one. */
+  boolean hasBeenWhole() {
+    return hasBeenWhole;
   }
 
   /** The revision that the catalog could be restored to from this copy, or 0. */
@@ -303,6 +310,8 @@ final class CatalogCopy {
       show(entry);
     }
     changeCount++;
+    if (wholeRevision() > 0 && !changes.complete())
+      position.put(ONCE_WHOLE_KEY, Bytes.wrap(new byte[1]));
     saved = changes.through();
     whole = changes.complete();
     logPosition = changes.position();
@@ -321,6 +330,7 @@ final class CatalogCopy {
     newestShown = Math.max(newestShown, saved);
     if (!whole) return;
     wholeThrough = saved;
+    if (saved > 0) hasBeenWhole = true;
     if (accessChanged) accessRevision = saved;
     accessChanged = false;
   }

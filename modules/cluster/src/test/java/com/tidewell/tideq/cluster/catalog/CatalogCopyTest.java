@@ -145,4 +145,19 @@ class CatalogCopyTest {
     assertThat(tables.accounts.sorted()).hasSize(300).doesNotContainKey(0L);
     assertThat(copy.wholeRevision()).isEqualTo(machine.revision());
   }
+
+  @Test
+  void firstPagesAreNoCopyToServeFromButLaterOnesLeaveItOne() {
+    for (boolean hasBeenWhole : List.of(false, true)) {
+      for (long account = 1; account <= 300; account++) put(account, "x".repeat(2_000));
+      assertThat(takePage()).isFalse();
+      assertThat(copy.hasBeenWhole()).isEqualTo(hasBeenWhole);
+
+      disk.cutPower();
+      boot(false);
+      assertThat(copy.hasBeenWhole()).isEqualTo(hasBeenWhole);
+      catchUp();
+      assertThat(copy.hasBeenWhole()).isTrue();
+    }
+  }
 }

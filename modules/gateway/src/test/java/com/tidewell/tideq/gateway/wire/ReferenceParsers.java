@@ -137,7 +137,7 @@ final class ReferenceParsers {
         value = items(child).stream().map(ReferenceParsers::value).toList();
       for (var shape : MapShape.values()) {
         if (!shape.element().equals(name) && !(shape == MapShape.TAGS && name.equals("Tags")))
- continue;
+          continue;
         member = shape.member();
         value = map(shape, child);
       }

@@ -118,9 +118,9 @@ class TextPropertiesTest {
   @Property
   void formFieldsAreReadAsTheJdkWroteThem(@ForAll("allowedText") String text) {
     for (String field : List.of("Tag", "Tags")) {
-    String form = field + ".1.Key=k&" + field + ".1.Value=" + URLEncoder.encode(text, UTF_8);
-    assertThat(new Parser().readQuery(new Slice(), Slice.utf8(form)).textMap("Tags"))
-        .isEqualTo(Map.of("k", text));
+      String form = field + ".1.Key=k&" + field + ".1.Value=" + URLEncoder.encode(text, UTF_8);
+      assertThat(new Parser().readQuery(new Slice(), Slice.utf8(form)).textMap("Tags"))
+          .isEqualTo(Map.of("k", text));
     }
   }
 
