@@ -4,28 +4,23 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Loss and wrong answers
 
-- The repeat of a stored send with only a dedup ID got 403 amid `SuspendTenant`.
 - Three cases in which a [half-done salvage of 0.2.0](finishing-an-old-salvage.md) can bring a message back were reasoned, and not run.
 - One real run listed 2 orphans of 8, and kept no logs. Its cut may have come late. Five others listed all 8.
 - Two logs of one term are told apart only once both have applied its first entry. What happens before that was not tested.
-- Not run against the rules for [diverged replicas](bugs/paused-witness.md): two nodes that were named as gone and are cut off while the survivor is drained; a false divergence by `beginsAfterEraOf` after 128 terms; a shard that moves back onto a diverged replica. Nor was a lost deletion run beside 0.3.0.
+- Not run against the rules for [diverged replicas](bugs/paused-witness.md): two nodes that were named as gone and are cut off while the survivor is drained; a false divergence by `beginsAfterEraOf` after 128 terms. Nor was a lost deletion run beside 0.3.0.
 
 ## Stalls and refusals
 
-- A FIFO move task still waited for the dead shard of its deleted target, with one dead letter in flight.
-- Shards share a small follower's room as it catches up. With one node dead, four that lacked 170 MB each filled its 300 MB together, and all stayed closed, though any one would have fitted. `Replication.canBecomeLevel` weighs each alone. That was repeated on real nodes, and nothing was lost.
-- A FIFO move task's pick makes a group of each visible message that is not its own, with no check of memory. Try many delayed groups that end amid a slow task.
 - PHP did not trust the cluster through `AWS_CA_BUNDLE`, and an empty signing region gets `SignatureDoesNotMatch`.
 - After a rollback, only the paused witness was replaced. When it woke, nodes 2 and 3 both diverged, which closed shards that were sound on 2, 3 and 4. They seem to follow a node that is no longer a member.
 - Twice, `status` showed NO LEADER for a moved shard's state group, and pointed to `accept-loss`. A diverged replica on a former host had a higher term, and `Survey.leader` demands the highest of all reports. Whether calls failed was not checked.
   Both of a moved shard's replicas now hail its hosts at once, which may have removed the cause.
 - A move task can fail while moves wait for a dead shard. A new one to a sound destination should then move nothing.
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](bugs/stalls-of-earlier-builds.md).
-- `GetMessage` searches a dead-letter queue at [about 4.6 million messages a second](bugs/long-walks.md), so past some 45 million it should get 503.
 - If one loop stands still for a second while memory for requests is half spent, another may take its uploads for stalled.
 - A node just cut from the catalog once served no new key for 12 s. In 20 simulated runs, 12 with a busy catalog, it took under a second.
 - With syncs of 1.5 s on all disks, a heartbeat once took over 10 s.
-- With syncs of 1.5 s, a wide purge got its 503 after 13 s. A retried `SetQueueAttributes` got one after 0.2 s, 8 s after a full restart.
+- With syncs of 1.5 s, a retried `SetQueueAttributes` got 503 after 0.2 s, 8 s after a full restart.
 - An unready node that was cut from the catalog and its neighbours took up to 22 s to learn of a resume.
 - On a quiet node a dead part may take long to count as down, and two short stalls with no call between them count as one.
 - A node that is short of room may copy segments round and round under a very small `maxDiskMb`.
@@ -41,4 +36,4 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
   We infer that early 503s used up the SDK's attempts. Those are now given only when 256 calls wait.
 - At a load of 150, three scenarios broke `KEEPS_SERVING`: `random` with seed 1 by those early 503s, and `random` with seed 3 and `cleanup-race` by one call each that "cannot be told from a late attempt". Those two were not traced.
 - HAProxy's health checks share its address with its other dials, so they may starve in a storm of handshakes.
-- A publish batch may exceed the topic's 256 KiB in total. A queue that several subscriptions redrive to gets one copy in all.
+- A publish batch may exceed the topic's 256 KiB in total.
