@@ -146,6 +146,10 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A killed import doubled lines that had long been confirmed](bugs/import-repeated-finished-batches.md)
 - [An import exited with 0, and left lines out](bugs/import-took-another-file-for-its-own.md)
 - [An import altered lines that no export wrote](bugs/import-altered-lines.md)
+- [An export cut earlier messages off its file](bugs/export-cut-its-file.md)
+- [An outage of the source made a transfer reorder a group](bugs/transfer-outwaited-an-outage.md)
+- [A failed listing made a transfer forget its dead letters](bugs/transfer-forgot-after-failed-listing.md)
+- [An import refused its file after an editor had saved it](bugs/import-refused-saved-file.md)
 - [An export wrote its summary over its messages](bugs/export-overwrote-its-file.md)
 - [An import took a file with several split lines for another](bugs/import-refused-split-lines.md)
 - [Ctrl-C during a stall made an export double messages](bugs/interrupted-export-doubled.md)

@@ -157,6 +157,30 @@ class FileImportTest extends TransferStory {
   }
 
   @Test
+  void aLineMayBeAddedInThePlaceOfABlankLastOne() throws Exception {
+    String url = tenant.createQueue("jobs.fifo");
+    Files.write(file, List.of(lineOf("a"), ""));
+    tideq("import", "jobs.fifo", "--from", file).succeeds();
+
+    write(List.of("a", "b"));
+    tideq("import", "jobs.fifo", "--from", file).succeeds();
+
+    assertThat(drain(url)).containsExactly("a", "b");
+  }
+
+  @Test
+  void anEditorMaySaveAMendedFileWithAByteOrderMark() throws Exception {
+    String url = tenant.createQueue("jobs.fifo");
+    write(List.of("a", REFUSED));
+    assertThat(tideq("import", "jobs.fifo", "--from", file).fails()).contains("line 2");
+
+    Files.write(file, List.of("\ufeff" + lineOf("a"), lineOf("b")));
+    tideq("import", "jobs.fifo", "--from", file).succeeds();
+
+    assertThat(drain(url)).containsExactly("a", "b");
+  }
+
+  @Test
   void aDelayOfZeroIsImported() throws Exception {
     String url = tenant.createQueue("jobs");
     Files.writeString(file, "{\"Body\":\"a\",\"DelaySeconds\":0}");

@@ -2,11 +2,14 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -121,6 +124,105 @@ class InterruptedTransferTest extends TransferStory {
   }
 
   @Test
+  void anExportCutsNothingButTheStartOfALineWhoseMessageItHasYetToMove() throws Exception {
+    String url = tenant.createQueue("jobs");
+    String waiting = "{\"MessageId\":\"" + tenant.send(url, "new") + "\",\"Body\":\"new\"}";
+    String moved = "{\"MessageId\":\"1\",\"Body\":\"old\"}";
+
+    for (String text : List.of(waiting + moved, moved.replace("}", ""))) {
+      Files.writeString(file, text);
+      assertThat(tideq("export", "jobs", "--to", file).fails()).contains("line 1");
+      assertThat(Files.readString(file)).isEqualTo(text);
+    }
+    Files.writeString(file, moved + "\r" + moved);
+    tideq("export", "jobs", "--to", file).succeeds();
+
+    assertThat(Files.readAllLines(file)).hasSize(3).startsWith(moved, moved);
+  }
+
+  @Test
+  void aDeadLetterThatOneRunCouldNotListIsNamedByTheNext() throws Exception {
+    String dead = tenant.createQueue("dead");
+    String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("dead", 1));
+    String id = tenant.send(url, "held");
+    tenant.sqs().receiveMessage(r -> r.queueUrl(url).visibilityTimeout(1));
+    tenant.set(
+        dead,
+        "Policy",
+        "{\"Statement\":[{\"Effect\":\"Deny\",\"Principal\":\"*\",\"Action\":\"sqs:ReceiveMessage\"}]}");
+    assertThat(tideq("export", "jobs", "--to", file).fails()).contains("/dead");
+    tenant.set(dead, "Policy", "");
+
+    assertThat(named(tideq("export", "jobs", "--to", file)))
+        .containsExactly("message " + id + " (not copied)");
+  }
+
+  @Test
+  void aRerunKeepsTheOrderThoughTheOldLeasesOutlastItsWait() throws Exception {
+    String url = queueWithOneReceive();
+    try (var other = new OtherService()) {
+      var receipts = killExportAt("job 10", other);
+
+      var rerun = start(exportTo(other));
+      // The leases stand still, as in an outage, and then end.
+      for (int seconds : List.of(30, 30, 30, 30, 30, 30, 30, 30, 5)) {
+        hide(url, receipts, seconds);
+        Thread.sleep(Duration.ofSeconds(5));
+      }
+
+      assertThat(rerun.waitFor()).isZero();
+      assertThat(other.visible).containsExactlyElementsOf(BODIES);
+    }
+  }
+
+  @Test
+  void anExportStopsWhenItsFileIsReplaced() throws Exception {
+    String url = tenant.createQueue("jobs");
+    tenant.send(url, "first");
+    tenant.send(url, "held");
+    var held =
+        tenant
+            .sqs()
+            .receiveMessage(r -> r.queueUrl(url).visibilityTimeout(900))
+            .messages()
+            .getFirst();
+    var export = start("export", "jobs", "--to", file);
+    DevCluster.await("one is written", () -> file.toFile().length() > 0);
+
+    Files.move(Files.copy(file, dir.resolve("draft")), file, StandardCopyOption.REPLACE_EXISTING);
+    hide(url, List.of(held.receiptHandle()), 0);
+
+    assertThat(export.waitFor()).isOne();
+    tideq("export", "jobs", "--to", file).succeeds();
+    assertThat(Files.readAllLines(file)).hasSize(2);
+  }
+
+  @Test
+  void aGroupDoesNotGoOnWhileAConsumerHoldsItsDeadLetters() throws Exception {
+    String url = queueWithOneReceive();
+    try (var other = new OtherService()) {
+      hide(url, killExportAt("job 30", other), 0);
+      DevCluster.await(
+          "they are dead letters",
+          () -> tenant.receive(url).isEmpty() && tenant.counts("dead.fifo").getFirst() == 10);
+      var held =
+          tenant
+              .sqs()
+              .receiveMessage(
+                  r -> r.queueUrl("dead.fifo").visibilityTimeout(900).waitTimeSeconds(20))
+              .messages();
+      tenant.sqs().sendMessage(r -> r.queueUrl(url).messageBody("later").messageGroupId("g"));
+
+      assertThat(named(tideq(exportTo(other)))).contains("message " + held.getFirst().messageId());
+      hide("dead.fifo", List.of(held.getFirst().receiptHandle()), 0);
+      tideq(exportTo(other)).succeeds();
+
+      assertThat(other.visible)
+          .containsExactlyElementsOf(Iterables.concat(BODIES, List.of("later")));
+    }
+  }
+
+  @Test
   void aFirstRunNamesADeadLetterWhoseLastReceiveWasAnothers() throws Exception {
     String url = queueWithOneReceive();
     String target = tenant.createQueue("target.fifo");
@@ -169,7 +271,9 @@ class InterruptedTransferTest extends TransferStory {
     String target = tenant.createQueue("target");
     tenant.send(url, "job 1");
 
-    for (String place : List.of(tenant.arn("target"), target.replaceFirst(".*://", "")))
+    for (String place :
+        List.of(
+            tenant.arn("target"), target.replaceFirst(".*://", ""), target.replace("://", ":/")))
       assertThat(tideq("export", "jobs", "--to", place).fails()).contains("looks like a queue");
 
     assertThat(drain(url)).containsExactly("job 1");
@@ -297,6 +401,37 @@ class InterruptedTransferTest extends TransferStory {
     assertThat(export.waitFor(Duration.ofMinutes(1))).as("it ends").isTrue();
     assertThat(dir.resolve("output")).content().contains("one and the same queue");
     assertThat(drain(url)).isEqualTo(BODIES);
+  }
+
+  private Object[] exportTo(OtherService other) {
+    return new Object[] {
+      "export", "jobs.fifo", "--to", other.url("jobs.fifo"), "--progress-file", file
+    };
+  }
+
+  /** Returns the receipts of the batch that was under way. */
+  private List<String> killExportAt(String body, OtherService other) throws Exception {
+    other.stallsAt = body;
+    var killed = start(exportTo(other));
+    DevCluster.await("it stalls", () -> other.stalls.get() > 0);
+    killed.destroyForcibly().waitFor();
+    other.stallsAt = "";
+    var receipts =
+        Pattern.compile("\"receipt\":\"([^\"]+)")
+            .matcher(Files.readString(file))
+            .results()
+            .map(found -> found.group(1))
+            .distinct()
+            .toList();
+    return receipts.subList(receipts.size() - 10, receipts.size());
+  }
+
+  private void hide(String url, List<String> receipts, int seconds) {
+    for (String receipt : receipts)
+      tenant
+          .sqs()
+          .changeMessageVisibility(
+              r -> r.queueUrl(url).receiptHandle(receipt).visibilityTimeout(seconds));
   }
 
   private String queueWithOneReceive() {

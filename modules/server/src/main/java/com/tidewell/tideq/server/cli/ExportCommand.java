@@ -17,10 +17,10 @@ import picocli.CommandLine.Option;
     name = "export",
     description = "Move a queue's messages out, to any SQS endpoint or a file. It can be resumed.")
 final class ExportCommand extends TransferCommand {
-  /** An ARN, HOST:PORT/PATH or DOMAIN/ACCOUNT/NAME. */
+  /** An ARN, a mistyped URL, HOST:PORT/PATH or DOMAIN/ACCOUNT/NAME. */
   private static final Pattern QUEUE_WITHOUT_SCHEME =
       Pattern.compile(
-          "arn:.*|([\\w.-]+|\\[[^/]+\\]):\\d+/.*|[\\w-]+(\\.[\\w-]+)+/\\d{12}/[\\w-]+(\\.fifo)?");
+          "arn:.*|https?:.*|([\\w.-]+|\\[[^/]+\\]):\\d+/.*|(localhost|[\\w-]+(\\.[\\w-]+)+)/\\d{12}/[\\w-]+(\\.fifo)?/?");
 
   @Option(
       names = "--to",
@@ -32,7 +32,7 @@ final class ExportCommand extends TransferCommand {
   @Override
   void prepare(RemoteQueue own) throws IOException {
     UserException.require(
-        !QUEUE_WITHOUT_SCHEME.matcher(destination).matches(),
+        OtherEndpoint.isUrl(destination) || !QUEUE_WITHOUT_SCHEME.matcher(destination).matches(),
         destination
             + " looks like a queue. Give its URL, with http:// or https://. For a file of that name, put ./ before it.");
     if (!OtherEndpoint.isUrl(destination)) requireNotPrintedTo(Path.of(destination));
@@ -60,11 +60,9 @@ final class ExportCommand extends TransferCommand {
   RemoteQueue.Counts transfer(RemoteQueue own, Progress progress, Crew crew) throws IOException {
     if (OtherEndpoint.isUrl(destination)) {
       try (var other = OtherEndpoint.queueAt(destination)) {
-        Drain.toQueue(own, other, progress, crew);
+        return Drain.toQueue(own, other, progress, crew);
       }
-    } else {
-      Drain.toFile(own, Path.of(destination), progress, crew);
     }
-    return own.counts();
+    return Drain.toFile(own, Path.of(destination), progress, crew);
   }
 }

@@ -55,8 +55,7 @@ final class ImportCommand extends TransferCommand {
   RemoteQueue.Counts transfer(RemoteQueue own, Progress progress, Crew crew) throws IOException {
     if (OtherEndpoint.isUrl(source)) {
       try (var other = OtherEndpoint.queueAt(source)) {
-        Drain.toQueue(other, own, progress, crew);
-        return other.counts();
+        return Drain.toQueue(other, own, progress, crew);
       }
     }
     long skipped = FileImport.run(Path.of(source), progress, own, crew);

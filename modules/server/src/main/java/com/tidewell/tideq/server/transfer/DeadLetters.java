@@ -1,18 +1,22 @@
 package com.tidewell.tideq.server.transfer;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -102,49 +106,117 @@ final class DeadLetters implements AutoCloseable {
         .toList();
   }
 
-  /** Moves what unfinished receives have used up. No receive may be made meanwhile. */
-  void rescue() throws IOException {
-    var waiting = Stopwatch.createStarted();
-    while (source.counts().inFlight() > 0 && waiting.elapsed().compareTo(Drain.PATIENCE) < 0) {
-      if (crew.isStopping()) return;
+  /**
+   * Moves what unfinished receives have used up. No receive may be made meanwhile, nor afterwards
+   * if it throws.
+   *
+   * @param mayBeLate see {@link #fetchBack}
+   */
+  void rescue(boolean mayBeLate) throws IOException {
+    awaitLapse(() -> source.counts().inFlight() == 0);
+    fetchBack(mayBeLate);
+    var leased = moveExhausted();
+    if (leased.isEmpty()) return;
+    awaitLapse(() -> leased.stream().map(source::peek).noneMatch(DeadLetters::isInFlight));
+    fetchBack(mayBeLate);
+    leased.retainAll(moveExhausted());
+    if (crew.isStopping() || !source.isFifo()) return;
+    requireNone(
+        leased,
+        "are still in flight after their last receive, which may have been this transfer's. Their groups must not go on without them. Stop the queue's workers, and run this again.");
+  }
+
+  /** Leases stand still while the source is down, so only seconds in which it answers count. */
+  private void awaitLapse(BooleanSupplier hasLapsed) {
+    for (int seconds = 0; seconds < Drain.PATIENCE.toSeconds(); seconds++) {
+      if (crew.isStopping() || hasLapsed.getAsBoolean()) return;
       Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
     }
-    fetchBack();
-    moveExhausted();
   }
 
-  /** Moves the noted messages that are dead letters by now. */
-  void fetchBack() throws IOException {
+  private static boolean isInFlight(JsonNode message) {
+    return message.has("Body") && !message.has("Revision");
+  }
+
+  /**
+   * Moves the noted messages that are dead letters by now.
+   *
+   * @param mayBeLate whether this run has moved any that it received
+   */
+  void fetchBack(boolean mayBeLate) throws IOException {
     var notes = progress.notes(_ -> true);
-    if (notes.isEmpty() || count() <= 0) return;
+    if (notes.isEmpty() || !mayHoldAnyOf(notes)) return;
+    var late = new ArrayList<String>();
+    var held = new ArrayList<String>();
+    var heldUp = new HashSet<String>();
     for (var note : notes) {
       var message = queue.peek(note.name());
-      if (message.has("Revision")) move(queue, Parcel.fromQueue(message));
+      if (source.isFifo() && !note.isStored() && isInFlight(message)) {
+        held.add(note.name());
+        heldUp.add(Parcel.fromQueue(message).group());
+      }
+      if (!message.has("Revision") || heldUp.contains(Parcel.fromQueue(message).group())) continue;
+      move(queue, Parcel.fromQueue(message));
+      if (mayBeLate && source.isFifo() && !note.isStored()) late.add(note.name());
+    }
+    requireNone(
+        late,
+        "were moved out of its dead-letter queue, perhaps behind later ones of their groups. The same command goes on from here.");
+    requireNone(held, "are in flight in %s. Run this again when they are not.".formatted(url()));
+  }
+
+  /** A queue that is down gives its messages later, and then their groups must not have gone on. */
+  private boolean mayHoldAnyOf(List<Note> notes) {
+    try {
+      return queue.counts().total() > 0;
+    } catch (UserException e) {
+      if (!(e.getCause() instanceof CallFailedException failure)) throw e;
+      if (source.isFifo() && failure.outcome().isRetryable())
+        requireNone(
+            notes.stream()
+                .filter(note -> !note.isStored() && !source.holds(note.name()))
+                .map(Note::name)
+                .toList(),
+            "may be in %s, which does not answer. Run this again when it does.".formatted(url()));
+      return false;
     }
   }
 
-  /** It goes by the listing, since a receive whose answer was lost has left no note. */
-  private void moveExhausted() throws IOException {
+  private void requireNone(Collection<String> ids, String state) {
+    UserException.require(
+        ids.isEmpty(),
+        "these messages of %s %s".formatted(source.url(), state)
+            + ids.stream().map(id -> "\n  message " + id).collect(joining()));
+  }
+
+  /**
+   * It goes by the listing, since a receive whose answer was lost has left no note. Returns those
+   * that it could not move, under a lease that is short enough to be this transfer's.
+   */
+  private Set<String> moveExhausted() throws IOException {
     int most = policyOf(source).path("maxReceiveCount").asInt();
     var exhausted =
-        source
-            .list()
-            .filter(listed -> listed.path("ReceiveCount").asInt() >= most)
-            .map(listed -> listed.path("MessageId").asString())
-            .iterator();
+        source.list().filter(listed -> listed.path("ReceiveCount").asInt() >= most).iterator();
     var heldUp = new HashSet<String>();
+    var leased = new LinkedHashSet<String>();
     while (!crew.isStopping() && exhausted.hasNext()) {
-      var message = source.peek(exhausted.next());
+      var listed = exhausted.next();
+      var message = source.peek(listed.path("MessageId").asString());
       if (!message.has("Body")) continue;
       var parcel = Parcel.fromQueue(message);
       // A dead letter's count includes its receives in an earlier queue.
       boolean wasReceivedHere =
           !message.path("Attributes").has("DeadLetterQueueSourceArn")
               || progress.noteOf(parcel).isLastReceive();
+      if (wasReceivedHere
+          && isInFlight(message)
+          && listed.path("VisibleInSeconds").asLong() <= Drain.PATIENCE.toSeconds())
+        leased.add(parcel.name());
       if (wasReceivedHere && message.has("Revision") && !heldUp.contains(parcel.group()))
         move(source, parcel);
       else if (source.isFifo()) heldUp.add(parcel.group());
     }
+    return leased;
   }
 
   private void move(RemoteQueue holder, Parcel parcel) throws IOException {

@@ -74,6 +74,7 @@ public final class Drain {
 
   private volatile boolean needsRescue;
   private volatile boolean hasFailed;
+  private volatile boolean hasMoved;
   private volatile long lastMovedNanos;
 
   private Drain(RemoteQueue from, Target target, Progress progress, Crew crew) {
@@ -85,22 +86,24 @@ public final class Drain {
     deadLetters = DeadLetters.of(from, target, progress, crew);
   }
 
-  public static void toQueue(RemoteQueue from, RemoteQueue to, Progress progress, Crew crew)
-      throws IOException {
+  /** Returns what it has left in the source. */
+  public static RemoteQueue.Counts toQueue(
+      RemoteQueue from, RemoteQueue to, Progress progress, Crew crew) throws IOException {
     var sameness = Sameness.of(from, to);
     UserException.require(sameness != Sameness.ONE, "those are one and the same queue.");
-    if (sameness == Sameness.BOTH_EMPTY) return;
+    if (sameness == Sameness.BOTH_EMPTY) return from.counts();
     takeUp(progress, from, to.arn(), to.created());
-    new Drain(from, new QueueTarget(to, progress, crew), progress, crew)
+    return new Drain(from, new QueueTarget(to, progress, crew), progress, crew)
         .run(to.arn(), to.created());
   }
 
-  public static void toFile(RemoteQueue from, Path file, Progress progress, Crew crew)
+  /** Returns what it has left in the source. */
+  public static RemoteQueue.Counts toFile(RemoteQueue from, Path file, Progress progress, Crew crew)
       throws IOException {
     String path = file.toAbsolutePath().normalize().toString();
     takeUp(progress, from, path, "");
-    try (var target = new FileTarget(file, progress)) {
-      new Drain(from, target, progress, crew).run(path, "");
+    try (var target = new FileTarget(file, from, progress)) {
+      return new Drain(from, target, progress, crew).run(path, "");
     }
   }
 
@@ -125,8 +128,9 @@ public final class Drain {
         progress.notes(_ -> true).stream().map(note -> note.at(Note.Stage.UNSENT, 0)).toList());
   }
 
-  private void run(String targetName, String targetCreated) throws IOException {
+  private RemoteQueue.Counts run(String targetName, String targetCreated) throws IOException {
     try (deadLetters) {
+      crew.expect(from.counts().total());
       var header = begin(targetName, targetCreated);
       try {
         source.deleteLeftovers();
@@ -135,7 +139,10 @@ public final class Drain {
               progress.notes(note -> note.isLastReceive() && !note.isInDoubt()),
               "have had their last receive, and go to its dead-letter queue");
         moveAll();
-        if (!crew.isStopping()) account(header);
+        // Read once, so that a source that is reported as empty has been accounted for.
+        var left = from.counts();
+        if (!crew.isStopping() && isEmpty(left)) account(header);
+        return left;
       } finally {
         end(header);
       }
@@ -174,14 +181,14 @@ public final class Drain {
     int idleRounds = 0;
     do {
       long movedBefore = crew.moved();
-      if (needsRescue && deadLetters != null) deadLetters.rescue();
+      if (needsRescue && deadLetters != null) deadLetters.rescue(hasMoved);
       needsRescue = false;
       lastMovedNanos = System.nanoTime();
       crew.run(this::work);
       idleRounds = needsRescue && crew.moved() == movedBefore ? idleRounds + 1 : 0;
       UserException.require(idleRounds < MOST_IDLE_ROUNDS, from.url() + " answers no receive.");
     } while (needsRescue && !crew.isStopping());
-    if (deadLetters != null && canRescue()) deadLetters.fetchBack();
+    if (deadLetters != null && canRescue()) deadLetters.fetchBack(hasMoved);
   }
 
   private void work(int worker) throws IOException {
@@ -226,11 +233,10 @@ public final class Drain {
   }
 
   private boolean isOver() {
-    return isEmpty() || System.nanoTime() - lastMovedNanos > PATIENCE.toNanos();
+    return isEmpty(from.counts()) || System.nanoTime() - lastMovedNanos > PATIENCE.toNanos();
   }
 
-  private boolean isEmpty() {
-    var left = from.counts();
+  private static boolean isEmpty(RemoteQueue.Counts left) {
     return left.visible() + left.inFlight() == 0;
   }
 
@@ -248,27 +254,30 @@ public final class Drain {
         source.deleteStored(parcels);
       }
     }
+    hasMoved = true;
     lastMovedNanos = System.nanoTime();
   }
 
   /** Fails if a message has left the source by any way but this transfer's delete. */
   private void account(Header header) throws IOException {
-    if (!isEmpty()) return;
     var gone = progress.notes(note -> !note.isInDoubt());
     var strays = gone.stream().filter(this::isStray).toList();
     progress.drop(gone);
     giveUp(strays, "were taken from it by a worker, a purge or its dead-letter queue");
     if (deadLetters == null || !mustCountDeadLetters) return;
-    mustCountDeadLetters = false;
     long held = deadLetters.count();
+    var old = header.oldDeadLetters;
+    var named = held > 0 && old != null ? deadLetters.ownBesides(old) : null;
+    // Only now is there something to tell. A run that fails sooner leaves that to the next.
+    mustCountDeadLetters = false;
     UserException.require(
         held != DeadLetters.UNKNOWN && (held == 0 || header.deadLetters != DeadLetters.UNKNOWN),
         "the source is empty, but %s could not be counted. A receive whose answer was lost may have made dead letters, which were not copied. Look there, redrive any, and run this again."
             .formatted(deadLetters.url()));
     long gained = held == 0 ? 0 : held - header.deadLetters;
-    if (held > 0 && header.oldDeadLetters != null) {
+    if (named != null) {
       giveUp(
-          deadLetters.ownBesides(header.oldDeadLetters),
+          named,
           "became dead letters meanwhile, perhaps by a last receive that a worker or a transfer did not finish");
       return;
     }

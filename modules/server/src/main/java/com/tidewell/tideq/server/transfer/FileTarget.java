@@ -1,6 +1,5 @@
 package com.tidewell.tideq.server.transfer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -16,32 +15,35 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Appends messages to a file of {@link MessageLines}, unless they are among its last million. */
 final class FileTarget implements Target, Closeable {
   private static final int REMEMBERED = 1_000_000;
-  private static final String LINE_START = "{\"MessageId\":";
 
-  /** A message of 1 MiB, all escaped. */
-  private static final int LONGEST_LINE_BYTES = 8 << 20;
-
+  private final Path file;
+  private final @Nullable Object fileKey;
   private final FileChannel channel;
   private final MessageLines lines;
   private final SequencedSet<UUID> recent = new LinkedHashSet<>();
   private final AppendedFile appended;
   private final Progress progress;
 
-  FileTarget(Path file, Progress progress) throws IOException {
+  FileTarget(Path file, RemoteQueue source, Progress progress) throws IOException {
     this.progress = progress;
+    this.file = file;
+    UserException.require(!progress.isAt(file), "--progress-file needs a file of its own.");
     if (!Files.exists(file)) PrivateFiles.create(file, "");
     UserException.require(Files.isRegularFile(file), file + " is not a plain file.");
+    fileKey = Progress.keyOf(file);
     channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
     // To close it would end the lock too.
     lines = new MessageLines(file, "", /* namesByContent= */ false);
     UserException.require(channel.tryLock() != null, "another export is writing to " + file);
-    endLastLine();
+    TornLine.cutOff(channel, source, progress);
     // The file alone says what it has: it may have been removed or replaced since the last run.
     var lacked = new HashMap<String, Note>();
     progress.notes(Note::isStored).forEach(note -> lacked.put(note.dedupId(), note));
@@ -50,6 +52,7 @@ final class FileTarget implements Target, Closeable {
       lacked.remove(parcel.dedupId());
     }
     progress.note(lacked.values(), note -> note.at(Note.Stage.UNSENT, 0));
+    endLastLine();
     appended = new AppendedFile(channel);
   }
 
@@ -58,14 +61,26 @@ final class FileTarget implements Target, Closeable {
     var left = parcels.stream().filter(parcel -> !progress.noteOf(parcel).isStored()).toList();
     append(left, left.stream().map(FileTarget::lineOf).toList());
     appended.sync();
+    requireUntouched();
     long millis = System.currentTimeMillis();
     progress.note(left, parcel -> progress.noteOf(parcel).at(Note.Stage.STORED, millis));
   }
 
   private synchronized void append(List<Parcel> parcels, List<byte[]> texts) throws IOException {
+    requireUntouched();
     for (int i = 0; i < parcels.size(); i++) {
       if (remember(parcels.get(i))) appended.append(texts.get(i));
     }
+  }
+
+  /** The lock keeps out no editor, and what is written to a file that one has replaced is lost. */
+  private synchronized void requireUntouched() throws IOException {
+    UserException.require(
+        Files.exists(file)
+            && Objects.equals(fileKey, Progress.keyOf(file))
+            && channel.size() == channel.position(),
+        file
+            + " was moved, replaced or changed by another program, and may lack messages that were written before. The rest are still in their queue.");
   }
 
   /** Returns whether it is new. */
@@ -75,15 +90,10 @@ final class FileTarget implements Target, Closeable {
     return recent.add(UUID.nameUUIDFromBytes(parcel.dedupId().getBytes(UTF_8)));
   }
 
-  /** Cuts off a line that an export left unfinished. Its message is still in its queue. */
   private void endLastLine() throws IOException {
-    channel.position(Math.max(0, channel.size() - LONGEST_LINE_BYTES));
-    var tail = new String(Channels.newInputStream(channel).readAllBytes(), ISO_8859_1);
-    String last = tail.substring(tail.lastIndexOf('\n') + 1);
-    if (MessageLines.parse(last.getBytes(ISO_8859_1)) != null)
+    if (channel.size() == 0) return;
+    if (Channels.newInputStream(channel.position(channel.size() - 1)).read() != '\n')
       Channels.newOutputStream(channel).write('\n');
-    else if (last.startsWith(LINE_START) || LINE_START.startsWith(last))
-      channel.truncate(channel.size() - last.length());
   }
 
   private static byte[] lineOf(Parcel parcel) {

@@ -31,12 +31,19 @@ final class MessageLines implements Closeable {
           "MessageSystemAttributes",
           "AWSTraceHeader");
 
+  private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
+
   private final Path file;
   private final BufferedReader reader;
   private final String run;
   private final boolean namesByContent;
   private final CRC32C checksum = new CRC32C();
   private long count;
+
+  /** Blank lines at the end are not passed, since further lines may take their place. */
+  private long passed;
+
+  private long passedChecksum;
 
   /** The lines with no MessageId since {@link #chunkStart}. */
   private final Multiset<HashCode> nameless = HashMultiset.create();
@@ -45,7 +52,7 @@ final class MessageLines implements Closeable {
 
   /**
    * With {@code namesByContent}, lines of one MessageId and body differ by run, group and
-   * attributes.
+   * attributes, and a byte order mark is no part of the first line.
    */
   MessageLines(Path file, String run, boolean namesByContent) throws IOException {
     this.namesByContent = namesByContent;
@@ -57,20 +64,26 @@ final class MessageLines implements Closeable {
 
   /** How many lines it has passed. */
   long count() {
-    return count;
+    return passed;
   }
 
   /** Of those lines. */
   long checksum() {
-    return checksum.getValue();
+    return passedChecksum;
   }
 
   void skipTo(long lines) throws IOException {
     while (count < lines && nextLine() != null) {}
+    pass();
+  }
+
+  private void pass() {
+    passed = count;
+    passedChecksum = checksum.getValue();
   }
 
   void beginChunk() {
-    chunkStart = count;
+    chunkStart = passed;
     nameless.clear();
   }
 
@@ -79,6 +92,7 @@ final class MessageLines implements Closeable {
     byte[] line = nextLine();
     while (line != null && new String(line, ISO_8859_1).isBlank()) line = nextLine();
     if (line == null) return null;
+    pass();
     String label = "line " + count + " of " + file;
     var message = parse(line);
     if (message == null)
@@ -127,7 +141,7 @@ final class MessageLines implements Closeable {
     return run + " " + chunkStart + " " + text + " " + nameless.add(text, 1);
   }
 
-  static @Nullable ObjectNode parse(byte[] line) {
+  private static @Nullable ObjectNode parse(byte[] line) {
     try {
       return JsonMapper.shared().readTree(line) instanceof ObjectNode message
               && message.path("Body").isString()
@@ -141,6 +155,8 @@ final class MessageLines implements Closeable {
   private byte @Nullable [] nextLine() throws IOException {
     String text = reader.readLine();
     if (text == null) return null;
+    if (count == 0 && namesByContent && text.startsWith(BYTE_ORDER_MARK))
+      text = text.substring(BYTE_ORDER_MARK.length());
     byte[] line = text.getBytes(ISO_8859_1);
     checksum.update(line);
     checksum.update('\n');

@@ -80,7 +80,7 @@ public final class Progress implements Closeable {
     }
   }
 
-  private static @Nullable Object keyOf(Path path) throws IOException {
+  static @Nullable Object keyOf(Path path) throws IOException {
     return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
@@ -98,6 +98,10 @@ public final class Progress implements Closeable {
         throw foreign(e);
       }
     }
+  }
+
+  boolean isAt(Path other) throws IOException {
+    return path != null && Files.exists(other) && Files.isSameFile(path, other);
   }
 
   /** Null if no earlier run has left one. */

@@ -166,6 +166,17 @@ public final class RemoteQueue implements AutoCloseable {
     return call("GetMessage", Map.of("MessageId", messageId)).path("Message");
   }
 
+  /** False too if it refuses the question, as it does for an ID that is not of its making. */
+  boolean holds(String messageId) {
+    try {
+      return peek(messageId).has("Body");
+    } catch (UserException e) {
+      if (e.getCause() instanceof CallFailedException failure && !failure.outcome().isRetryable())
+        return false;
+      throw e;
+    }
+  }
+
   @Override
   public void close() {
     idle.forEach(BlockingClient::close);

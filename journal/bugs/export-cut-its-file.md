@@ -1,0 +1,17 @@
+# An export cut earlier messages off its file
+
+**Fixed.**
+
+**Found by** an independent test of transfers. A file of 100 messages had lost its final newline. The next export cut off 1 of them (a typo, or another encoding) or all 100 (joined lines, or CR line ends), and exited with 0. 0.3.0 did too.
+
+**Cause.** Whatever followed the last LF, began as an export's line does and did not parse was taken for a torn write.
+
+**Fix.** `TornLine` wants two proofs. The bytes are sound JSON that stops inside its first value, so no whole message is among them. And their message has yet to be moved: the progress says so, or the source still has that ID, which serves a run that left no notes.
+Any other bad line is refused, and a missing newline is added only after the whole file has been read.
+
+**The same trust elsewhere.** An export went on writing to a file that an editor had replaced, and deleted those messages. It now checks the file's identity and size before each write, and again before each delete.
+What it wrote between the editor's read and its save is still lost, and the error warns of that.
+
+**Tests.** In `InterruptedTransferTest`, `anExportCutsNothingButTheStartOfALineWhoseMessageItHasYetToMove` and `anExportStopsWhenItsFileIsReplaced`.
+
+**Cost.** A torn line with zeros in it, or with neither a note nor a whole ID, must be taken out by hand.
