@@ -154,6 +154,9 @@ public interface Directory {
    */
   @Nullable Deletion lastDeletion(long account, String name);
 
+  /** Whether that deletion may be of so many last seconds, whatever any wall clock says. */
+  boolean wasDeletedWithin(long account, String name, long seconds);
+
   /** That of this node's copy. No route that it gives has a higher version. */
   long revision();
 

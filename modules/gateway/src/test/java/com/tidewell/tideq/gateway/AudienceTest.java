@@ -33,7 +33,7 @@ class AudienceTest {
       {"Statement": [{"Effect": "Deny", "Principal": "*", "Action": "sqs:SendMessage"}]}\
       """;
 
-  private final FakeCatalog catalog = new FakeCatalog();
+  private final FakeCatalog catalog = new FakeCatalog(() -> 0);
   private final Queue billing = create("billing", settingsWith(DENIAL.replace("Deny", "Allow")));
   private final Queue audit = create("audit", billing.settings());
   private final Queue spare = create("spare", billing.settings());

@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -94,6 +95,12 @@ final class FakeCatalog implements Directory, Admin {
   boolean ready = true;
   boolean slow;
   final CompletableFuture<List<Comparison>> verification = new CompletableFuture<>();
+
+  private final LongSupplier wallMillis;
+
+  FakeCatalog(LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
+  }
 
   /** The node goes on giving today's routes until a shard has refused one. */
   void freezeCopy() {
@@ -262,6 +269,11 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public @Nullable Deletion lastDeletion(long account, String name) {
     return deletedSeconds == 0 ? null : new Deletion(deletedSeconds, deletionSignedSeconds);
+  }
+
+  @Override
+  public boolean wasDeletedWithin(long account, String name, long seconds) {
+    return wallMillis.getAsLong() / 1000 - deletedSeconds <= seconds;
   }
 
   @Override

@@ -34,7 +34,7 @@ final class TestNode {
   static final Bytes SECRET = Bytes.utf8("a secret for tests");
 
   final ManualLoop loop = new ManualLoop();
-  final FakeCatalog catalog = new FakeCatalog();
+  final FakeCatalog catalog = new FakeCatalog(loop::wallMillis);
   final FakeTenants tenants = new FakeTenants();
   final FakeShards shards = new FakeShards(catalog);
 

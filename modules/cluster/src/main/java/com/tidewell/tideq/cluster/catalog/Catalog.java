@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
   private static final long ANSWER_MILLIS = 1_500;
+  private static final long SAVE_AGES_MILLIS = 60_000;
 
   /** The longest life of a signature, and a dedup window. */
   private static final long REPEATS_SECONDS = 1_800 + AttemptTag.LOCK_OUT_SECONDS;
@@ -57,7 +58,7 @@ public final class Catalog {
   private final Loop home;
   private final ClusterVersion version;
   private final Tables tables = new Tables();
-  private final RevisionAges ages = new RevisionAges(AttemptTag.LOCK_OUT_SECONDS);
+  private final RevisionAges ages = new RevisionAges(REPEATS_SECONDS);
   private final RevisionAges tenantAges = new RevisionAges(REPEATS_SECONDS);
   private final RevokedKeys revokedKeys = new RevokedKeys();
   private final Topology topology;
@@ -139,6 +140,8 @@ public final class Catalog {
   public void start(Storage storage) {
     copy = new CatalogCopy(storage, home, tables, sizes.pageBytes());
     copy().checkFounding(topology.fingerprint());
+    ages.restore(copy().savedAges(), home.nowMillis());
+    home.schedule(SAVE_AGES_MILLIS, this::saveAges);
     copy().load();
     measure();
     var borrowing =
@@ -196,7 +199,7 @@ public final class Catalog {
     return budget.notes();
   }
 
-  /** Those of the writes of queues and of notes of calls. */
+  /** Those of the writes of queues and of notes, over a signature's life and a dedup window. */
   public RevisionAges ages() {
     return ages;
   }
@@ -413,6 +416,12 @@ public final class Catalog {
     if (asked.question() instanceof Question.Dump)
       return page.through() >= asked.listedAt() && topology.member(node) == null;
     return server != null && server.hasForgotten(node, asked.listedAt());
+  }
+
+  /** Or a node that restarts often would find no note old, and never give their room back. */
+  private void saveAges() {
+    home.schedule(SAVE_AGES_MILLIS, this::saveAges);
+    if (version.atLeast(ClusterVersion.V8)) copy().saveAges(ages.save(home.nowMillis()));
   }
 
   private void measure() {

@@ -28,6 +28,7 @@ final class CatalogCopy {
 
   private static final Bytes REMOVED_KEY = Bytes.wrap(new byte[] {2});
   private static final Bytes LOSS_NUMBER_KEY = Bytes.wrap(new byte[] {3});
+  private static final Bytes AGES_KEY = Bytes.wrap(new byte[] {4});
 
   /** Written when a whole copy first takes a page that is not the last. */
   private static final Bytes ONCE_WHOLE_KEY = Bytes.wrap(new byte[] {4});
@@ -152,6 +153,17 @@ final class CatalogCopy {
   void raiseLossNumber(long number, Runnable durable) {
     position.put(LOSS_NUMBER_KEY, new Encoder(10).number(Math.max(number, lossNumber())).toBytes());
     storage.checkpoint(durable);
+  }
+
+  /** As {@link RevisionAges#save} gave them, or empty. */
+  Bytes savedAges() {
+    var stored = position.get(AGES_KEY);
+    return stored == null ? Bytes.EMPTY : stored;
+  }
+
+  /** They are durable after the next checkpoint. Earlier ones are only more cautious. */
+  void saveAges(Bytes ages) {
+    if (!ages.equals(savedAges())) position.put(AGES_KEY, ages);
   }
 
   long wholeThrough() {

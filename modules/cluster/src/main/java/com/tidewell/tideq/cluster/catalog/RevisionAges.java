@@ -1,43 +1,65 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import java.util.ArrayDeque;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import java.util.TreeMap;
 
 /**
- * Tells which revisions are surely older than a window of time, with no wall clock: those that this
- * process has known of for that long. Safe for any thread.
+ * Tells how old a revision is at least, with no wall clock: as old as this node has known of it.
+ * The times are the monotonic clock's. Safe for any thread.
  */
 public final class RevisionAges {
   private static final long STEP_MILLIS = 1_000;
+  private static final long SAVED_STEP_MILLIS = 30_000;
 
-  private record Sighting(long revision, long byMillis) {}
-
-  /** The oldest first, and at most one a step. */
-  private final ArrayDeque<Sighting> young = new ArrayDeque<>();
+  /**
+   * By when each revision, and so every lower one, had been seen. At most one a step, and only one
+   * from before the window.
+   */
+  private final TreeMap<Long, Long> seenByMillis = new TreeMap<>();
 
   private final long windowMillis;
-  private long oldThrough;
 
   RevisionAges(long windowSeconds) {
     windowMillis = 1000 * windowSeconds;
   }
 
   synchronized void see(long revision, long nowMillis) {
-    age(nowMillis);
-    var last = young.peekLast();
-    if (last != null && revision <= last.revision) return;
-    boolean isSameStep = last != null && nowMillis <= last.byMillis;
-    if (isSameStep) young.removeLast();
-    young.add(new Sighting(revision, isSameStep ? last.byMillis : nowMillis + STEP_MILLIS));
+    var last = seenByMillis.lastEntry();
+    if (last != null && revision <= last.getKey()) return;
+    boolean isSameStep = last != null && nowMillis <= last.getValue();
+    if (isSameStep) seenByMillis.pollLastEntry();
+    seenByMillis.put(revision, isSameStep ? last.getValue() : nowMillis + STEP_MILLIS);
+    while (!mayBeYoung(seenByMillis.firstKey() + 1, nowMillis)) seenByMillis.pollFirstEntry();
   }
 
-  /** Whether that write may be of the last window. The time is the monotonic clock's. */
-  public synchronized boolean mayBeYoung(long revision, long nowMillis) {
-    age(nowMillis);
-    return revision > oldThrough;
+  /** Past the window it tells only that the write is past it. */
+  public synchronized long leastAgeMillis(long revision, long nowMillis) {
+    var sighting = seenByMillis.ceilingEntry(revision);
+    return sighting == null ? 0 : Math.max(0, nowMillis - sighting.getValue());
   }
 
-  private void age(long nowMillis) {
-    while (!young.isEmpty() && nowMillis - young.getFirst().byMillis > windowMillis)
-      oldThrough = Math.max(oldThrough, young.removeFirst().revision);
+  /** Whether that write may be of the last window. */
+  public boolean mayBeYoung(long revision, long nowMillis) {
+    return leastAgeMillis(revision, nowMillis) <= windowMillis;
+  }
+
+  /** Revisions with their ages, the oldest first. It stays the same once all are old. */
+  synchronized Bytes save(long nowMillis) {
+    var newestByAge = new TreeMap<Long, Long>();
+    for (long revision : seenByMillis.keySet()) {
+      long steps = leastAgeMillis(revision, nowMillis) / SAVED_STEP_MILLIS;
+      newestByAge.put(Math.min(steps * SAVED_STEP_MILLIS, windowMillis + 1), revision);
+    }
+    var out = new Encoder(512);
+    newestByAge.reversed().forEach((ageMillis, revision) -> out.number(revision).number(ageMillis));
+    return out.toBytes();
+  }
+
+  /** Call it before any revision is seen. The time since the save does not count. */
+  synchronized void restore(Bytes saved, long nowMillis) {
+    for (var in = new Decoder(saved); in.remaining() > 0; )
+      seenByMillis.put(in.number(), nowMillis - in.number());
   }
 }

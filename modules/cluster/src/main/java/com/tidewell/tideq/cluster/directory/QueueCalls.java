@@ -65,6 +65,10 @@ final class QueueCalls {
     return recent.lastDeletion(name);
   }
 
+  boolean wasDeletedWithin(QueueName name, long seconds) {
+    return recent.wasDeletedWithin(name, seconds);
+  }
+
   boolean keepsNamesFree() {
     return recent.keepsNamesFree();
   }

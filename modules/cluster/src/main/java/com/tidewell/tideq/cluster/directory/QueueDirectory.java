@@ -143,6 +143,11 @@ record QueueDirectory(
   }
 
   @Override
+  public boolean wasDeletedWithin(long account, String name, long seconds) {
+    return calls.wasDeletedWithin(new QueueName(account, name), seconds);
+  }
+
+  @Override
   public long revision() {
     return catalog.revision();
   }

@@ -23,17 +23,18 @@ import org.jspecify.annotations.Nullable;
 public final class NoteMeter {
   private static final long ROUND_MILLIS = 1_000;
 
-  /** The notes of calls in one page, or in one row, which goes by the key that starts its pages. */
-  private record Batch(NotePageKey key, long newestSeconds, Bytes stored) {}
+  /**
+   * The notes of calls in one page, or in one row, which goes by the key that starts its pages.
+   *
+   * @param revision none of them was written later
+   */
+  private record Batch(NotePageKey key, long revision, Bytes stored) {}
 
   private final Loop home;
   private final Catalog catalog;
   private final Map<NotePageKey, Batch> charged = new HashMap<>();
   private final TreeSet<Batch> byAge =
-      new TreeSet<>(Comparator.comparingLong(Batch::newestSeconds).thenComparing(Batch::key));
-
-  /** Added to the monotonic clock, it gives a time that the notes show to have been reached. */
-  private long notedOffsetMillis = Long.MIN_VALUE / 2;
+      new TreeSet<>(Comparator.comparingLong(Batch::revision).thenComparing(Batch::key));
 
   public NoteMeter(Loop home, Catalog catalog) {
     this.home = home;
@@ -60,11 +61,12 @@ public final class NoteMeter {
     if (stored == null) return;
     var notes = decode(key, stored);
     if (notes.isEmpty()) return;
-    var batch = new Batch(key, NotePage.newestSeconds(notes), stored);
+    long revision =
+        key.isStart() ? catalog.tables().recentCalls.revisionOf(key.row()) : key.revision();
+    var batch = new Batch(key, revision, stored);
     charged.put(key, batch);
     byAge.add(batch);
     catalog.notes().charge(accountsOf(notes));
-    notedOffsetMillis = Math.max(notedOffsetMillis, 1000 * batch.newestSeconds - home.nowMillis());
   }
 
   /** Rows are few and short, so their old notes can stay until their next write. */
@@ -85,14 +87,11 @@ public final class NoteMeter {
     catalog.write(job, catalog.revision(), List.of(edit), _ -> job.succeed(true));
   }
 
-  /**
-   * This node's wall clock may have jumped ahead. That of a note had just been checked against a
-   * signature, so both must agree.
-   */
   private Stream<Batch> old() {
-    long nowSeconds = Math.min(home.wallMillis(), home.nowMillis() + notedOffsetMillis) / 1000;
     return byAge.stream()
-        .takeWhile(batch -> nowSeconds - batch.newestSeconds > RecentCalls.KEPT_SECONDS);
+        .takeWhile(batch ->
+            catalog.ages().leastAgeMillis(batch.revision, home.nowMillis())
+                > 1000 * RecentCalls.KEPT_SECONDS);
   }
 
   private static List<Note> decode(NotePageKey key, Bytes stored) {

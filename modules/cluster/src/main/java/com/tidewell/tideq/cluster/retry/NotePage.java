@@ -55,7 +55,7 @@ final class NotePage {
     return false;
   }
 
-  static long newestSeconds(List<Note> notes) {
+  private static long newestSeconds(List<Note> notes) {
     return notes.stream().mapToLong(Note::notedSeconds).max().orElseThrow();
   }
 }

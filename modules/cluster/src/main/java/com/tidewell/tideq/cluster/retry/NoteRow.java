@@ -50,10 +50,10 @@ public final class NoteRow {
    */
   private static final int MOST_REPEATS = 8;
 
-  /** Whether a write, of which a node's wall clock said that second, may still matter. */
+  /** Whether the write with that revision may still matter. */
   @FunctionalInterface
   interface Youth {
-    boolean test(long revision, long seconds);
+    boolean test(long revision);
   }
 
   /** What the notes of equal calls with one outcome share. */
@@ -63,7 +63,7 @@ public final class NoteRow {
    * One attempt that has had its effect, or its answer.
    *
    * @param found false if it was refused, as when what it names was not there
-   * @param notedSeconds by a node's clock
+   * @param notedSeconds by a node's wall clock, which may have jumped. It gives no age.
    * @param deleted in the note that is kept under a deleted queue's name
    * @param revision for such a note, that of its write or of a later one
    */
@@ -76,7 +76,7 @@ public final class NoteRow {
       long revision)
       implements Encodable {
     boolean isOfYoungDeletion(Youth youth) {
-      return deleted != null && (revision == THIS_REVISION || youth.test(revision, notedSeconds));
+      return deleted != null && (revision == THIS_REVISION || youth.test(revision));
     }
 
     Deletion asDeletion() {
@@ -193,29 +193,21 @@ public final class NoteRow {
     return notes().filter(note -> note.deleted == null).toList();
   }
 
-  List<Note> takeCalls() {
-    var calls = calls();
+  void dropCalls() {
     notes.removeIf(note -> note.deleted == null);
-    return calls;
   }
 
   /** Whether it may lack the note of a young deletion in that account. */
   boolean mayHaveForgotten(long account, Youth youth) {
     return forgotten != null
         && (forgotten.ofOthers || forgotten.account == account)
-        && youth.test(forgotten.revision, forgotten.seconds);
+        && youth.test(forgotten.revision);
   }
 
-  /**
-   * Drops the notes from before that second, but none of a young deletion.
-   *
-   * @param keepsCalls whether a call may be young whatever its date, since wall clocks can jump
-   */
-  void expire(long oldestSeconds, Youth youth, boolean keepsCalls) {
-    notes.removeIf(note ->
-        note.notedSeconds < oldestSeconds
-            && !(note.deleted == null ? keepsCalls : note.isOfYoungDeletion(youth)));
-    if (forgotten != null && !youth.test(forgotten.revision, forgotten.seconds)) forgotten = null;
+  /** Drops the notes of old deletions. */
+  void expire(Youth youth) {
+    notes.removeIf(note -> note.deleted != null && !note.isOfYoungDeletion(youth));
+    if (forgotten != null && !youth.test(forgotten.revision)) forgotten = null;
   }
 
   /**

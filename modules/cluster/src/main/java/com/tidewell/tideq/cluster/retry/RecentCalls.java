@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant, from version 7: a call's note is in its row or in one of that row's pages for
  * {@link #KEPT_SECONDS}. A call for whose note there is {@linkplain #hasRoomFor no room} is
  * refused.
+ *
+ * <p>A note's age is that of its revision, by {@link Catalog#ages}. No wall clock has a say in what
+ * is dropped or passed over, since that of the writer or of the reader may have jumped.
  */
 public final class RecentCalls {
   /** The rows that one kind of call has to itself, as version 6 laid them out. */
@@ -167,9 +170,14 @@ public final class RecentCalls {
   public @Nullable Deletion lastDeletion(QueueName name) {
     return inRow(hashOf(name))
         .reduce((_, newer) -> newer)
-        .filter(note -> loop.wallMillis() / 1000 - note.notedSeconds() <= KEPT_SECONDS)
+        .filter(note -> isWithin(KEPT_SECONDS, note.revision()))
         .map(Note::asDeletion)
         .orElse(null);
+  }
+
+  /** Whether a queue of that name may have been deleted in so many last seconds. */
+  public boolean wasDeletedWithin(QueueName name, long seconds) {
+    return inRow(hashOf(name)).anyMatch(note -> isWithin(seconds, note.revision()));
   }
 
   /**
@@ -191,7 +199,10 @@ public final class RecentCalls {
 
   /** Their notes, the oldest first. */
   public List<Note> youngDeletions(QueueName name) {
-    return inRow(hashOf(name)).filter(note -> note.isOfYoungDeletion(this::mayBeYoung)).toList();
+    return inRow(hashOf(name))
+        .filter(note ->
+            note.deleted() != null && isWithin(AttemptTag.LOCK_OUT_SECONDS, note.revision()))
+        .toList();
   }
 
   /**
@@ -199,7 +210,7 @@ public final class RecentCalls {
    * lasts.
    */
   public List<FormerQueue> possibleFormerQueues(QueueName name) {
-    return queuesOf(inRow(hashOf(name)).filter(note -> isInReach(note.notedSeconds())));
+    return queuesOf(inRow(hashOf(name)).filter(note -> isInReach(note.revision())));
   }
 
   private static List<FormerQueue> queuesOf(Stream<Note> notes) {
@@ -210,23 +221,19 @@ public final class RecentCalls {
    * Whether {@link #possibleFormerQueues} may lack one that came before the name's present queue.
    */
   public boolean mayHaveForgottenFormer(QueueName name) {
-    if (!read(rowOf(hashOf(name))).mayHaveForgotten(name.account(), inReach())) return false;
+    if (!read(rowOf(hashOf(name))).mayHaveForgotten(name.account(), this::isInReach)) return false;
     var entry = catalog.tables().queues.get(name);
-    return entry == null || isInReach(entry.queue().createdSeconds());
+    return entry == null
+        || isInReach(QueueEntry.revisionOf(entry.queue().parts().getFirst().subject()));
   }
 
-  /** The wall clock only bounds the doubt of a node that has just started. */
-  private boolean mayBeYoung(long revision, long seconds) {
-    return isInReach(seconds) && catalog.ages().mayBeYoung(revision, loop.nowMillis());
+  private boolean isWithin(long seconds, long revision) {
+    return catalog.ages().leastAgeMillis(revision, loop.nowMillis()) <= 1000 * seconds;
   }
 
-  private NoteRow.Youth inReach() {
-    return (_, seconds) -> isInReach(seconds);
-  }
-
-  /** A signature's life and a dedup window, by the clock that signatures are checked against. */
-  private boolean isInReach(long seconds) {
-    return loop.wallMillis() / 1000 - seconds <= AttemptTag.LOCK_OUT_SECONDS + KEPT_SECONDS;
+  /** A signature's life and a dedup window. */
+  private boolean isInReach(long revision) {
+    return isWithin(KEPT_SECONDS + AttemptTag.LOCK_OUT_SECONDS, revision);
   }
 
   /** Whether that account's call may leave a note. */
@@ -257,28 +264,32 @@ public final class RecentCalls {
   private List<Edit> add(List<Note> notes) {
     boolean turnsPages = catalog.version().atLeast(ClusterVersion.V7);
     if (turnsPages) currentSince = Math.min(currentSince, catalog.revision());
-    long oldestSeconds = loop.wallMillis() / 1000 - KEPT_SECONDS;
     var changed = new TreeMap<Integer, NoteRow>();
     var edits = new ArrayList<Edit>();
     for (var note : notes) {
       int number = rowOf(note.call().hash());
-      var row = changed.computeIfAbsent(number, this::read);
-      row.expire(
-          oldestSeconds,
-          inReach(),
-          catalog.ages().mayBeYoung(rows.revisionOf(number), loop.nowMillis()));
+      var row = changed.computeIfAbsent(number, this::readWithoutOld);
       if (note.deleted() != null) row.merge(note.call().hash(), this::isRecordedByName);
       else if (turnsPages && row.calls().size() >= NotePage.NOTES) edits.add(turnPage(number, row));
-      row.add(note, turnsPages ? NotePage.NOTES : shelf.notesPerOldRow, inReach());
+      row.add(note, turnsPages ? NotePage.NOTES : shelf.notesPerOldRow, this::isInReach);
     }
     edits.addAll(rows.putAll(Maps.transformValues(changed, NoteRow::encode)));
     return edits;
   }
 
+  /** The notes of calls have no revisions of their own, and count as being of the row's. */
+  private NoteRow readWithoutOld(int number) {
+    var row = read(number);
+    if (!isWithin(KEPT_SECONDS, rows.revisionOf(number))) row.dropCalls();
+    row.expire(this::isInReach);
+    return row;
+  }
+
   /** No other page has its key, since only one write can follow that revision of the row. */
   private Edit turnPage(int number, NoteRow row) {
-    var key = new NotePageKey(number, rows.revisionOf(number));
-    return pages.put(key, NotePage.encode(row.takeCalls()));
+    var page = NotePage.encode(row.calls());
+    row.dropCalls();
+    return pages.put(new NotePageKey(number, rows.revisionOf(number)), page);
   }
 
   private boolean isRecordedByName(FormerQueue queue) {

@@ -64,6 +64,19 @@ class FloodOfChangesTest {
   }
 
   @Test
+  void roomComesBackThoughNoNodeRunsForHalfAnHour() {
+    shrinkNodes();
+    int first = floodUntilRefused();
+
+    for (int run = 0; run < 4; run++) {
+      restart();
+      cluster.simulation.runFor(10 * MINUTE_MILLIS);
+    }
+
+    assertThat(floodUntilRefused()).isEqualTo(first);
+  }
+
+  @Test
   void aJumpOfTheWallClocksRemovesNoPage() {
     var deletion = newCall();
     cluster.create(1, "jobs");

@@ -7,7 +7,9 @@ import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.retry.NoteRow.Note;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,7 +21,9 @@ class FullNoteRowTest {
   private NoteRow row = new NoteRow();
   private long calls;
   private long nowSeconds;
-  private final NoteRow.Youth youth = (_, seconds) -> nowSeconds - seconds <= 315;
+  private final Map<Long, Long> writtenSeconds = new HashMap<>();
+  private final NoteRow.Youth youth =
+      revision -> nowSeconds - writtenSeconds.getOrDefault(revision, nowSeconds) <= 315;
 
   @Test
   void aFloodOfChangesPushesOutNoDeletedName() {
@@ -163,5 +167,6 @@ class FullNoteRowTest {
     var former = isOfAName ? FORMER : null;
     row.add(new Note(account, call, true, nowSeconds, former, NoteRow.THIS_REVISION), 64, youth);
     row = NoteRow.decode(row.encode(), ++calls);
+    writtenSeconds.put(calls, nowSeconds);
   }
 }

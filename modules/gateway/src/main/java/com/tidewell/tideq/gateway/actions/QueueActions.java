@@ -148,8 +148,10 @@ final class QueueActions {
       @Nullable DedupKey byName) {
     var deletion = exchange.directory().lastDeletion(queue.account(), queue.name());
     if (deletion != null
-        && exchange.wallSeconds() - deletion.seconds()
-            <= AttemptTag.lockOutSeconds(key.attempt())) {
+        && exchange
+            .directory()
+            .wasDeletedWithin(
+                queue.account(), queue.name(), AttemptTag.lockOutSeconds(key.attempt()))) {
       // Another copy may have been told that there is no queue, and that leaves no trace.
       if (AttemptTag.isAnonymous(key.attempt())
           || deletion.follows(exchange.invocation().signedSeconds()))
