@@ -297,11 +297,7 @@ public final class Node {
 
   /** Those, the catalog among them, of which this node keeps what the other replicas have lost. */
   public List<Integer> divergedShards() {
-    return replicas().entrySet().stream()
-        .filter(each -> each.getValue().hasDiverged())
-        .map(each -> Groups.shardOf(each.getKey()))
-        .distinct()
-        .toList();
+    return hosting.divergedShards();
   }
 
   /** This node's member of each Raft group, by the numbers of {@code Groups}. */

@@ -186,6 +186,7 @@ public final class Control {
     for (var local : hosting.shards()) {
       if (local.engine().isRecovering()) all.put(Report.recovering(local.shard()), 1L);
     }
+    for (int shard : hosting.divergedShards()) all.put(Report.diverged(shard), 1L);
     return all;
   }
 

@@ -45,6 +45,11 @@ public record Report(
     return "recoveringShard" + shard;
   }
 
+  /** The vital that is there while the node keeps a diverged replica of that shard. */
+  static String diverged(int shard) {
+    return "divergedShard" + shard;
+  }
+
   /** One replica's view of its group. */
   public record Seen(int node, int group, ReplicaStatus status) implements Encodable {
     boolean leads() {

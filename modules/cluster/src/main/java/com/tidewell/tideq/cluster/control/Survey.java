@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.base.Invariant;
@@ -313,6 +315,19 @@ public final class Survey {
           }
         });
     return stranded;
+  }
+
+  /** By shard, the nodes that keep a diverged replica of it, whether or not it is placed there. */
+  SetMultimap<Integer, Integer> diverged() {
+    var diverged = TreeMultimap.<Integer, Integer>create();
+    byGroup.forEach((group, replicas) -> {
+      int shard = Groups.shardOf(group);
+      String vital = Report.diverged(shard);
+      for (var seen : replicas) {
+        if (says(seen.node(), vital)) diverged.put(shard, seen.node());
+      }
+    });
+    return diverged;
   }
 
   List<ClusterStatus.NodeStatus> nodes(Topology topology) {

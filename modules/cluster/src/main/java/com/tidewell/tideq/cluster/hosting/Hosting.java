@@ -123,6 +123,15 @@ public final class Hosting {
     return replicas;
   }
 
+  /** See {@code Node#divergedShards}. Safe for any thread. */
+  public List<Integer> divergedShards() {
+    return replicas().entrySet().stream()
+        .filter(each -> each.getValue().hasDiverged())
+        .map(each -> Groups.shardOf(each.getKey()))
+        .distinct()
+        .toList();
+  }
+
   /** Works on a replica on its own loop, and gives the result on the home loop. */
   public <R> void withReplica(
       int group, R ifAbsent, BiConsumer<Replica<?>, Consumer<R>> work, Consumer<R> done) {

@@ -133,14 +133,16 @@ public final class Planner {
     });
   }
 
-  /** Turns a move round if the node that it was for has gone, or has filled up. */
+  /** Turns a move round if the node that it was for has gone, has filled up or has diverged. */
   private void rescue(int shard, Placement placement) {
     if (placement.joining() != 0) {
       if (!isActive(placement.joining())
           || health.isHopeless(shard, placement.joining())
+          || health.hasDiverged(shard, placement.joining())
           || (onlyNode != 0 && placement.leaving() != nextToGo(placement)))
         change(shard, placement.abandoned());
     } else if (placement.leaving() != 0 && !health.isDown(placement.leaving())) {
+      if (health.hasDiverged(shard, placement.leaving())) return;
       placement.replicas().stream()
           .filter(node ->
               health.isHopeless(shard, node) || (isGone(node) && restsOnLeaver(shard, placement)))
@@ -203,7 +205,7 @@ public final class Planner {
   private boolean inherits(int shard, int from, Member target) {
     long others = members.keySet().stream().filter(node -> node != from && isServing(node)).count();
     return from != 0
-        && isAloneInDomain(shard, from, target)
+        && mayHost(shard, from, target)
         && spareBytes(shard, target.id()) >= 0
         && replicas.count(target.id()) + replicas.count(from)
             <= Math.ceilDiv(replicas.size(), others);
@@ -217,7 +219,7 @@ public final class Planner {
       return false;
     var candidates =
         members.values().stream()
-            .filter(target -> isServing(target.id()) && isAloneInDomain(shard, from, target))
+            .filter(target -> isServing(target.id()) && mayHost(shard, from, target))
             .toList();
     return !candidates.isEmpty()
         && candidates.stream()
@@ -373,14 +375,18 @@ public final class Planner {
     return parted != 0 ? parted < 0 : sharers(move) > sharers(other);
   }
 
-  /** Whether the node has room for the shard, and would be alone in its failure domain there. */
+  /** Whether the node has room for the shard, and may host it. */
   private boolean fits(int shard, int from, int to) {
     var target = members.get(to);
     return target != null
         && isServing(to)
         && hasRoom(shard, from, to)
         && to != from
-        && isAloneInDomain(shard, from, target);
+        && mayHost(shard, from, target);
+  }
+
+  private boolean mayHost(int shard, int from, Member target) {
+    return !health.hasDiverged(shard, target.id()) && isAloneInDomain(shard, from, target);
   }
 
   /**

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.placement;
 import static com.tidewell.tideq.cluster.placement.FirstPlacementTest.members;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Member;
 import java.util.ArrayList;
@@ -209,5 +210,20 @@ class PlannerTest {
         .isEmpty();
     assertThat(Planner.plan(members(5, 0, 5), placements, health, UNWEIGHED, Cells.UNDIVIDED))
         .containsExactly(Map.entry(0, new Placement(List.of(1, 2, 4), 1, 5, 4)));
+  }
+
+  @Test
+  void divergedNewcomerThatIsSentAwayDoesNotTakeADeadReplicasPlace() {
+    var members = members(5, 0, 5);
+    var abandoned = Placement.settled(List.of(1, 2, 3), 1).moving(3, 4).abandoned();
+    var placements = new TreeMap<>(Map.of(0, abandoned));
+    var health =
+        new Health(
+            Set.of(1, 3, 4, 5), Set.of(2), Set.of(), Map.of(), ImmutableSetMultimap.of(0, 4), false);
+
+    assertThat(Planner.plan(members, placements, health, UNWEIGHED, Cells.UNDIVIDED)).isEmpty();
+    settle(members, placements, health);
+
+    assertThat(placements).containsValue(Placement.settled(List.of(1, 3, 5), 1));
   }
 }

@@ -150,6 +150,68 @@ class DivergedShardTest {
     assertThat(cluster.drain(4, queue)).containsExactly("later");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void shardIsNotMovedBackOntoThemAndCanStillBeRepaired(long seed) {
+    var cluster = new TestCluster(seed, 5, 2);
+    var queue = divergeAndMoveAway(cluster);
+    cluster.wipe(5);
+    cluster.start(5);
+    cluster.on(2, node -> node.admin().setDraining(4, false));
+    cluster.on(2, node -> node.admin().setDraining(3, true));
+    for (int second = 0; second < 30; second++) {
+      cluster.simulation.runFor(1_000);
+      assertThat(cluster.node(2).placement(SHARD).hosts()).doesNotContain(4);
+    }
+
+    cluster.on(2, node -> node.admin().setDraining(5, false));
+    cluster.eventually(
+        180_000, () -> cluster.node(2).placement(SHARD).hosts().equals(List.of(1, 2, 5)));
+
+    assertThat(cluster.node(4).divergedShards()).containsExactly(SHARD);
+    cluster.send(4, queue, "later");
+    assertThat(cluster.drain(4, queue)).containsExactly("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void moveIsAbandonedIfItsNewcomerDivergesOnTheWay(long seed) {
+    var cluster = new TestCluster(seed, 5, 2);
+    var queue = cluster.queueOnEachShard(1).get(SHARD);
+    cluster.simulation.runFor(2_000);
+    cluster.kill(1);
+    cluster.simulation.runFor(5_000);
+    cluster.send(4, queue, "only on 4 and 5");
+    cluster.simulation.runFor(2_000);
+    cluster.kill(4, 5);
+    cluster.start(1);
+    cluster.simulation.runFor(10_000);
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of(4, 5)));
+    for (int id : List.of(4, 5)) cluster.on(2, node -> node.admin().setDraining(id, true));
+    cluster.eventually(
+        180_000, () -> cluster.node(2).placement(SHARD).hosts().equals(List.of(1, 2, 3)));
+
+    // Node 4 hears the catalog's leader, but not yet the shard's.
+    cluster.on(2, node -> node.admin().setDraining(4, false));
+    cluster.on(2, node -> node.admin().setDraining(1, true));
+    cluster.simulation.runFor(20_000);
+    int leader = cluster.leader(SHARD);
+    var node2 = cluster.node(2);
+    node2.backend(0).loop().execute(() -> node2.replicas().get(Groups.CATALOG).transferLeadership(3));
+    cluster.eventually(1_000, () -> cluster.leaders(Groups.CATALOG).equals(List.of(3)));
+    cluster.network.cut(4, leader);
+    cluster.network.cut(leader, 4);
+    cluster.start(4);
+    cluster.eventually(60_000, () -> cluster.node(2).placement(SHARD).joining() == 4);
+    assertThat(cluster.node(4).divergedShards()).isEmpty();
+    cluster.network.heal();
+    cluster.eventually(60_000, () -> !cluster.node(2).placement(SHARD).isMoving());
+    cluster.simulation.runFor(20_000);
+
+    assertThat(cluster.node(2).placement(SHARD).hosts()).containsExactly(1, 2, 3);
+    assertThat(cluster.node(4).divergedShards()).containsExactly(SHARD);
+  }
+
   @Test
   @KnownBug("A diverged replica cannot be exported once its shard has moved to other nodes")
   void theyCanBeReadOnACopy() {
