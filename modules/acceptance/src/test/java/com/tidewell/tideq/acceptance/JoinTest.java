@@ -3,6 +3,8 @@ package com.tidewell.tideq.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.tidewell.tideq.client.ClusterFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +47,40 @@ class JoinTest {
         assertThat(receive(throughNewNode, url, expected.size()))
             .containsExactlyInAnyOrderElementsOf(expected);
       }
+    }
+  }
+
+  @Test
+  void noNodeIsAdmittedWithoutTheMasterKeysThatTheOthersHave() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      var added = cluster.tideq("encryption", "new-key");
+      String id = added.path("keyId").asString();
+      DevCluster.await(
+          "the node holds the key",
+          () -> cluster.admin("ListMasterKeys", Map.of()).toString().contains(id));
+      Files.delete(Path.of(added.path("file").asString()));
+
+      var refusal = cluster.run("join", "127.0.0.1", "--dir", newDir).fails();
+
+      assertThat(refusal).contains("lacks keys that the nodes have: " + id);
+      assertThat(cluster.tideq("nodes", "list").path("nodes")).hasSize(1);
+    }
+  }
+
+  /** After a return to a cold copy, the file has the nodes of another day. */
+  @Test
+  void theClusterAndNotItsFileSaysWhichNodesCanBeReplaced() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      var path = cluster.nodeDir(1).resolveSibling("cluster.json");
+      var file = ClusterFile.read(path);
+      var later = new ClusterFile.Node(2, file.endpoints().getFirst(), null, null);
+      file.withNode(later).write(path);
+
+      var outcome = cluster.run("join", "127.0.0.1", "--dir", newDir, "--replaces", 2);
+      file.write(path);
+
+      assertThat(outcome.fails()).contains("the cluster has no node 2");
+      assertThat(cluster.tideq("nodes", "list").path("nodes")).hasSize(1);
     }
   }
 

@@ -34,7 +34,7 @@ final class EncryptionCommand extends Subcommand {
 
   @Command(description = "List the master keys, and the nodes that lack them.")
   void status(@Mixin Output output) {
-    output.print(list(), EncryptionCommand::describe);
+    output.print(list(tideq()), EncryptionCommand::describe);
   }
 
   @Command(
@@ -55,7 +55,7 @@ final class EncryptionCommand extends Subcommand {
     var file = new MasterKeyFile(path);
     String id;
     try (var _ = new ClusterFileLock(tideq().clusterFile())) {
-      requireWhole(file, path);
+      requireWholeFile(tideq(), "Copied to them, it would make messages unreadable.");
       id = MasterKey.show(file.addNew(alias).id());
       for (var dir : dirsHere(nodes))
         new MasterKeyFile(dir.resolve(MasterKeyFile.NAME)).addAllOf(file);
@@ -85,12 +85,17 @@ final class EncryptionCommand extends Subcommand {
                 .formatted(answer.path("alias").asString(), keyId));
   }
 
-  /** The file is about to replace the nodes' own, which may be the only copies of their keys. */
-  private void requireWhole(MasterKeyFile file, Path path) throws IOException {
-    var held = file.ids();
+  /**
+   * Call it before the file beside the cluster file is given to a node.
+   *
+   * @param harm what would follow if it lacked a key
+   */
+  static void requireWholeFile(Tideq tideq, String harm) throws IOException {
+    var path = fileBeside(tideq.clusterFile());
+    var held = new MasterKeyFile(path).ids();
     // The first is made from the cluster's secret, and is in no file.
     var lacked =
-        list()
+        list(tideq)
             .path("keys")
             .valueStream()
             .skip(1)
@@ -99,8 +104,8 @@ final class EncryptionCommand extends Subcommand {
             .toList();
     UserException.require(
         lacked.isEmpty(),
-        "%s lacks keys that the nodes have: %s. Copied to them, it would make messages unreadable. Add those lines from a node's master-keys, or if you are retiring them, take them off the nodes first."
-            .formatted(path, String.join(", ", lacked)));
+        "%s lacks keys that the nodes have: %s. %s Add those lines from a node's master-keys, or if you are retiring them, take them off the nodes first."
+            .formatted(path, String.join(", ", lacked), harm));
   }
 
   /** A node whose settings put its keys elsewhere gets none in its directory. */
@@ -116,12 +121,12 @@ final class EncryptionCommand extends Subcommand {
     return dirs;
   }
 
-  private JsonNode list() {
-    return tideq().admin("ListMasterKeys", Map.of());
+  private static JsonNode list(Tideq tideq) {
+    return tideq.admin("ListMasterKeys", Map.of());
   }
 
   private boolean isEverywhere(String keyId) {
-    return list()
+    return list(tideq())
         .path("keys")
         .valueStream()
         .anyMatch(

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.server.MasterKeyFile;
 import com.tidewell.tideq.server.NodeProcess;
@@ -81,7 +82,7 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
     written.requireOf(tideq());
     var whereabouts = new Whereabouts(tideq().admin("ListNodes", Map.of()));
     var founding = written.locatedIn(whereabouts);
-    requireAdmissible(cluster, founding, host);
+    requireAdmissible(founding, host);
 
     var added = admit(founding, host);
     int id = added.path("id").asInt();
@@ -130,17 +131,27 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
   }
 
   /** Finds what can be found before the cluster is told, since an ID is never taken back. */
-  private void requireAdmissible(ClusterFile cluster, Founding founding, Hosts.Host host)
-      throws IOException {
-    UserException.require(
-        replaces == null || cluster.nodes().stream().anyMatch(node -> node.id() == replaces),
-        "--replaces: the cluster file has no node " + replaces);
-    var config = founding.config(1, host);
+  private void requireAdmissible(Founding founding, Hosts.Host host) throws IOException {
     var members = tideq().admin("ListNodes", Map.of());
+    UserException.require(
+        replaces == null
+            || members.path("nodes").valueStream().anyMatch(node -> node.path("id").asInt() == replaces),
+        "--replaces: the cluster has no node " + replaces);
+    var config = founding.config(1, host);
     for (String known : members.findValuesAsString("machine"))
       Hosts.requireOneSpelling("machine", known, host.machineName());
     if (zone != null) confirmIfNew(zone, new TreeSet<>(members.findValuesAsString("zone")));
     NodeProcess.requireUnused(dir, config);
+    requireMasterKeys();
+  }
+
+  private void requireMasterKeys() throws IOException {
+    try {
+      EncryptionCommand.requireWholeFile(tideq(), "The new node would refuse calls that need them.");
+    } catch (CallFailedException e) {
+      // While a node of 0.2.0 is left to answer so, nothing is encrypted.
+      if (!e.errorCode().equals("InvalidAction")) throw e;
+    }
   }
 
   /** A second name for one zone would put two replicas where they fail together. */
