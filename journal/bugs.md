@@ -9,6 +9,7 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)
 - [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)
 - [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
+- [A witness that has missed 128 elections drops what only it holds](bugs/witness-missed-128-elections.md)
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
 - [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
 - [A transfer to a new target left dead letters in silence](bugs/transfer-forgot-last-receives.md)
@@ -69,6 +70,10 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A shard moved back onto its diverged replica, and the move never ended](bugs/move-onto-a-diverged-replica.md)
+- [The steps for a cold copy failed if hosts had been replaced since](bugs/cold-copy-after-replaced-hosts.md)
+- [`join` added a node that lacked the master keys](bugs/join-without-master-keys.md)
+- [The manual had a lone node wait for `can-stop` for ever](bugs/can-stop-on-one-node.md)
 - [With slow disks, a purge got its 503 after 13 s](bugs/each-step-waited-anew.md)
 - [Every retry of a tenant's creation got 503](bugs/retried-tenant-creation-gets-503.md)
 - [The SDKs for Java could not tag a queue through the Query protocol](bugs/java-could-not-tag.md)

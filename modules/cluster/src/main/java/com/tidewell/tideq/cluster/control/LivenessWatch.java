@@ -53,7 +53,8 @@ final class LivenessWatch {
         placements.keySet().stream()
             .filter(shard -> !survey.isLed(shard))
             .collect(Collectors.toSet());
-    return new Health(survey.up(), dead, leaderless, survey.stranded(), survey.diverged(), survey.isCatchingUp());
+    return new Health(
+        survey.up(), dead, leaderless, survey.stranded(), survey.diverged(), survey.isCatchingUp());
   }
 
   private void logChanges(Set<Integer> down) {

@@ -219,7 +219,12 @@ class PlannerTest {
     var placements = new TreeMap<>(Map.of(0, abandoned));
     var health =
         new Health(
-            Set.of(1, 3, 4, 5), Set.of(2), Set.of(), Map.of(), ImmutableSetMultimap.of(0, 4), false);
+            Set.of(1, 3, 4, 5),
+            Set.of(2),
+            Set.of(),
+            Map.of(),
+            ImmutableSetMultimap.of(0, 4),
+            false);
 
     assertThat(Planner.plan(members, placements, health, UNWEIGHED, Cells.UNDIVIDED)).isEmpty();
     settle(members, placements, health);

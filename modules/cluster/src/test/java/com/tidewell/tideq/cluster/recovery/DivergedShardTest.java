@@ -197,7 +197,10 @@ class DivergedShardTest {
     cluster.simulation.runFor(20_000);
     int leader = cluster.leader(SHARD);
     var node2 = cluster.node(2);
-    node2.backend(0).loop().execute(() -> node2.replicas().get(Groups.CATALOG).transferLeadership(3));
+    node2
+        .backend(0)
+        .loop()
+        .execute(() -> node2.replicas().get(Groups.CATALOG).transferLeadership(3));
     cluster.eventually(1_000, () -> cluster.leaders(Groups.CATALOG).equals(List.of(3)));
     cluster.network.cut(4, leader);
     cluster.network.cut(leader, 4);

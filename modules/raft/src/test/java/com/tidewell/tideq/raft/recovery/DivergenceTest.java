@@ -56,6 +56,50 @@ class DivergenceTest {
     assertKeeps(trio, witness, numbers(1, 20));
   }
 
+  @Test
+  void norAHundredTermsLater() {
+    var trio = new Trio(1);
+    int witness = forgetBehindItsBack(trio, () -> trio.write(1, 20));
+    passTermsWithout(trio, witness, 100);
+
+    assertKeeps(trio, witness, numbers(1, 20));
+  }
+
+  @Test
+  @KnownBug("Sends that an old disk lost go unreported if their witness misses 128 elections")
+  void norAnyLater() {
+    var trio = new Trio(1);
+    int witness = forgetBehindItsBack(trio, () -> trio.write(1, 20));
+    passTermsWithout(trio, witness, 130);
+
+    assertKeeps(trio, witness, numbers(1, 20));
+  }
+
+  @Test
+  void soundReplicaCatchesUpThoughNoLineageReachesBackToIt() {
+    var trio = new Trio(1);
+    trio.write(1, 20);
+    int away = trio.follower(0);
+    trio.read(away);
+    trio.nodes.crash(away);
+    passTermsWithout(trio, away, 130);
+
+    trio.nodes.restart(away);
+    trio.simulation.runFor(10_000);
+
+    assertThat(trio.replica(away).hasDiverged()).isFalse();
+    assertThat(trio.values(away)).isEqualTo(trio.values(trio.leader()));
+  }
+
+  private static void passTermsWithout(Trio trio, int away, int terms) {
+    trio.write(101, 150);
+    for (int term = 0; term < terms; term++) {
+      trio.nodes.restart(trio.leader());
+      trio.simulation.runFor(3_000);
+    }
+    dropWindowsBesides(trio, away);
+  }
+
   @Story
   void twoLeadersOfOneTermAreToldApart(long seed) {
     var trio = new Trio(seed);

@@ -135,7 +135,10 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
     var members = tideq().admin("ListNodes", Map.of());
     UserException.require(
         replaces == null
-            || members.path("nodes").valueStream().anyMatch(node -> node.path("id").asInt() == replaces),
+            || members
+                .path("nodes")
+                .valueStream()
+                .anyMatch(node -> node.path("id").asInt() == replaces),
         "--replaces: the cluster has no node " + replaces);
     var config = founding.config(1, host);
     for (String known : members.findValuesAsString("machine"))
@@ -147,7 +150,8 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
 
   private void requireMasterKeys() throws IOException {
     try {
-      EncryptionCommand.requireWholeFile(tideq(), "The new node would refuse calls that need them.");
+      EncryptionCommand.requireWholeFile(
+          tideq(), "The new node would refuse calls that need them.");
     } catch (CallFailedException e) {
       // While a node of 0.2.0 is left to answer so, nothing is encrypted.
       if (!e.errorCode().equals("InvalidAction")) throw e;
