@@ -28,7 +28,7 @@ final class CatalogCopy {
 
   private static final Bytes REMOVED_KEY = Bytes.wrap(new byte[] {2});
   private static final Bytes LOSS_NUMBER_KEY = Bytes.wrap(new byte[] {3});
-  private static final Bytes AGES_KEY = Bytes.wrap(new byte[] {4});
+  private static final Bytes AGES_KEY = Bytes.wrap(new byte[] {5});
 
   /** Written when a whole copy first takes a page that is not the last. */
   private static final Bytes ONCE_WHOLE_KEY = Bytes.wrap(new byte[] {4});
