@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.raft.log.Lineage;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
@@ -132,6 +133,9 @@ public interface Replica<W extends Waiter> {
    * and takes no part in its group. Safe for any thread.
    */
   boolean hasDiverged();
+
+  /** As much of its past as it knows, by which divergence is judged. */
+  Lineage lineage();
 
   /**
    * Whether a replica that has left its group may be dropped: since the first call it has compared

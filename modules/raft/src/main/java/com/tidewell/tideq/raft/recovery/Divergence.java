@@ -64,6 +64,10 @@ public final class Divergence implements Encodable {
     lineage = Lineage.from(log.appliedPoint());
   }
 
+  public Lineage lineage() {
+    return lineage;
+  }
+
   public boolean hasDiverged() {
     return diverged;
   }

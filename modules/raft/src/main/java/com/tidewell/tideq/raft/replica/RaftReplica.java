@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.raft.Commands;
 import com.tidewell.tideq.raft.MembershipGoal;
+import com.tidewell.tideq.raft.log.Lineage;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.raft.StateMachine;
@@ -215,6 +216,11 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
   @Override
   public void learnOfEra(long era) {
     if (!group.isClosed() && !hasDiverged() && era > core.term()) core.enterTerm(era, 0);
+  }
+
+  @Override
+  public Lineage lineage() {
+    return core.divergence.lineage();
   }
 
   @Override

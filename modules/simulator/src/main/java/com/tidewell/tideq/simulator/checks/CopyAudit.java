@@ -50,7 +50,6 @@ public final class CopyAudit {
     long ticket = world.simulation.nowMillis();
     world.demand("every body is checked", PATIENCE_MILLIS, () -> isChecked(ticket) && isWhole());
     requireCopies(_ -> true);
-    world.damages.areMended(world.nowNanos());
   }
 
   /** Those that the shard's leader has, the oldest of each queue first. */

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.harness.check.Reach;
 import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
@@ -28,6 +29,7 @@ public final class History {
   private final ChangeOrder changeOrder = new ChangeOrder();
   private final Map<Integer, Long> widenedNanos = new HashMap<>();
   private final ListMultimap<Long, Call> handedBack = ArrayListMultimap.create();
+  private final Map<Call, Integer> shardsAsked = new HashMap<>();
   private int batches;
 
   public History(World world) {
@@ -42,7 +44,7 @@ public final class History {
     return new Reach(
         call -> call.endNanos() >= widenedNanos.getOrDefault(call.queue(), Call.NEVER),
         handedBack::get,
-        world.damages::mayAffect);
+        (sentNanos, call) -> world.damages.mayAffect(Invariant.present(shardsAsked.get(call), "a receive's shard"), sentNanos, call));
   }
 
   void mayBeWide(TestQueue queue) {
@@ -90,6 +92,7 @@ public final class History {
                     message.claim(),
                     message.receiveCount()))
             .toList();
+    shardsAsked.put(call(queue, answer), queue.part().shard());
     add(new Event.Receive(call(queue, answer), visibilitySeconds * 1000, deliveries));
   }
 

@@ -1,18 +1,12 @@
 package com.tidewell.tideq.simulator.faults;
 
-import com.tidewell.tideq.base.ClusterVersion;
-import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Faults that lose synced data. They keep to the fault model: one node at a time, from a sound
@@ -24,8 +18,8 @@ final class DataLoss {
   /** Enough for a restarted node to greet its peers. */
   private static final long GREETING_MILLIS = 300;
 
-  /** A node's disk, and how many losses had been accepted when it was taken. */
-  private record Backup(SimDisk.Image image, long losses) {}
+  /** A node's disk, and the groups' terms when it was taken. */
+  private record Backup(SimDisk.Image image, Map<Integer, Long> terms) {}
 
   private final World world;
   private final Dice dice;
@@ -33,9 +27,7 @@ final class DataLoss {
   private final BitRot bitRot;
   private final Runnable mendAll;
   private final Map<Integer, Backup> backups = new HashMap<>();
-
-  /** The nodes that were last given a disk from before an accepted loss. */
-  private final Set<Machine> outdated = new LinkedHashSet<>();
+  private final OldDisks oldDisks;
 
   DataLoss(World world, Partitions partitions, BitRot bitRot, Runnable mendAll) {
     this.bitRot = bitRot;
@@ -43,6 +35,7 @@ final class DataLoss {
     this.partitions = partitions;
     this.mendAll = mendAll;
     dice = world.dice;
+    oldDisks = new OldDisks(world);
   }
 
   void wipe(Machine victim) {
@@ -75,24 +68,13 @@ final class DataLoss {
     }
   }
 
-  /**
-   * Before version 8 a snapshot brings no lineage, so a leader may be unable to tell that an old
-   * disk holds nothing which a loss took. The node then keeps it, and the manual says to empty it.
-   */
   void emptyTheUndecidable() {
-    if (world.shape.foundingVersion() == ClusterVersion.CURRENT) return;
-    for (var machine : List.copyOf(outdated)) {
-      if (machine.boot().replicas().values().stream().noneMatch(Replica::hasDiverged)) continue;
-      outdated.remove(machine);
-      world.trace.count("undecidable disks emptied", 1);
-      machine.tamper().wipe();
-      machine.start();
-    }
+    oldDisks.emptyTheUndecidable();
   }
 
   private void strike(Machine victim, boolean needsWitness, Consumer<Backup> loss) {
     if (!becomesSound()) return;
-    var fresh = new Backup(victim.disk().image(), acceptedLosses());
+    var fresh = new Backup(victim.disk().image(), oldDisks.terms());
     var old = backups.put(victim.id(), fresh);
     // With a bystander left behind, commits rest on the copy that is about to be lost.
     var bystander = dice.anyOf(world.machines());
@@ -101,7 +83,7 @@ final class DataLoss {
     world.trace.say("fault", "%s loses data, with %s as the bystander", victim, bystander);
     world.trace.count("losses of data", 1);
     victim.tamper();
-    outdated.remove(victim);
+    oldDisks.forget(victim);
     loss.accept(old != null && dice.oneIn(2) ? old : fresh);
     if (needsWitness) {
       victim.start();
@@ -118,14 +100,8 @@ final class DataLoss {
   }
 
   private SimDisk.Image putBack(Machine victim, Backup backup) {
-    if (backup.losses() < acceptedLosses()) outdated.add(victim);
+    oldDisks.given(victim, backup.terms);
     return backup.image();
-  }
-
-  private long acceptedLosses() {
-    return Stream.of("lost catalogs", "lost shards")
-        .mapToLong(what -> world.trace.tally().getOrDefault(what, 0L))
-        .sum();
   }
 
   private boolean becomesSound() {

@@ -56,7 +56,7 @@ public final class Machine {
 
   /** Takes note of damage to the disk that the node need not notice. */
   public void hideDamage() {
-    world.damages.add(world.nowNanos());
+    world.damages.add(this);
     tampered = true;
     mayHideDamage = true;
   }

@@ -25,7 +25,7 @@ public final class World {
 
   public final Simulation simulation;
   public final Dice dice;
-  public final Damages damages = new Damages();
+  public final Damages damages = new Damages(this);
   public final Trace trace;
   public final Shape shape;
   public final SimNetwork network;
