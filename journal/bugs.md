@@ -89,6 +89,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A follower's catch-up took its last bytes, and `accept-loss` then got 503](bugs/catch-up-filled-the-disk.md)
 - [Amid a change of a queue's policy, two nodes judged a publish differently](bugs/two-nodes-two-policies.md)
 - [The checker missed a listed message whose ID nobody had learned](bugs/checker-missed-a-nameless-message.md)
+- [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
 - [A refusal told of a change that was not yet in force](bugs/refusal-rested-on-a-pending-change.md)
 - [Leads kept moving for minutes when most links were nearly full](bugs/leads-kept-moving.md)
 - [A second widening could stop a queue wholly](bugs/second-widening-stops-a-queue.md)

@@ -13,6 +13,6 @@
 - In the first seed, a donor told its lineage when a pull arrived, and froze the snapshot a moment later, past the first entry of its term. The follower could not place the snapshot, forgot its past, and later led.
 - In the second, the leader had got its snapshot before the upgrade was finalized, when no lineage can be sent.
 
-**Fix.** `SnapshotDonor` tells the lineage after the freeze. The second case cannot be decided, so the node must be emptied, as the manual says. The simulated operator now does that, only in upgraded clusters, and only for a node with a backup from before a loss.
+**Fix.** `SnapshotDonor` tells the lineage after the freeze. The second case cannot be decided, so the node must be emptied, as the manual says. The simulated operator now does that, and only in that case (`OldDisks`).
 
 **Test.** Both seeds pass on that commit with these changes. A seed's story shifts with the code, so `DonorsLineageTest` tells the race itself. Without the fix it fails on all of its 10 seeds.

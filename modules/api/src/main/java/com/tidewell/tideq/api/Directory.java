@@ -73,6 +73,23 @@ public interface Directory {
     return CompletableFuture.completedFuture(queue);
   }
 
+  /**
+   * Completes once no queue can go by an earlier choice for or against this dead-letter queue than
+   * has been {@linkplain #list listed}. It needs only the shards of those that are amid such a
+   * change.
+   */
+  default CompletableFuture<Queue> whenSourcesFollow(Queue target) {
+    return CompletableFuture.completedFuture(target);
+  }
+
+  /**
+   * The queue of an {@link #entry}, once no node can show an earlier RedriveAllowPolicy. It needs
+   * its shards only amid a change of that.
+   */
+  default CompletableFuture<Queue> whenAllowPolicyHolds(Queue target) {
+    return CompletableFuture.completedFuture(target);
+  }
+
   /** The queue that has this subject, as far as this node's copy knows. */
   @Nullable Queue queueOf(long subject);
 
@@ -208,7 +225,7 @@ public interface Directory {
   CompletableFuture<Boolean> mayHaveClaimed(
       long caller, long account, String name, LongUnaryOperator attemptFor);
 
-  /** The topics that deliver to the account's queues, from that owner's entry of that name on. */
+  /** The topics that deliver to the account's queues, from that owner's entry of that name on. It needs the shards of those that are amid adding or ending such a subscription. */
   CompletableFuture<List<Queue>> topicsDeliveringTo(
       long account, long firstOwner, String firstName, int max);
 

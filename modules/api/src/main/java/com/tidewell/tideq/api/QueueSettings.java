@@ -39,6 +39,9 @@ public record QueueSettings(
    */
   public static final int MAX_STORED_BYTES = 2 << 20;
 
+  /** The document that says which queues may send their dead letters here. */
+  public static final String REDRIVE_ALLOW_POLICY = "RedriveAllowPolicy";
+
   /** The two strings of a document, beside their characters. */
   private static final int DOCUMENT_BYTES = 96;
 

@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param settledWidth the width at which a queue with former widths was last settled before this
  *     change, or 0 if that is not known. It is a last byte, from version 8.
+ * @param altered what may differ in a version that its shards still serve. It follows that byte.
  * @param formerPolicy what this change replaces, and topics go by until their links have followed.
- *     It is empty for no policy, and null if no topic needs it. It follows that byte.
+ *     It is empty for no policy, and null if no topic needs it. It comes last.
  */
-public record QueueEntry(Phase phase, Queue queue, int settledWidth, @Nullable String formerPolicy)
+public record QueueEntry(Phase phase, Queue queue, int settledWidth, Ties altered, @Nullable String formerPolicy)
     implements Encodable, Table.Sharing<QueueEntry> {
   /** Written for a version or a subject that is to be the revision of the write. */
   public static final long THIS_REVISION = 0;
@@ -44,24 +45,28 @@ public record QueueEntry(Phase phase, Queue queue, int settledWidth, @Nullable S
   }
 
   public QueueEntry(Phase phase, Queue queue) {
-    this(phase, queue, 0, null);
+    this(phase, queue, 0, Ties.NONE, null);
   }
 
   /** This pending entry, as it is written over that one. */
   public QueueEntry over(@Nullable QueueEntry former, ClusterVersion version) {
-    if (!version.atLeast(ClusterVersion.V8) || queue.formerWidths().isEmpty() || former == null)
-      return this;
+    if (!version.atLeast(ClusterVersion.V8) || former == null) return this;
     var settled = former.queue.parts().subList(0, former.widthInForce());
-    return Collections.indexOfSubList(queue.parts(), settled) == 0
-        ? new QueueEntry(phase, queue, settled.size(), formerPolicy)
-        : this;
+    boolean keepsWidth =
+        !queue.formerWidths().isEmpty() && Collections.indexOfSubList(queue.parts(), settled) == 0;
+    return new QueueEntry(
+        phase,
+        queue,
+        keepsWidth ? settled.size() : settledWidth,
+        former.altered.and(Ties.between(former.queue, queue)),
+        formerPolicy);
   }
 
   /** This pending entry of a queue that topics link to, as it is written over that one. */
   public QueueEntry keepingPolicyOf(QueueEntry former, ClusterVersion version) {
     String policy = QueueLink.policyOf(former.queue);
     return version.atLeast(ClusterVersion.V8) && !policy.equals(QueueLink.policyOf(queue))
-        ? new QueueEntry(phase, queue, settledWidth, policy)
+        ? new QueueEntry(phase, queue, settledWidth, altered, policy)
         : this;
   }
 
@@ -88,7 +93,9 @@ public record QueueEntry(Phase phase, Queue queue, int settledWidth, @Nullable S
   @Override
   public void encode(Encoder out) {
     out.choice(phase).value(queue);
-    if (settledWidth != 0 || formerPolicy != null) out.number(settledWidth);
+    boolean hasMore = !altered.equals(Ties.NONE) || formerPolicy != null;
+    if (settledWidth != 0 || hasMore) out.number(settledWidth);
+    if (hasMore) out.number(altered.bits());
     if (formerPolicy != null) out.text(formerPolicy);
   }
 
@@ -99,6 +106,7 @@ public record QueueEntry(Phase phase, Queue queue, int settledWidth, @Nullable S
         phase,
         queue.version() == THIS_REVISION ? at(revision, queue) : queue,
         in.remaining() > 0 ? in.smallNumber() : 0,
+        in.remaining() > 0 ? new Ties(in.number()) : Ties.NONE,
         in.remaining() > 0 ? in.text() : null);
   }
 
@@ -115,7 +123,7 @@ public record QueueEntry(Phase phase, Queue queue, int settledWidth, @Nullable S
                   if (draft.documents.remove(name, text)) draft.documents.put(name, text);
                 }));
     return new QueueEntry(
-        phase, queue.withSettings(shared, queue.modifiedSeconds()), settledWidth, formerPolicy);
+        phase, queue.withSettings(shared, queue.modifiedSeconds()), settledWidth, altered, formerPolicy);
   }
 
   /** What the queue becomes when a change to it begins at that revision. */

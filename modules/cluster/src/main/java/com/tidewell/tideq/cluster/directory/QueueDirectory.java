@@ -13,6 +13,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.catalog.Ties;
 import com.tidewell.tideq.cluster.retry.FormerQueues;
 import com.tidewell.tideq.cluster.retry.SendTraces;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -84,6 +85,30 @@ record QueueDirectory(
   public CompletableFuture<Queue> whenPartsFollow(Queue queue) {
     if (queue.parts().size() == 1) return CompletableFuture.completedFuture(queue);
     return start(job -> routes.awaitEveryPart(job, QueueName.of(queue), () -> job.succeed(queue)));
+  }
+
+  @Override
+  public CompletableFuture<Queue> whenSourcesFollow(Queue target) {
+    return start(job -> answerOnceInForce(job, Ties.sourcesOf(QueueName.of(target)), target));
+  }
+
+  @Override
+  public CompletableFuture<Queue> whenAllowPolicyHolds(Queue target) {
+    return start(
+        job -> answerOnceInForce(job, Ties.allowedSourcesOf(QueueName.of(target)), target));
+  }
+
+  /** For an answer that has been read from the copy, and so may tell of pending changes. */
+  private <T> void answerOnceInForce(Job<T> job, Ties told, T answer) {
+    Runnable enact =
+        () ->
+            ChangeSteps.forEach(
+                job,
+                index.altering(told),
+                (name, done) -> routes.awaitEveryPart(job, name, done),
+                () -> job.succeed(answer));
+    // The index hears of an entry just after it shows, so this takes a turn on the home loop.
+    catalog.await(job, () -> true, enact);
   }
 
   @Override
@@ -241,7 +266,7 @@ record QueueDirectory(
     return start(job ->
         catalog.sync(
             job,
-            () -> job.succeed(index.topicLinks().topicsOf(account, first).limit(max).toList())));
+            () -> answerOnceInForce(job, Ties.subscriptionsOf(account), index.topicLinks().topicsOf(account, first).limit(max).toList())));
   }
 
   private <T> CompletableFuture<T> start(Consumer<Job<T>> firstStep) {

@@ -8,6 +8,7 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.catalog.Ties;
 import com.tidewell.tideq.queue.view.QueueMemory;
 import java.util.Collection;
 import java.util.List;
@@ -122,6 +123,14 @@ public final class QueueIndex {
 
   Collection<QueueEntry> pending() {
     return pending.values();
+  }
+
+  /** The queues and topics whose pending changes may alter those ties. */
+  List<QueueName> altering(Ties ties) {
+    return pending.values().stream()
+        .filter(entry -> entry.altered().mayInclude(ties))
+        .map(entry -> QueueName.of(entry.queue()))
+        .toList();
   }
 
   private void count(Queue queue, Part part, int sign) {

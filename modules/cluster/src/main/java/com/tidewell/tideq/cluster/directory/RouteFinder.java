@@ -98,8 +98,11 @@ final class RouteFinder {
   /** Goes on once every part has the queue's latest change. */
   void awaitEveryPart(Job<?> job, QueueName name, Runnable next) {
     var entry = queues.get(name);
+    Runnable again = () -> awaitEveryPart(job, name, next);
     if (entry == null) next.run();
-    else routes.enact(job, entry, next, () -> awaitEveryPart(job, name, next));
+    else
+      links.checkLinksOf(
+          job, entry, () -> routes.enact(job, entry, next, again), _ -> next.run(), again);
   }
 
   /** A queue that has served goes on while its topics learn of a new policy or delay. */

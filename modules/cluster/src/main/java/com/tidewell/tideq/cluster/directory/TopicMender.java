@@ -81,8 +81,12 @@ public final class TopicMender {
   private void begin(Job<Long> turn, QueueName topic) {
     long asOf = catalog.revision();
     var mended = links.redirected(topic);
-    if (mended == null) turn.succeed(0L);
-    else write(turn, asOf, QueueEntry.begin(QueueEntry.Phase.CONFIGURING, mended));
+    if (mended == null) {
+      turn.succeed(0L);
+      return;
+    }
+    var entry = QueueEntry.begin(QueueEntry.Phase.CONFIGURING, mended);
+    write(turn, asOf, entry.over(queues.get(topic), catalog.version()));
   }
 
   private void settle(Job<Optional<Queue>> round, Queue topic) {

@@ -55,9 +55,15 @@ final class QueueListings {
 
   /**
    * The queues within the key's prefix that send their dead letters to the target: all, or at least
-   * {@code enough}.
+   * {@code enough}. A change that adds or removes one is put in force first.
    */
   static CompletableFuture<List<Queue>> sourcesOf(
+      Exchange exchange, Queue target, String afterName, int enough) {
+    return listSources(exchange, target, afterName, enough)
+        .thenCompose(found -> exchange.directory().whenSourcesFollow(target).thenApply(_ -> found));
+  }
+
+  private static CompletableFuture<List<Queue>> listSources(
       Exchange exchange, Queue target, String afterName, int enough) {
     return exchange
         .directory()
@@ -66,7 +72,7 @@ final class QueueListings {
           var found = queues.stream().filter(queue -> isSource(queue, target)).toList();
           if (found.size() >= enough || queues.size() < Limits.MAX_PAGE_SIZE)
             return completedFuture(found);
-          return sourcesOf(exchange, target, queues.getLast().name(), enough - found.size())
+          return listSources(exchange, target, queues.getLast().name(), enough - found.size())
               .thenApply(more -> Stream.concat(found.stream(), more.stream()).toList());
         });
   }

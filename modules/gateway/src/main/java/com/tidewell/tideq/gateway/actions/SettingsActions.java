@@ -124,8 +124,9 @@ final class SettingsActions {
     return exchange
         .directory()
         .entry(source.account(), policy.target().name())
-        .thenApply(target ->
-            Optional.of(policy.rule(source, target.orElseThrow(RedrivePolicy::noSuchTarget))));
+        .thenApply(target -> target.orElseThrow(RedrivePolicy::noSuchTarget))
+        .thenCompose(exchange.directory()::whenAllowPolicyHolds)
+        .thenApply(target -> Optional.of(policy.rule(source, target)));
   }
 
   /** The details keep a change that has no ID from locking out different ones. */

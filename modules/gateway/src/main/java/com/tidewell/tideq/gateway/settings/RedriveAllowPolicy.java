@@ -7,7 +7,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Which queues may name this one as their dead-letter target. */
 record RedriveAllowPolicy(boolean allowsAll, List<QueueName> sources) {
-  static final String ATTRIBUTE = "RedriveAllowPolicy";
+  static final String ATTRIBUTE = QueueSettings.REDRIVE_ALLOW_POLICY;
 
   private static final int MAX_SOURCES = 10;
 

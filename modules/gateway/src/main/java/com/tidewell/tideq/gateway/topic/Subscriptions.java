@@ -3,12 +3,12 @@ package com.tidewell.tideq.gateway.topic;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.topic.QueueLink;
+import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,13 +19,11 @@ import java.util.stream.Stream;
 public final class Subscriptions {
   private static final int MAX_PER_TOPIC = 2_000;
   private static final int MAX_FILTER_CHARACTERS = 256 << 10;
-  private static final String FIRST_KEY = "Subscription:";
-  private static final String END_KEY = "Subscription;";
 
   private Subscriptions() {}
 
   public static int count(QueueSettings topic) {
-    return documents(topic).size();
+    return Topics.subscriptions(topic).size();
   }
 
   public static Stream<Subscription> in(QueueSettings topic) {
@@ -34,7 +32,7 @@ public final class Subscriptions {
 
   /** In the order of their queues, from that one on. */
   public static Stream<Subscription> from(QueueSettings topic, QueueName first) {
-    return documents(topic).tailMap(key(first)).entrySet().stream().map(Subscriptions::parse);
+    return Topics.subscriptions(topic).tailMap(key(first)).entrySet().stream().map(Subscriptions::parse);
   }
 
   public static Optional<Subscription> ofQueue(QueueSettings topic, QueueName queue) {
@@ -43,7 +41,7 @@ public final class Subscriptions {
   }
 
   public static Optional<Subscription> withId(QueueSettings topic, String id) {
-    return documents(topic).entrySet().stream()
+    return Topics.subscriptions(topic).entrySet().stream()
         .filter(document -> document.getValue().startsWith(id))
         .findFirst()
         .map(Subscriptions::parse)
@@ -96,12 +94,8 @@ public final class Subscriptions {
         : topic.with(draft -> unused.forEach(link -> link.removeFrom(draft)));
   }
 
-  private static SortedMap<String, String> documents(QueueSettings topic) {
-    return topic.documents().subMap(FIRST_KEY, END_KEY);
-  }
-
   private static String key(QueueName queue) {
-    return FIRST_KEY + QueueName.accountId(queue.account()) + ":" + queue.name();
+    return Topics.SUBSCRIPTION_KEY + QueueName.accountId(queue.account()) + ":" + queue.name();
   }
 
   private static Subscription parse(Map.Entry<String, String> document) {
