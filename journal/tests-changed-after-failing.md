@@ -666,3 +666,37 @@ Not done: the loss of a device's own cache under `O_DIRECT`, which takes other h
 Seeds 1012034 and 5015033 on `5963c485` said that nothing had overtaken a refused change. Both had set 4 s, released the message, and over 1.5 s later asked for 4 s again with no ID.
 That is the same bytes as [a held first call](bugs/held-change-with-no-id.md), and the manual says that it gets 503. `ChangeOrder` allowed that refusal only after a longer timeout, since nobody had told it of the fix for releases.
 It now allows it after a release too, for a timeout that the lease has had. `ChangeOrderTest` has both sides. With that change alone, both seeds pass on that commit.
+
+## Three changed checks, tightened
+
+An independent reading found each less strict than it could be. No limit, workload or seed changed.
+
+| Check | What it let through | Now | That it reaches no further |
+|---|---|---|---|
+| `FifoQueueTest`, a batch after delays | The old demand was wrong for 20,000 groups, but was dropped for one too. | The first receive must be full at 1 and at 127 groups. | |
+| The excuse of `EMPTY_MEANS_EMPTY` | Any damage excused every earlier message of every shard, until the audit. | Only while the damaged node serves that shard and knows of a missing body there, and for a second more. | `DamagesTest`: not another shard, a sound node, a later send, or after the repair |
+| Emptying an undecidable disk | Any divergence of a node that had once got a disk from before any group's loss. | Each diverged shard had a loss since that disk, the replica is still in the disk's era, and the leader's lineage begins after that era, at a snapshot from before finalizing. | `OldDisksTest`: not a later snapshot, a lineage that reaches back, or a replica that caught up |
+
+Still let through: meanwhile, that shard's other messages from before the damage. The simulator sees a count of missing bodies, and not which were set aside.
+
+Stories shift with the code, so the two seeds were run on `342fae93` with these checks. Seed 1881 passes, and fails with the excuse taken out. Seed 7000489, with the donor's fix, passes and empties one disk.
+The code of that day passed 1,000 seeds: plain, fair, with accepted losses, with topics, and upgraded from both releases. One of them emptied a disk.
+
+## Scripts of earlier bugs that were replaced
+
+An independent test judged three earlier replacements. None was as strict, so it wrote stricter copies, which pass on `5963c485`.
+
+| Script | What the replacement let through | The stricter copy demands |
+|---|---|---|
+| `retries` | A build that refuses every doubtful retry | 200 and one message if the first attempt never came, with a dedup ID, and for PHP 8.3 |
+| `silent_resend_duplicates` | Any answer to Kotlin, even a 4xx for a stored send | 200 or 503 |
+| `upgrade_keeps_everything` | 503 for all 12 SDKs | 503 only for the five with doubtful IDs |
+
+Four more scripts failed. `gone_replicas_return` is right: [the product](bugs/gone-replicas-served.md) breaks `NOTHING_LOST`, since the two nodes acknowledge sends which the shard then lacks.
+That test found the other three outdated, and replaced and ran them. A model that wrote none of them then compared each with its original, and ran nothing.
+
+| Script | Why it was outdated | The replacement's runs | Second reading |
+|---|---|---|---|
+| `old_retry_rules` | A second clone's send equals a silent repeat, and gets the documented 503. | Passes on `5963c485` and `b58331c9`. Fails on 0.2.0 and 0.3.0. | **Gives up one demand,** the second clone's 200, which no build can meet along with `silent_resend_duplicates`. The rest is as strict: stored equals acknowledged, and two messages in the end. |
+| `dead_letter_before_its_queue` | A re-creation waits 3 s before it picks a shard, and so avoided the dead ones. | Passes on `5963c485`. Fails on `b58331c9`. | As strict. The verdict is unchanged, and it also demands letters under way. If its timing misses, it exits with 2. Like the original, it would not notice one lost letter. |
+| `deleted_letter_shown_by_source` | The target now asks its source first, which the cut prevented. | Passes on `5963c485`. Fails on 0.2.0. | As strict. The verdict and the cut are unchanged, and it exits with 2 if the source was never in doubt. A cut from before the target's question is no longer tried. |

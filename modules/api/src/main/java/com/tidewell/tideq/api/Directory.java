@@ -225,7 +225,10 @@ public interface Directory {
   CompletableFuture<Boolean> mayHaveClaimed(
       long caller, long account, String name, LongUnaryOperator attemptFor);
 
-  /** The topics that deliver to the account's queues, from that owner's entry of that name on. It needs the shards of those that are amid adding or ending such a subscription. */
+  /**
+   * The topics that deliver to the account's queues, from that owner's entry of that name on. It
+   * needs the shards of those that are amid adding or ending such a subscription.
+   */
   CompletableFuture<List<Queue>> topicsDeliveringTo(
       long account, long firstOwner, String firstName, int max);
 

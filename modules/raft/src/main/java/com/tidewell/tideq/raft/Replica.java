@@ -1,10 +1,10 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.raft.log.Lineage;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.raft.election.Succession;
+import com.tidewell.tideq.raft.log.Lineage;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param formerPolicy what this change replaces, and topics go by until their links have followed.
  *     It is empty for no policy, and null if no topic needs it. It comes last.
  */
-public record QueueEntry(Phase phase, Queue queue, int settledWidth, Ties altered, @Nullable String formerPolicy)
+public record QueueEntry(
+    Phase phase, Queue queue, int settledWidth, Ties altered, @Nullable String formerPolicy)
     implements Encodable, Table.Sharing<QueueEntry> {
   /** Written for a version or a subject that is to be the revision of the write. */
   public static final long THIS_REVISION = 0;
@@ -123,7 +124,11 @@ public record QueueEntry(Phase phase, Queue queue, int settledWidth, Ties altere
                   if (draft.documents.remove(name, text)) draft.documents.put(name, text);
                 }));
     return new QueueEntry(
-        phase, queue.withSettings(shared, queue.modifiedSeconds()), settledWidth, altered, formerPolicy);
+        phase,
+        queue.withSettings(shared, queue.modifiedSeconds()),
+        settledWidth,
+        altered,
+        formerPolicy);
   }
 
   /** What the queue becomes when a change to it begins at that revision. */

@@ -266,7 +266,11 @@ record QueueDirectory(
     return start(job ->
         catalog.sync(
             job,
-            () -> answerOnceInForce(job, Ties.subscriptionsOf(account), index.topicLinks().topicsOf(account, first).limit(max).toList())));
+            () ->
+                answerOnceInForce(
+                    job,
+                    Ties.subscriptionsOf(account),
+                    index.topicLinks().topicsOf(account, first).limit(max).toList())));
   }
 
   private <T> CompletableFuture<T> start(Consumer<Job<T>> firstStep) {

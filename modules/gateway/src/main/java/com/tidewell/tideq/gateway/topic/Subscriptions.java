@@ -32,7 +32,8 @@ public final class Subscriptions {
 
   /** In the order of their queues, from that one on. */
   public static Stream<Subscription> from(QueueSettings topic, QueueName first) {
-    return Topics.subscriptions(topic).tailMap(key(first)).entrySet().stream().map(Subscriptions::parse);
+    return Topics.subscriptions(topic).tailMap(key(first)).entrySet().stream()
+        .map(Subscriptions::parse);
   }
 
   public static Optional<Subscription> ofQueue(QueueSettings topic, QueueName queue) {

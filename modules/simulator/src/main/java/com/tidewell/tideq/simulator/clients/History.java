@@ -44,7 +44,9 @@ public final class History {
     return new Reach(
         call -> call.endNanos() >= widenedNanos.getOrDefault(call.queue(), Call.NEVER),
         handedBack::get,
-        (sentNanos, call) -> world.damages.mayAffect(Invariant.present(shardsAsked.get(call), "a receive's shard"), sentNanos, call));
+        (sentNanos, call) ->
+            world.damages.mayAffect(
+                Invariant.present(shardsAsked.get(call), "a receive's shard"), sentNanos, call));
   }
 
   void mayBeWide(TestQueue queue) {

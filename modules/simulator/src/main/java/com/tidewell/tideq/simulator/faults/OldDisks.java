@@ -3,8 +3,8 @@ package com.tidewell.tideq.simulator.faults;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.ReplicaStatus;
-import com.tidewell.tideq.raft.log.Lineage;
 import com.tidewell.tideq.raft.Terms;
+import com.tidewell.tideq.raft.log.Lineage;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.Comparator;
@@ -44,7 +44,10 @@ final class OldDisks {
   Map<Integer, Long> terms() {
     var terms = new TreeMap<Integer, Long>();
     for (var machine : world.machines())
-      machine.boot().replicas().forEach((group, replica) -> terms.merge(group, replica.status().term(), Math::max));
+      machine
+          .boot()
+          .replicas()
+          .forEach((group, replica) -> terms.merge(group, replica.status().term(), Math::max));
     return terms;
   }
 
