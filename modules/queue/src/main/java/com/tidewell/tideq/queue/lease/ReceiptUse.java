@@ -130,6 +130,7 @@ public final class ReceiptUse implements WriteListener {
       if (verdict != Verdict.OK && repeatsItsRelease(lease))
         lease.changes().add(AttemptStamp.NONE, nowMillis);
     }
+    if (verdict != Verdict.OK && isOnVersion8()) lease.keepLastChange();
     if (verdict != Verdict.OK) lease.renew(lease.untilMillis(), 0);
     else if (visibilitySeconds == DELETE) lease.finish(nowMillis);
     else
@@ -166,9 +167,11 @@ public final class ReceiptUse implements WriteListener {
 
   /** Before version 8 another leader may have refused it, and a void receipt never works again. */
   private boolean repeatsItsRelease(MessageRecord lease) {
-    return visibilitySeconds == 0
-        && lease.changes().endWithAReleaseBy(stamp())
-        && call().shard().stores().version().atLeast(ClusterVersion.V8);
+    return visibilitySeconds == 0 && lease.changes().endWithAReleaseBy(stamp()) && isOnVersion8();
+  }
+
+  private boolean isOnVersion8() {
+    return call().shard().stores().version().atLeast(ClusterVersion.V8);
   }
 
   private boolean isOfItsReceive() {

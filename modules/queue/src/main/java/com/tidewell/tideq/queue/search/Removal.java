@@ -62,7 +62,7 @@ public final class Removal {
     if (record.changes().include(stamp)) answer(Outcome.DONE);
     else if (entry == null || view.stateOf(sequence) == null)
       answer(hasRecord ? Outcome.GONE : Outcome.FORGOTTEN);
-    else if (record.revision() != call.revision()) answer(Outcome.CHANGED);
+    else if (record.lastChange() != call.revision()) answer(Outcome.CHANGED);
     // A new leader's clock may be behind the one by which the lease was seen to lapse.
     else if (view.isInFlight(sequence)) exchange.retry();
     else if (envelope == null && Tag.hasEnvelope(entry.tag()))

@@ -163,7 +163,7 @@ public record Envelope(
         sequence,
         payload,
         state,
-        record.revision(),
+        record.lastChange(),
         receives(record),
         firstReceive(record),
         origin,

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>If the first byte has gained 64, the {@link MoveId} that brought the message follows it. If it
  * has gained 32, {@link #skipped} is next. From version 8, a moving one that has gained 128 goes on
  * with the claim that it interrupts, and that claim's time. A live one that has gained 16 then has
- * what {@link #noteStandingAt} keeps. Each ends with the message's {@link LeaseChanges}, if it has
- * any.
+ * what {@link #noteStandingAt} keeps, and a lease that has gained 8 its {@link #lastChange}. Each
+ * ends with the message's {@link LeaseChanges}, if it has any.
  */
 public final class MessageRecord implements Encodable {
   private static final int LEASED = 0;
@@ -41,6 +41,7 @@ public final class MessageRecord implements Encodable {
   private static final int MOVED = 4;
   private static final int FORWARDED = 5;
   private static final int ABSENT = -1;
+  private static final int IS_UNCHANGED = 8;
   private static final int NOTES_A_TASK = 16;
   private static final int SKIPS = 32;
   private static final int NAMES_A_MOVE = 64;
@@ -60,6 +61,11 @@ public final class MessageRecord implements Encodable {
   private final LeaseChanges changes = new LeaseChanges();
   private int kind = ABSENT;
   private long revision;
+  private long lastChange;
+
+  /** Whether the next write keeps {@link #lastChange}. */
+  private boolean isUnchanged;
+
   private long tag;
   private int receives;
   private long firstReceiveWallMillis;
@@ -101,13 +107,15 @@ public final class MessageRecord implements Encodable {
   public MessageRecord decode(long storedRevision, Decoder in) {
     revision = storedRevision;
     int first = in.u8();
-    kind = first & ~(NAMES_A_MOVE | SKIPS | KEEPS_A_CLAIM | NOTES_A_TASK);
+    kind = first & ~(NAMES_A_MOVE | SKIPS | KEEPS_A_CLAIM | NOTES_A_TASK | IS_UNCHANGED);
     broughtBy = (first & NAMES_A_MOVE) == 0 ? null : MoveId.decode(in);
     skipped = (first & SKIPS) == 0 ? 0 : in.smallNumber();
     keptClaim = (first & KEEPS_A_CLAIM) == 0 ? 0 : in.number();
     if (keptClaim != 0) sinceMillis = in.number();
     taskRevision = (first & NOTES_A_TASK) == 0 ? 0 : in.number();
     wasInFlight = taskRevision != 0 && in.bool();
+    lastChange = (first & IS_UNCHANGED) == 0 ? storedRevision : in.number();
+    isUnchanged = false;
     if (isFinished()) {
       claim = in.number();
       sinceMillis = in.number();
@@ -154,6 +162,7 @@ public final class MessageRecord implements Encodable {
     boolean notesATask = taskRevision != 0 && (kind == LEASED || kind == MOVING);
     out.u8(
         kind
+            | (isUnchanged ? IS_UNCHANGED : 0)
             | (notesATask ? NOTES_A_TASK : 0)
             | (broughtBy == null ? 0 : NAMES_A_MOVE)
             | (skips ? SKIPS : 0)
@@ -162,6 +171,7 @@ public final class MessageRecord implements Encodable {
     if (skips) out.number(skipped);
     if (keepsAClaim()) out.number(keptClaim).number(sinceMillis);
     if (notesATask) out.number(taskRevision).bool(wasInFlight);
+    if (isUnchanged) out.number(lastChange);
     if (isFinished()) out.number(claim).number(sinceMillis);
     else encodeLive(out);
     if (kind == FORWARDED) out.value(target()).number(number).number(targetSequence);
@@ -182,6 +192,8 @@ public final class MessageRecord implements Encodable {
     kind = ABSENT;
     changes.clear();
     revision = 0;
+    lastChange = 0;
+    isUnchanged = false;
     tag = messageTag;
     receives = 0;
     firstReceiveWallMillis = 0;
@@ -236,6 +248,11 @@ public final class MessageRecord implements Encodable {
     untilMillis = newUntilMillis;
     attempt = newAttempt;
     return this;
+  }
+
+  /** For a write that only shuts out earlier ones. It needs version 8. */
+  public void keepLastChange() {
+    isUnchanged = true;
   }
 
   /** Deleted by its lease's receipt or, if it was moving, moved away. */
@@ -353,6 +370,11 @@ public final class MessageRecord implements Encodable {
   /** The revision that was read, or 0 if there was no record. No change here alters it. */
   public long revision() {
     return revision;
+  }
+
+  /** The revision that clients see: that of the last write which was not a refusal. */
+  public long lastChange() {
+    return lastChange;
   }
 
   public boolean isAbsent() {

@@ -68,6 +68,43 @@ class RemovalTest {
     assertThat(queue.delete(held)).isEqualTo(Reply.Verdict.OK);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedUsesOfAReceiptLeaveTheRevision(boolean isFifo) {
+    queue = shards.queue(isFifo ? FIFO : STANDARD);
+    queue.sendToGroup(isFifo ? 1 : 0, List.of("a"));
+    var held = queue.receiveOne(1);
+    shards.simulation.runFor(2_000);
+    var before = read(0);
+    var refusal = isFifo ? Reply.Verdict.LAPSED : Reply.Verdict.PAST_LIMIT;
+
+    assertThat(queue.changeVisibility(held, 43_200)).isEqualTo(refusal);
+    shards.restartAll();
+    assertThat(isFifo ? queue.delete(held) : queue.changeVisibility(held, 43_200))
+        .isEqualTo(refusal);
+
+    assertThat(read(0)).isEqualTo(before);
+    assertThat(outcome(Call.Remove.deleting(before))).isEqualTo(Outcome.DONE);
+    assertThat(queue.tally()).isEqualTo(Tally.EMPTY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusalHidesNoChangeBeforeOrAfterIt(boolean isReceived) {
+    queue.send("a");
+    var held = queue.receiveOne(0);
+    shards.simulation.runFor(2_000);
+    assertThat(queue.changeVisibility(held, 43_200)).isEqualTo(Reply.Verdict.PAST_LIMIT);
+    var removal = Call.Remove.deleting(read(0));
+
+    if (isReceived) held = queue.receiveOne(1);
+    else assertThat(queue.changeVisibility(held, 1)).isEqualTo(Reply.Verdict.OK);
+    shards.simulation.runFor(2_000);
+    assertThat(queue.changeVisibility(held, 43_200)).isEqualTo(Reply.Verdict.PAST_LIMIT);
+
+    assertThat(outcome(removal)).isEqualTo(Outcome.CHANGED);
+  }
+
   @Test
   void aDeadLetterGoesBackOnceAndOneSentStraightNeedsADestination() {
     other.deadLetterTo(queue.part, 1);
