@@ -32,8 +32,9 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
 - [What the harness and the simulator left out](bugs/harness-blind-spots.md)
 - [`metrics-token` waits in silence for hung nodes](bugs/metrics-token-waits.md)
-- [A receive that cannot decrypt voids the last worker's receipt](the-manual-against-itself.md#a-receive-that-cannot-decrypt)
-- [A mass expiry behind a long delay holds up its queue](the-manual-against-itself.md#a-mass-expiry-behind-a-long-delay)
+- [A receive that cannot decrypt voids the last worker's receipt](bugs/failed-receive-voided-a-receipt.md)
+- [After a loss, a resend doubles a message that had moved](bugs/resend-after-a-loss.md)
+- [A mass expiry behind a long delay holds up its queue](bugs/mass-expiry-behind-a-long-delay.md)
 - [Markers of deleted queues stay for ever](bugs/markers-stay.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)
@@ -74,6 +75,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [The steps for a cold copy failed if hosts had been replaced since](bugs/cold-copy-after-replaced-hosts.md)
 - [`join` added a node that lacked the master keys](bugs/join-without-master-keys.md)
 - [The manual had a lone node wait for `can-stop` for ever](bugs/can-stop-on-one-node.md)
+- [A refused receipt changed its message's revision](bugs/refused-receipt-changed-the-revision.md)
 - [With slow disks, a purge got its 503 after 13 s](bugs/each-step-waited-anew.md)
 - [Every retry of a tenant's creation got 503](bugs/retried-tenant-creation-gets-503.md)
 - [The SDKs for Java could not tag a queue through the Query protocol](bugs/java-could-not-tag.md)

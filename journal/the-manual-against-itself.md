@@ -9,12 +9,12 @@ An independent review of 0.3.0's manual listed 12 contradictions, and 13 places 
 | | **Two pages disagreed** | |
 | 1 | Each call is synced on two of three, but one voter takes receives and deletes. | Mended. The README says a majority, which is normally two of three. A send needs two disks in any case. |
 | 2 | A refused retry gets 503, but `PurgeQueueInProgress` and `QueueDeletedRecently` stay 4xx. | Mended. The promise names both, since they say that the call has had its effect. A purge that may not have been made [now gets 503](bugs/purge-in-progress-but-none-made.md). |
-| 3 | A refused call has done nothing, but a receive that cannot decrypt can count. | **Open bug:** [below](#a-receive-that-cannot-decrypt). |
+| 3 | A refused call has done nothing, but a receive that cannot decrypt can count. | **[An open bug](bugs/failed-receive-voided-a-receipt.md).** |
 | 4 | A purge with no ID is new after a minute, or after 315 s. | Mended. Both pages give both times, as `AttemptTag` has them. |
 | 5 | Two intact disks lose nothing, but one old snapshot can lose sends. | A [known issue](bugs/committed-entries-dropped-silently.md). Recovery now warns of it. |
 | 6 | Existing queues work without the catalog, but not amid a deletion or a shorter retention. | A [known issue](bugs/cut-off-deletion.md). Recovery now names it. |
 | 7 | Each subscriber gets its copy, but copies expire, and a queue can deny its topic. | Mended. The promise names the policy and the retention. Copies that wait for a deleted queue [now reach their dead-letter queue](bugs/waiting-copies-dropped.md). |
-| 8 | `KEEPS_SERVING` has five exceptions, but a mass expiry is a sixth. | **Open bug:** [below](#a-mass-expiry-behind-a-long-delay). |
+| 8 | `KEEPS_SERVING` has five exceptions, but a mass expiry is a sixth. | **[An open bug](bugs/mass-expiry-behind-a-long-delay.md).** |
 | 9 | A retried receive gets its messages, but may miss them in a wide queue. | [Fixed](bugs/deposed-leader-denied-a-claim.md). What the page still names is a repeat that does not say so, beside a part that is down. |
 | 10 | A moving message counts in its source, or in both queues. | Mended. Both pages say its source, which [first asks the target](bugs/deleted-letter-shown-by-source.md). [So do metrics](bugs/metrics-counted-a-moved-message.md). |
 | 11 | A queue chooses its key, but a copy has its topic's. | Mended. A message keeps the key of the queue or topic that it was sent to, and both pages say so. |
@@ -33,21 +33,3 @@ An independent review of 0.3.0's manual listed 12 contradictions, and 13 places 
 | 23 | 2 billion messages, but memory and disk are extrapolated. | Stands. The deepest backlog on 27 machines was 840 million, of 64 bytes. |
 | 24 | 100,000 clients resend, but short timeouts prolong an overload. | `retry-storm` has that many. Its needless elections are a [known issue](bugs/starved-machines.md). |
 | 25 | Nothing on 3,000 tenants, the key-value store, 50 million swept messages or 1,000 machines. | The first three are in [performance](../docs/performance/one-machine.md), [the state store](../docs/internals/state-store.md) and `cleanup-race`. 1,000 nodes ran [only on an earlier build](separate-machines.md), and in simulation. |
-
-## A receive that cannot decrypt
-
-**Open,** with no test. No fix was tried.
-
-On three real nodes, a worker received a message and let its timeout pass. The master key was rotated, and the old one taken out of node 2's file. A receive there got 400 `KmsNotFound`, and the worker's delete then got `ReceiptHandleIsInvalid`, three times of three.
-Without that receive, all three deletes succeeded. That breaks `REFUSAL_DID_NOTHING` and `VALID_RECEIPT_ACCEPTED`, and the job runs again.
-
-**Cause.** The shard claims before the gateway decrypts. [Handing the claim back](encryption-at-rest.md#a-receive-that-cannot-decrypt) restores the receive count, but not the earlier receipt.
-
-## A mass expiry behind a long delay
-
-**Open,** with no test. No fix was tried, and nothing is lost.
-
-On three real nodes that shared two cores, a queue held two million messages of 64 bytes, nearly all sent after one with a delay of a day. Its retention was lowered, so that they all expired. A receive got 503 after 10 s, and the next was answered 13.9 s after the change.
-With no delay, the receive took 0.02 s. Each was run once. That breaks `KEEPS_SERVING`.
-
-**Cause.** A floor [cannot pass a delayed message](long-delays.md), so `ExpiryPass` finishes those behind it with a write each, and calls wait for it.

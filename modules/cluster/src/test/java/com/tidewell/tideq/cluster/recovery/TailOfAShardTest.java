@@ -203,6 +203,27 @@ class TailOfAShardTest extends UndoneMovesScenario {
   }
 
   @Test
+  @KnownBug("After `accept-loss`, a resend can double a message that had moved to another shard")
+  void resendOfWhatTheSurvivorNeverSawAndHadMovedAwayIsNotStored() {
+    link(lost, healthy);
+    if (cluster.leader(SHARD) != 4) cluster.passLead(SHARD, 4);
+    send(lost, 1);
+    drain(lost);
+    cluster.simulation.runFor(10_000);
+    cluster.network.isolate(1);
+    cluster.simulation.runFor(20_000);
+    var send = cluster.sendOf("order");
+    call(lost, send);
+    failAll(lost);
+    awaitVisible(healthy, 1);
+
+    recoverFromNodeOne();
+    call(lost, send);
+
+    assertThat(List.of(drain(lost), drain(healthy))).containsExactly(List.of(), List.of("order"));
+  }
+
+  @Test
   void publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue() {
     var subscriber = lost;
     link(subscriber, healthy);

@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -158,6 +159,14 @@ class LongDelayTest {
   }
 
   @Test
+  @KnownBug("A queue with a long delay answers only sends while very many of its messages expire")
+  void aMassExpiryBehindItHoldsUpNoReceive() {
+    long plainMillis = millisToReceiveAfterAMassExpiry(0);
+
+    assertThat(millisToReceiveAfterAMassExpiry(SECONDS)).isLessThan(plainMillis + 100);
+  }
+
+  @Test
   void manyTakeNoMemoryAndNoStepsToLoad() {
     shards = new SimulatedShards(1, new SimulatedShards.Sizes(1_000, 1, _ -> 1 << 30));
     queue = shards.queue(STANDARD);
@@ -217,6 +226,18 @@ class LongDelayTest {
     assertThat(queue.receive(1, 0)).isEmpty();
     shards.simulation.runFor(1_000);
     assertThat(dead.receiveOne(30).receiveCount()).isEqualTo(2);
+  }
+
+  private long millisToReceiveAfterAMassExpiry(int delaySeconds) {
+    queue = shards.queue(STANDARD);
+    queue.sendDelayed("first", delaySeconds);
+    queue.send(numbered("", 100_000));
+    shards.simulation.runFor(62_000);
+    queue.send("fresh");
+    queue.configure(KEEPS_A_MINUTE);
+    long beganMillis = shards.simulation.nowMillis();
+    assertThat(bodies(queue.receive(10, 30))).containsExactly("fresh");
+    return shards.simulation.nowMillis() - beganMillis;
   }
 
   private long millisLate(long dueMillis) {
