@@ -24,6 +24,8 @@ Reading found more. A call's note was safe for 5 of its 30 minutes. A note that 
 **Fix.** One rule: a note is as old as the node has known its revision, by the monotonic clock. Dates give no age any more, and no form in the catalog has changed.
 By itself that would keep notes for ever on nodes that restart every 20 minutes, until changes were refused. So from version 8 each node saves its ages once a minute.
 
+**A slip.** The saved ages first landed under the same key as the mark of a whole copy, which had been added meanwhile, so a node with that mark could not start. `MembershipTest` and `QueueModelTest` showed it, and 384acc68 gave them their own.
+
 **Not built.** Trusting the wall clock for notes from before a start: a reboot is when clocks are most often wrong. Stamping notes with the log's time: it needs a new form of rows and pages, so it would protect nothing until the upgrade is finalized.
 
 **Cost.** A node's downtime does not count, nor up to 90 s before it. A row that is written at least every 30 minutes keeps its calls until they fill a page.
