@@ -1,6 +1,6 @@
 # After a loss, a retried send was in its queue and in the dead-letter queue
 
-**Fixed in part:** once the upgrade is finalized, for sends with a dedup ID or a unique invocation ID. Nothing was lost.
+**Fixed in part:** once the upgrade is finalized, for sends with a dedup ID or a unique invocation ID. The bug lost nothing.
 
 **Found by** an independent test of recovery, on five real nodes.
 
@@ -41,9 +41,13 @@ The first design differed in three points.
 | Match by 8 bytes of the key and the time | Calls can share a hash and differ only in their tags. An acknowledged one would be lost. |
 | The recall leaves the key's row in the subscriber's inbox | That row has no time. It would drop an acknowledged publish whose copy was lost, if its ID was reused later. |
 
+**The fix lost a send,** which an independent test of it found on five real nodes. A send became a dead letter while the survivor was down, and the loss was accepted. Its dedup ID was reused 350 s later, and that send was acknowledged. After a second loss it was in no queue.
+Step 4 had matched it with the first send's move. The two were of different logs, so both had committed, and the survivor's log time had stood still between them. A trace now has its stream's count of losses, and matches only an append under the same count.
+Our first three forms of its test proved nothing. In two the shard had never traced, and in one the absent node was replaced during the wait, so that the survivor had the first send.
+
 **Cost.** One more log entry in each term that takes a send. A traced send writes two more rows, and keeps about 70 bytes until it is released. A loss leaves up to 2 MB of keys, until the next loss but one. The cost in speed was not measured.
 
-**Tests.** In `TailOfAShardTest`, `sendInTheTailWhoseRetryHadMovedAwayIsInOneQueue` and `publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue` failed before. `attemptInTheTailFollowsItsRetryThroughNeighbours` has longer chains. The two that begin with `acknowledgedSendStays` guard against a loss. `SendTracesTest` shows that tracing stops and its rows go, and `UpgradeTest` that nothing is traced before finalizing.
+**Tests.** In `TailOfAShardTest`, `sendInTheTailWhoseRetryHadMovedAwayIsInOneQueue` and `publishInTheTailWhoseRetryHadLeftTheShardIsInOneQueue` failed before. `attemptInTheTailFollowsItsRetryThroughNeighbours` has longer chains. The three that begin with `acknowledgedSendStays` guard against a loss. `SendTracesTest` shows that tracing stops and its rows go, and `UpgradeTest` that nothing is traced before finalizing.
 
 ## What remains
 

@@ -7,15 +7,17 @@ import com.tidewell.tideq.base.Encoder;
 /**
  * The append that brought a message into its stream. By this the survivor of a loss finds another
  * attempt at the same send. See {@link SendTraces}.
+ *
+ * @param losses how many its stream had accepted by then
  */
-public record SendTrace(long subject, long serial, Stream.Key key, long timeMillis)
+public record SendTrace(long subject, long serial, long losses, Stream.Key key, long timeMillis)
     implements Encodable {
   public static SendTrace decode(Decoder in) {
-    return new SendTrace(in.number(), in.number(), Stream.Key.decode(in), in.number());
+    return new SendTrace(in.number(), in.number(), in.number(), Stream.Key.decode(in), in.number());
   }
 
   @Override
   public void encode(Encoder out) {
-    out.number(subject).number(serial).value(key).number(timeMillis);
+    out.number(subject).number(serial).number(losses).value(key).number(timeMillis);
   }
 }

@@ -274,7 +274,8 @@ final class StreamState {
     store(subject, append.tag, append.bodyBytes(), append.checksum, timeMillis, address, length);
     if (isTraceable && subject.isEarlyInItsEpoch(subject.last, timeMillis)) {
       long serial = subject.serial(subject.last);
-      traces.keepWithLast(subject.id, new SendTrace(subject.id, serial, append.key(), timeMillis));
+      traces.keepWithLast(
+          subject.id, new SendTrace(subject.id, serial, index.losses(), append.key(), timeMillis));
     }
     return null;
   }

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.retry.DedupTable;
 import com.tidewell.tideq.stream.retry.DedupTable.Scoped;
@@ -44,6 +45,8 @@ record TailKeys(Pages table) {
     var in = new Decoder(row);
     var _ = in.number();
     long sequence = in.number();
+    // After a loss, a log stores an ID anew that the undone history had.
+    if (sequence >>> StateMachine.LEAP_BITS != send.losses()) return 0;
     long apartMillis = Math.abs(in.number() - send.timeMillis());
     long saved = AttemptTag.decode(in);
     long attempt = send.key().attempt();

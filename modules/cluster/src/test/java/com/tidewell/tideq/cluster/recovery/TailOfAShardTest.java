@@ -317,6 +317,30 @@ class TailOfAShardTest extends UndoneMovesScenario {
         .containsExactly(List.of("order"), List.of("order"));
   }
 
+  @Test
+  void acknowledgedSendStaysThoughAnEarlierLossUndidOneWithItsId() {
+    send(lost, 1);
+    drain(lost);
+    link(lost, healthy);
+    var send = cluster.sendOf("order");
+    cutOffNodeOneAmid();
+    cluster.kill(1);
+    call(lost, send);
+    failAll(lost);
+    awaitVisible(healthy, 1);
+    cluster.kill(4, 5);
+    cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS + 20_000);
+    cluster.start(1);
+    recoverFromNodeOne();
+    call(lost, send);
+    cluster.simulation.runFor(2_000);
+
+    loseTheOthersAndRecover();
+
+    assertThat(List.of(drain(lost), drain(healthy)))
+        .containsExactly(List.of("order"), List.of("order"));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void acknowledgedSendStaysThoughAnotherCallWithItsHashHadMovedAway(boolean isDoubtful) {
