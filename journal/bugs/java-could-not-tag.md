@@ -6,6 +6,6 @@
 
 **Cause.** They write `Tags.1.Key`, where the API's reference and other SDKs have `Tag.1.Key`.
 
-**Fix.** `QueryReader` takes both.
+**Fix.** `QueryReader` takes both. At first an empty `Tags=` then hid the other form, as an independent test of the fix found. An empty map is now passed over, as an empty list was.
 
-**Test.** `TextPropertiesTest.formFieldsAreReadAsTheJdkWroteThem`, which failed before.
+**Test.** `TextPropertiesTest.formFieldsAreReadAsTheJdkWroteThem` and `anEmptyPluralHidesNoTags`, which failed before.

@@ -108,9 +108,9 @@ final class QueryReader {
     int last = NONE;
     for (int child = tape.detachChildren(node), next; child != NONE; child = next) {
       next = tape.next(child);
+      if (isEmptyPlural(child)) continue;
       var repeated = repeatedAs(child);
       if (repeated == null) {
-        if (isEmptyList(child)) continue;
         shape(child);
         tape.addLast(node, last, child);
         last = child;
@@ -129,11 +129,11 @@ final class QueryReader {
     return null;
   }
 
-  /** Some clients write an empty list as its plural name with no value. */
-  private boolean isEmptyList(int node) {
+  /** Some clients write an empty list or map as its plural name with no value. */
+  private boolean isEmptyPlural(int node) {
     if (!isEmpty(node)) return false;
     for (var repeated : REPEATED) {
-      if (repeated.key == null && tape.isNamed(node, repeated.member)) return true;
+      if (tape.isNamed(node, repeated.member)) return true;
     }
     return false;
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.wire;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -131,6 +132,10 @@ final class ReferenceParsers {
   private static Map<String, Object> structure(Node node) {
     var members = new HashMap<String, Object>();
     node.children.forEach((name, child) -> {
+      boolean isPlural =
+          LISTS.containsValue(name)
+              || Arrays.stream(MapShape.values()).anyMatch(shape -> shape.member().equals(name));
+      if (isPlural && child.children.isEmpty() && child.value.isEmpty()) return;
       String member = LISTS.getOrDefault(name, name);
       Object value = null;
       if (LISTS.containsKey(name))
@@ -141,10 +146,7 @@ final class ReferenceParsers {
         member = shape.member();
         value = map(shape, child);
       }
-      if (value == null) {
-        value = value(child);
-        if (value.equals("") && LISTS.containsValue(name)) return;
-      }
+      if (value == null) value = value(child);
       if (members.put(member, value) != null) throw new AmbiguousException();
     });
     return members;

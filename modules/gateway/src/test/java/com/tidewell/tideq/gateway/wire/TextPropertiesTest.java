@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.wire;
 
+import net.jqwik.api.Example;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -122,6 +123,12 @@ class TextPropertiesTest {
       assertThat(new Parser().readQuery(new Slice(), Slice.utf8(form)).textMap("Tags"))
           .isEqualTo(Map.of("k", text));
     }
+  }
+
+  @Example
+  void anEmptyPluralHidesNoTags() {
+    var form = Slice.utf8("Tags=&Tag.1.Key=k&Tag.1.Value=v");
+    assertThat(new Parser().readQuery(new Slice(), form).textMap("Tags")).containsOnlyKeys("k");
   }
 
   @Property
