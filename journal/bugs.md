@@ -4,6 +4,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [Every retry of a tenant's creation gets 503](bugs/retried-tenant-creation-gets-503.md)
 Each that a user can meet has a line in the README's [known issues](../README.md#known-issues), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
 
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)
@@ -77,7 +78,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [The manual had a lone node wait for `can-stop` for ever](bugs/can-stop-on-one-node.md)
 - [A refused receipt changed its message's revision](bugs/refused-receipt-changed-the-revision.md)
 - [With slow disks, a purge got its 503 after 13 s](bugs/each-step-waited-anew.md)
-- [Every retry of a tenant's creation got 503](bugs/retried-tenant-creation-gets-503.md)
 - [The SDKs for Java could not tag a queue through the Query protocol](bugs/java-could-not-tag.md)
 - [A new node took the founding key while its copy of the catalog arrived](bugs/first-page-passed-for-a-copy.md)
 - [A node with a harmless old disk was said to have diverged](bugs/sound-old-disk-diverged.md)

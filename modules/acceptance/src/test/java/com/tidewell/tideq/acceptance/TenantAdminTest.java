@@ -150,24 +150,6 @@ class TenantAdminTest {
   }
 
   @Test
-  void aRetriedCreationGetsAKeyOfTheTenantThatItMade() throws Exception {
-    var call = creation(Map.of("name", name)).withInvocation(Invocation.first());
-
-    try (var client = new Client(1, cluster.file().trust())) {
-      var lost = answer(client, 1, call).json();
-      String url = sdk(1, lost).createQueue(r -> r.queueName("jobs")).queueUrl();
-      var retry = answer(client, 2, call.nextAttempt());
-
-      assertThat(retry.status()).isEqualTo(200);
-      assertThat(retry.json().path("accountId")).isEqualTo(lost.path("accountId"));
-      assertThat(sdk(1, retry.json()).listQueues().queueUrls()).containsExactly(url);
-      assertThat(answer(client, 3, call).status()).as("a late first attempt").isEqualTo(503);
-      assertThat(answer(client, 3, call.withInvocation(Invocation.first())).errorCode())
-          .isEqualTo("TenantExists");
-    }
-  }
-
-  @Test
   void aRefusedRetryOfAChangeThatSucceededIsToldWhy() throws Exception {
     var invocation = Invocation.first();
     var forAnotherAccount = creation(Map.of("name", name, "accountId", "000000004713"));

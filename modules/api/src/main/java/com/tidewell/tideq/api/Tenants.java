@@ -80,12 +80,6 @@ public interface Tenants {
       Predicate<QueueSettings> grantsIt,
       @Nullable CallStamp call);
 
-  /**
-   * The tenant that an earlier attempt at this creation has made, by this node's copy. There is
-   * none once all keys from that time are gone.
-   */
-  @Nullable Tenant createdBy(String name, @Nullable CallStamp call);
-
   /** Those whose names sort after {@code afterName}. */
   CompletableFuture<List<Tenant>> list(String afterName, int max);
 

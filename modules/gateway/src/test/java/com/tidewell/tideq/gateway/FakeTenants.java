@@ -148,11 +148,6 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
-  public @Nullable Tenant createdBy(String name, @Nullable CallStamp call) {
-    return null;
-  }
-
-  @Override
   public CompletableFuture<List<Tenant>> list(String afterName, int max) {
     return refused(Refusal.UNAVAILABLE);
   }

@@ -180,18 +180,6 @@ public final class LaneTenants implements Tenants {
     }
   }
 
-  /** Only the age of its keys tells it from a later tenant with the same name and account. */
-  @Override
-  public @Nullable Tenant createdBy(String name, @Nullable CallStamp call) {
-    var note = recent.findSuccess(call);
-    var tenant = withName(name);
-    if (note == null || tenant == null || tenant.account() != note.account()) return null;
-    return keysOf(tenant.account()).stream()
-            .anyMatch(key -> key.createdSeconds() <= note.notedSeconds())
-        ? tenant
-        : null;
-  }
-
   @Override
   public CompletableFuture<List<Tenant>> list(String afterName, int max) {
     return synced(job ->

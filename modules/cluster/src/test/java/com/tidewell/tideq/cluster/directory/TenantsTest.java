@@ -14,6 +14,7 @@ import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,26 +47,18 @@ class TenantsTest {
   }
 
   @Test
-  void retriedCreationFindsItsOwnTenantAndNoLaterOne() {
+  @KnownBug("Every retry of a `CreateTenant` that took effect gets 503")
+  void retriedCreationGetsAnAnswer() {
     var tenant = new Tenant("other", 8);
-    var first = new CallStamp(1, AttemptTag.doubtful(1, 1), 0);
-    var retry = first.withAttempt(AttemptTag.doubtful(2, 2));
-    cluster.on(1, node -> node.tenants().create(tenant, keyOfToday("lost", 8), first));
+    var call = new CallStamp(1, AttemptTag.ANY, 0);
+    cluster.on(1, node -> node.tenants().create(tenant, key("lost"), _ -> false, call));
 
-    assertThat(tenants(1).createdBy("other", retry)).isEqualTo(tenant);
-    assertThat(tenants(1).createdBy("other", new CallStamp(2, retry.attempt(), 0))).isNull();
-    assertThat(tenants(1).createdBy("acme", retry)).isNull();
+    var retry =
+        cluster.begin(2, node -> node.tenants().create(tenant, key("next"), _ -> false, call));
+    cluster.simulation.runUntil(retry::isDone);
 
-    cluster.on(1, node -> node.tenants().remove("other", null));
-    assertThat(tenants(1).createdBy("other", retry)).isNull();
-    cluster.simulation.runFor(1_000);
-    cluster.on(1, node -> node.tenants().create(tenant, keyOfToday("later", 8)));
-    assertThat(tenants(1).createdBy("other", retry)).isNull();
-  }
-
-  private TenantKey keyOfToday(String id, long account) {
-    long seconds = cluster.node(1).backend(0).loop().wallMillis() / 1000;
-    return new TenantKey(id, Bytes.utf8("sealed"), account, Scope.ALL, seconds, TenantKey.NEVER);
+    assertThat(retry.isCompletedExceptionally() ? cluster.refusal(retry) : null)
+        .isNotEqualTo(Refusal.UNAVAILABLE);
   }
 
   @Test

@@ -32,7 +32,6 @@ final class TenantActions {
 
   private TenantActions() {}
 
-  /** A retry adds a key to the tenant that its call has made, as the first secret is lost. */
   static CompletableFuture<Result> create(Exchange exchange) {
     String name = exchange.params().text("name");
     if (!QueueName.isWord(name))
@@ -41,10 +40,6 @@ final class TenantActions {
     long account = accountId == null ? Credentials.newAccount() : QueueName.parseAccount(accountId);
     if (account <= 0)
       throw Params.invalid("accountId", "It must be twelve digits, not all of them zero.");
-    var call = issuing(exchange, name);
-    var made = tenants(exchange).createdBy(name, call);
-    if (made != null && (accountId == null || made.account() == account))
-      return issue(exchange, made.account(), Scope.ALL, key -> tenants(exchange).addKey(key, call));
     return issue(
         exchange,
         account,
@@ -55,7 +50,7 @@ final class TenantActions {
                     new Tenant(name, account),
                     key,
                     settings -> Sharing.favours(settings, account),
-                    call));
+                    issuing(exchange, name)));
   }
 
   static CompletableFuture<Result> list(Exchange exchange) {
