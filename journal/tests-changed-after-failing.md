@@ -700,3 +700,8 @@ That test found the other three outdated, and replaced and ran them. A model tha
 | `old_retry_rules` | A second clone's send equals a silent repeat, and gets the documented 503. | Passes on `5963c485` and `b58331c9`. Fails on 0.2.0 and 0.3.0. | **Gives up one demand,** the second clone's 200, which no build can meet along with `silent_resend_duplicates`. The rest is as strict: stored equals acknowledged, and two messages in the end. |
 | `dead_letter_before_its_queue` | A re-creation waits 3 s before it picks a shard, and so avoided the dead ones. | Passes on `5963c485`. Fails on `b58331c9`. | As strict. The verdict is unchanged, and it also demands letters under way. If its timing misses, it exits with 2. Like the original, it would not notice one lost letter. |
 | `deleted_letter_shown_by_source` | The target now asks its source first, which the cut prevented. | Passes on `5963c485`. Fails on 0.2.0. | As strict. The verdict and the cut are unchanged, and it exits with 2 if the source was never in doubt. A cut from before the target's question is no longer tried. |
+
+Seed 62771 on `15a9cd92` failed the same check. A FIFO message had been released, and another call's release of it was refused as lapsed. The network then repeated that call, which was called overtaken.
+A lapsed release leaves a blank stamp after its own, so that it cannot pass for the release that was made. Its repeat gets 503, as that of any lapsed change does, so only the verdict's name differed. `ChangeOrder` now allows that one case, and with that alone the seed passes.
+
+An independent reading of `CensusCheck` found two gaps, which are older than its last change and still open. Both concern a message whose send had no answer: it may be listed, skipped and listed again, and it may be listed after a purge.

@@ -31,6 +31,7 @@ final class ChangeOrder {
     private long endNanos = Long.MAX_VALUE;
     private boolean succeeded;
     private boolean leftNoMark;
+    private boolean lapsed;
 
     private Attempt(Job job, int seconds, long stamp, long startNanos) {
       this.seconds = seconds;
@@ -90,6 +91,7 @@ final class ChangeOrder {
     if (verdict == Verdict.OK && wasOvertaken(attempt, others))
       throw new AssertionError("order of changes: an overtaken one was made on " + attempt);
     attempt.leftNoMark = LEAVE_NO_MARK.contains(verdict);
+    attempt.lapsed = verdict == Verdict.LAPSED;
     attempt.endNanos = nowNanos;
     attempt.succeeded = verdict == Verdict.OK;
   }
@@ -104,8 +106,13 @@ final class ChangeOrder {
     return others.stream()
         .anyMatch(other ->
             late.isOfOneCallWith(other)
-                ? other.leadOver(late) > 0
+                ? other.leadOver(late) > 0 || repeatsALapsedRelease(late, other)
                 : other.endNanos >= callNanos - SLACK_NANOS);
+  }
+
+  /** Any repeat of a lapsed change gets 503. That of a release is called overtaken. */
+  private static boolean repeatsALapsedRelease(Attempt late, Attempt twin) {
+    return late.seconds == 0 && twin.lapsed && twin.leadOver(late) == 0;
   }
 
   /** With no ID: its lease has had that timeout, and a longer one or a release may be the last. */

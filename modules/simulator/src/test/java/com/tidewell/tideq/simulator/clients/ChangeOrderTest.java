@@ -1,7 +1,9 @@
 package com.tidewell.tideq.simulator.clients;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Receipt;
@@ -61,6 +63,18 @@ class ChangeOrderTest {
   void changeWithNoIdThatUndoesNothingOrIsNewMustBeMade(int first, int second, int refused) {
     assertThatThrownBy(() -> refuseWithNoIdAfter(first, second, refused))
         .hasMessageContaining("nothing overtook");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, LAPSED, true", "0, OK, false", "1, LAPSED, false"})
+  void loneRepeatIsOvertakenOnlyIfItsReleaseHadLapsed(int seconds, Verdict first, boolean passes) {
+    long stamp = AttemptStamp.of(order.newCall(), 1);
+    order.end(order.begin(job(1, 1), seconds, stamp, 0), first, 0, 1);
+    var repeat = order.begin(job(1, 1), seconds, stamp, 2);
+
+    var failure = catchThrowable(() -> order.end(repeat, Verdict.OVERTAKEN, 2, 3));
+
+    assertThat(failure == null).isEqualTo(passes);
   }
 
   /** The three are a minute apart. */
