@@ -55,3 +55,17 @@ The same kind of machine, with `benchmarks/cost.sh real saturated fifo`. Every m
 | Seconds that the run's cores waited for their host | 152; 10; 38 | 13; 16; 5 |
 
 Two of 0.3.0's runs were disturbed by their host, so its medians flatter the new build. Against its one quiet run, the main job takes 4 to 15% more CPU at the steady load, and saturation and FIFO queues are level. Topics, and FIFO groups behind delays, were not timed.
+
+## Again, at `6f9f7b1b`
+
+The same command and kind of machine, after sends began to keep [traces](bugs/retried-send-in-both-queues.md). Every message passed its checks.
+
+| Figure | 0.3.0 | `6f9f7b1b` |
+|---|---|---|
+| CPU a message at 17,000 a second, µs | 288; 470; 322 | 265; 428; 331 |
+| Its send p99, ms | 63; 1,479; 28 | 19; 323; 58 |
+| Saturated, thousand messages a second | 73.8; 61.0; 71.7 | 72.4; 68.8; 68.8 |
+| CPU a FIFO message at 17,000 a second, µs | 204; 669; 233 | 280; 279; 245 |
+| Seconds that the run's cores waited for their host | 2; 143; 98 | 4; 52; 43 |
+
+Only the first pair had a quiet host. In it the main job is level, and a FIFO message takes 37% more CPU. No replica was down, so these runs do not show what a traced send costs.
