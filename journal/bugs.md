@@ -4,6 +4,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
 - [Every retry of a tenant's creation gets 503](bugs/retried-tenant-creation-gets-503.md)
 Each that a user can meet has a line in the README's [known issues](../README.md#known-issues), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
 
@@ -91,7 +92,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A follower's catch-up took its last bytes, and `accept-loss` then got 503](bugs/catch-up-filled-the-disk.md)
 - [Amid a change of a queue's policy, two nodes judged a publish differently](bugs/two-nodes-two-policies.md)
 - [The checker missed a listed message whose ID nobody had learned](bugs/checker-missed-a-nameless-message.md)
-- [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
 - [A refusal told of a change that was not yet in force](bugs/refusal-rested-on-a-pending-change.md)
 - [Leads kept moving for minutes when most links were nearly full](bugs/leads-kept-moving.md)
 - [A second widening could stop a queue wholly](bugs/second-widening-stops-a-queue.md)

@@ -704,4 +704,6 @@ That test found the other three outdated, and replaced and ran them. A model tha
 Seed 62771 on `15a9cd92` failed the same check. A FIFO message had been released, and another call's release of it was refused as lapsed. The network then repeated that call, which was called overtaken.
 A lapsed release leaves a blank stamp after its own, so that it cannot pass for the release that was made. Its repeat gets 503, as that of any lapsed change does, so only the verdict's name differed. `ChangeOrder` now allows that one case, and with that alone the seed passes.
 
+An independent reading found the two tightened excuses still wider than their promises. `Damages` excuses by shard and not by message, though it excused nothing in 400 seeds. `OldDisks` moves its end of version 7 on whenever an old backup boots. Both are left so.
+
 An independent reading of `CensusCheck` found two gaps, which are older than its last change and still open. Both concern a message whose send had no answer: it may be listed, skipped and listed again, and it may be listed after a purge.

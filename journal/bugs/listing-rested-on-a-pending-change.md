@@ -1,6 +1,6 @@
 # A listing told of a change that was not yet in force
 
-**Fixed,** from version 8. 0.3.0 has it in both listings.
+**Fixed in part:** for changes that begin on version 8. 0.3.0 has it in both listings.
 
 **Found by** an independent test of [the fix for refusals](refusal-rested-on-a-pending-change.md), on real nodes.
 
@@ -24,5 +24,13 @@
 **Test.** `PendingTiesTest`, with additions, removals, overwritten changes and a restart. It also demands that other pending changes hold up none of the three.
 
 **Cost.** Up to 9 bytes in a pending entry. While such a change waits for a dead shard, the call that would tell of it gets 503. Until an upgrade is finalized, entries cannot say this, and the calls answer as in 0.3.0.
+
+**The fix held up other tenants,** as an independent test of it found. One tenant named 60 dead-letter queues in turn for a queue on a dead shard. That filled the entry's filter, and 13 to 18 of 20 unrelated tenants got 503 from these calls.
+A call now looks only at entries that can have its tie: its account's queues, its own target, or topics. `manyFailedChangesOfOneQueueHoldUpNoOtherTenant` failed before.
+
+**Open,** each with a test that is expected to fail:
+
+- That tenant's own lists of sources still wait. An exact set would grow without bound while a shard is down.
+- An entry from version 7 has no ties, and reads as one that alters nothing, also after finalizing. To take it as altering everything would let any pending change stop every tenant's `ListSubscriptions`.
 
 **Left alone.** A pending creation is put in force by whoever looks the queue up. A deletion is written only once the queue's shards have its hold. So by reading, neither can be contradicted in this way.

@@ -12,8 +12,8 @@ import com.tidewell.tideq.api.topic.Topics;
  * A set of things that one entry's settings tell the calls of other queues. A pending entry holds
  * those that it alters, so such a call need wait for no other change.
  *
- * <p>It is a Bloom filter, to stay one number however many pending changes overwrite each other.
- * One tie is taken for another about once in 370,000, which costs only a wait.
+ * <p>It is a Bloom filter, to stay one number however many pending changes overwrite each other. A
+ * lone tie is taken for another about once in 370,000, and 60 match most others. That costs a wait.
  */
 public record Ties(long bits) {
   static final Ties NONE = new Ties(0);

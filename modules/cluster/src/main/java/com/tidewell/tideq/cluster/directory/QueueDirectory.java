@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,22 +90,29 @@ record QueueDirectory(
 
   @Override
   public CompletableFuture<Queue> whenSourcesFollow(Queue target) {
-    return start(job -> answerOnceInForce(job, Ties.sourcesOf(QueueName.of(target)), target));
+    var ties = Ties.sourcesOf(QueueName.of(target));
+    return start(
+        job -> answerOnceInForce(job, ties, name -> name.account() == target.account(), target));
   }
 
   @Override
   public CompletableFuture<Queue> whenAllowPolicyHolds(Queue target) {
-    return start(
-        job -> answerOnceInForce(job, Ties.allowedSourcesOf(QueueName.of(target)), target));
+    var name = QueueName.of(target);
+    return start(job -> answerOnceInForce(job, Ties.allowedSourcesOf(name), name::equals, target));
   }
 
-  /** For an answer that has been read from the copy, and so may tell of pending changes. */
-  private <T> void answerOnceInForce(Job<T> job, Ties told, T answer) {
+  /**
+   * For an answer that has been read from the copy, and so may tell of pending changes.
+   *
+   * @param holders the entries that can have such ties. Another's may match them by chance.
+   */
+  private <T> void answerOnceInForce(
+      Job<T> job, Ties told, Predicate<QueueName> holders, T answer) {
     Runnable enact =
         () ->
             ChangeSteps.forEach(
                 job,
-                index.altering(told),
+                index.altering(told, holders),
                 (name, done) -> routes.awaitEveryPart(job, name, done),
                 () -> job.succeed(answer));
     // The index hears of an entry just after it shows, so this takes a turn on the home loop.
@@ -270,6 +278,7 @@ record QueueDirectory(
                 answerOnceInForce(
                     job,
                     Ties.subscriptionsOf(account),
+                    name -> Topics.isTopic(name.name()),
                     index.topicLinks().topicsOf(account, first).limit(max).toList())));
   }
 

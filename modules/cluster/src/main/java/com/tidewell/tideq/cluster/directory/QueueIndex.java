@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What is worked out from the copy's queues, once for the whole node. Any thread may read it. */
@@ -125,11 +126,12 @@ public final class QueueIndex {
     return pending.values();
   }
 
-  /** The queues and topics whose pending changes may alter those ties. */
-  List<QueueName> altering(Ties ties) {
+  /** Those of the holders whose pending changes may alter those ties. */
+  List<QueueName> altering(Ties ties, Predicate<QueueName> holders) {
     return pending.values().stream()
         .filter(entry -> entry.altered().mayInclude(ties))
         .map(entry -> QueueName.of(entry.queue()))
+        .filter(holders)
         .toList();
   }
 

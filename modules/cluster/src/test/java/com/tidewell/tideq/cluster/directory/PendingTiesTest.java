@@ -9,12 +9,18 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.api.topic.Topics;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,9 +34,9 @@ class PendingTiesTest {
     ALLOW_POLICY
   }
 
-  private final TestCluster cluster = new TestCluster(1, 6, 2);
+  private TestCluster cluster = new TestCluster(1, 6, 2);
   private final List<Integer> farNodes = cluster.hosts(1);
-  private final Queue near = create("near", 0, SETTINGS);
+  private Queue near = create("near", 0, SETTINGS);
 
   @ParameterizedTest
   @CsvSource({
@@ -81,6 +87,58 @@ class PendingTiesTest {
 
     assertThat(topics).isEmpty();
     assertThat(List.of(listed, judged)).containsOnly(other);
+  }
+
+  @Test
+  void manyFailedChangesOfOneQueueHoldUpNoOtherTenant() {
+    var key = new TenantKey("partner", Bytes.utf8("sealed"), 9, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(1, node -> node.tenants().create(new Tenant("partner", 9), key));
+    var theirs = cluster.on(1, node -> node.directory().create(9, "theirs", SETTINGS));
+    nameManyDeadLetterQueues();
+
+    var topics = cluster.on(1, node -> node.directory().topicsDeliveringTo(9, 0, "", 1));
+    var listed = cluster.on(1, node -> node.directory().whenSourcesFollow(theirs));
+    var judged = cluster.on(1, node -> node.directory().whenAllowPolicyHolds(near));
+
+    assertThat(topics).isEmpty();
+    assertThat(List.of(listed, judged)).containsExactly(theirs, near);
+  }
+
+  @Test
+  @KnownBug("Many failed changes of one `RedrivePolicy` hold up its tenant's lists of sources")
+  void norItsOwnTenantsOtherQueues() {
+    nameManyDeadLetterQueues();
+
+    var listed = cluster.begin(1, node -> node.directory().whenSourcesFollow(near));
+    cluster.simulation.runUntil(listed::isDone);
+
+    assertThat(listed).isCompletedWithValue(near);
+  }
+
+  @Test
+  @KnownBug("A list can show a change that got 503 before the upgrade was finalized")
+  void anAnswerWaitsForAChangeFromBeforeTheUpgrade() {
+    cluster = TestCluster.onVersion(7, 1, 6, 2);
+    near = create("near", 0, SETTINGS);
+    var far = createFar(Tie.SOURCE, SETTINGS);
+    farNodes.forEach(cluster::kill);
+    leavePending(far, tied(Tie.SOURCE));
+
+    var answer = cluster.begin(1, ask(Tie.SOURCE, far));
+    cluster.simulation.runUntil(answer::isDone);
+
+    assertThat(answer).isCompletedExceptionally();
+  }
+
+  private void nameManyDeadLetterQueues() {
+    var far = createFar(Tie.SOURCE, SETTINGS);
+    var targets =
+        IntStream.range(0, 60).mapToObj(i -> create("dead" + i + "-", 0, SETTINGS)).toList();
+    farNodes.forEach(cluster::kill);
+    for (var target : targets) {
+      var rule = new Rules.DeadLetter(target.parts().getFirst(), 1);
+      leavePending(far, SETTINGS.withDeadLetter(target.name(), rule));
+    }
   }
 
   @Test
