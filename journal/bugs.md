@@ -14,6 +14,7 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [A witness that has missed 128 elections drops what only it holds](bugs/witness-missed-128-elections.md)
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
 - [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
+- [An import refused its file after an editor had saved it](bugs/import-refused-saved-file.md)
 - [A transfer to a new target left dead letters in silence](bugs/transfer-forgot-last-receives.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
@@ -157,7 +158,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [An export cut earlier messages off its file](bugs/export-cut-its-file.md)
 - [An outage of the source made a transfer reorder a group](bugs/transfer-outwaited-an-outage.md)
 - [A failed listing made a transfer forget its dead letters](bugs/transfer-forgot-after-failed-listing.md)
-- [An import refused its file after an editor had saved it](bugs/import-refused-saved-file.md)
+- [An export took `-` and `~/x` for local files](bugs/export-took-shorthand-for-a-file.md)
 - [An export wrote its summary over its messages](bugs/export-overwrote-its-file.md)
 - [An import took a file with several split lines for another](bugs/import-refused-split-lines.md)
 - [Ctrl-C during a stall made an export double messages](bugs/interrupted-export-doubled.md)

@@ -19,3 +19,5 @@
 **Gaps.** `AWSTraceHeader` was dropped at the top of a line or as an object, and a decimal got through in an attribute named `StringValue`. The check now looks at each place that is sent, and does not search by name.
 
 **Tests.** More cases of the test above, and in `FileImportTest`, `aDelayOfZeroIsImported` and `aLineThatTheLastReleaseSentIsNotJudgedAgain`.
+
+**A later gap,** found by reading. `messageAttributes` or `attributes`, in the wrong case, were dropped in silence. Such a line is refused, and the first test has the case.

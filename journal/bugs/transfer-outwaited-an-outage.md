@@ -16,3 +16,12 @@ A dead letter that is fetched back after this run has moved others is named too,
 **Cost.** A worker that keeps renewing a last receive for 35 s or less at a time stops a FIFO rerun until it is done.
 
 **Not covered.** A worker makes a dead letter of a noted message during one run, that run is killed after the group has gone on, and the next fetches it back. Notes do not say what has overtaken them. The manual asks that workers be stopped first.
+
+## What an independent test of the fix found
+
+**Two regressions,** each of which stopped every rerun of a FIFO transfer.
+
+- A message with no `Revision` was taken to be in flight, but 0.2.0 gives none at all. Its `State` now decides.
+- A worker's dead letter that waited for a dead-letter queue that was down was taken for a short lease, and held up all groups. It lists as in flight with no time left. Such a one is now awaited only if it has a note, since no other is fetched back, and so none can come late.
+
+**Tests.** `DeadLettersTest` has both rules. The whole cases need a node of 0.2.0, or five nodes, and were run by script only.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -166,6 +167,23 @@ class FileImportTest extends TransferStory {
     tideq("import", "jobs.fifo", "--from", file).succeeds();
 
     assertThat(drain(url)).containsExactly("a", "b");
+  }
+
+  @Test
+  @KnownBug("An import that 0.3.0 began refuses its file after some harmless edits")
+  void aLineMayTakeThePlaceOfABlankOneThatTheLastReleasePassed() throws Exception {
+    String url = tenant.createQueue("jobs");
+    String queue = tenant.arn("jobs") + " " + tenant.attributes(url).get("CreatedTimestamp");
+    long checksum = Hashing.crc32c().hashString(lineOf("a") + "\n\n", UTF_8).padToLong();
+    Files.writeString(
+        dir.resolve("backlog.jobs.progress"),
+        "{\"queue\":\"%s\",\"run\":\"r\",\"lines\":2,\"checksum\":%d,\"later\":[]}"
+            .formatted(queue, checksum));
+    write(List.of("a", "b"));
+
+    tideq("import", "jobs", "--from", file).succeeds();
+
+    assertThat(drain(url)).containsExactly("b");
   }
 
   @Test

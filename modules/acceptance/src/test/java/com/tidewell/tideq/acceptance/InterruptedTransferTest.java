@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -145,16 +146,73 @@ class InterruptedTransferTest extends TransferStory {
     String dead = tenant.createQueue("dead");
     String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("dead", 1));
     String id = tenant.send(url, "held");
-    tenant.sqs().receiveMessage(r -> r.queueUrl(url).visibilityTimeout(1));
-    tenant.set(
-        dead,
-        "Policy",
-        "{\"Statement\":[{\"Effect\":\"Deny\",\"Principal\":\"*\",\"Action\":\"sqs:ReceiveMessage\"}]}");
-    assertThat(tideq("export", "jobs", "--to", file).fails()).contains("/dead");
+    var held = tenant.sqs().receiveMessage(r -> r.queueUrl(url).visibilityTimeout(900)).messages();
+    tenant.send(url, "first");
+    var export = start("export", "jobs", "--to", file);
+    DevCluster.await("one is written", () -> file.toFile().length() > 0);
+    forbidReading(dead);
+    hide(url, List.of(held.getFirst().receiptHandle()), 0);
+    assertThat(export.waitFor()).isOne();
+    assertThat(dir.resolve("output")).content().contains("/dead");
     tenant.set(dead, "Policy", "");
 
     assertThat(named(tideq("export", "jobs", "--to", file)))
         .containsExactly("message " + id + " (not copied)");
+  }
+
+  @Test
+  void aDeadLetterQueueThatThisKeyMayNotListIsCountedInstead() throws Exception {
+    forbidReading(tenant.createQueue("dead"));
+    String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("dead", 1));
+    tenant.send(url, "held");
+    tenant.sqs().receiveMessage(r -> r.queueUrl(url).visibilityTimeout(1));
+
+    assertThat(tideq("export", "jobs", "--to", file).fails()).contains("the newest 1");
+    tideq("export", "jobs", "--to", file).succeeds();
+  }
+
+  @Test
+  void aRerunGoesOnThoughItMayNotReadTheDeadLetterQueue() throws Exception {
+    String url = queueWithOneReceive();
+    tenant.set(url, "RedrivePolicy", tenant.redrivePolicy("dead.fifo", 5));
+    tenant
+        .sqs()
+        .sendMessage(r ->
+            r.queueUrl("dead.fifo")
+                .messageBody("old")
+                .messageGroupId("h")
+                .messageDeduplicationId("1"));
+    forbidReading("dead.fifo");
+    try (var other = new OtherService()) {
+      hide(url, killExportAt("job 10", other), 0);
+
+      tideq(exportTo(other)).succeeds();
+
+      assertThat(other.visible).containsExactlyElementsOf(BODIES);
+    }
+  }
+
+  @Test
+  void aFileThatIsRenamedAmidAnExportSharesNoMessageWithTheQueue() throws Exception {
+    String url = tenant.createQueue("jobs");
+    var jobs = Files.write(dir.resolve("jobs"), Collections.nCopies(4_000, "{\"Body\":\"job\"}"));
+    tideq("import", "jobs", "--from", jobs).succeeds();
+    var export = start("export", "jobs", "--to", file);
+    while (export.isAlive() && file.toFile().length() < 200_000) Thread.sleep(1);
+
+    var renamed = Files.move(file, dir.resolve("renamed"));
+    export.waitFor();
+
+    int left = tenant.counts(url).stream().mapToInt(count -> count).sum();
+    assertThat(Files.readAllLines(renamed).size() + left).isEqualTo(4_000);
+  }
+
+  @Test
+  void aShellsShorthandIsNotTakenForAFile() throws Exception {
+    tenant.createQueue("jobs");
+
+    for (String place : List.of("-", "~/backlog"))
+      assertThat(tideq("export", "jobs", "--to=" + place).fails()).contains("put ./ before it");
   }
 
   @Test
@@ -401,6 +459,13 @@ class InterruptedTransferTest extends TransferStory {
     assertThat(export.waitFor(Duration.ofMinutes(1))).as("it ends").isTrue();
     assertThat(dir.resolve("output")).content().contains("one and the same queue");
     assertThat(drain(url)).isEqualTo(BODIES);
+  }
+
+  private void forbidReading(String url) {
+    tenant.set(
+        url,
+        "Policy",
+        "{\"Statement\":[{\"Effect\":\"Deny\",\"Principal\":\"*\",\"Action\":\"sqs:ReceiveMessage\"}]}");
   }
 
   private Object[] exportTo(OtherService other) {

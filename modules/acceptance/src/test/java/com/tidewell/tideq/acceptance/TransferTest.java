@@ -189,6 +189,7 @@ class TransferTest {
         "'MessageAttributes':{'StringValue':{'DataType':'Number','StringValue':12500000.50}}",
         "'AWSTraceHeader':'Root=1-5759e988-bd862e3fe1be46a994272793'",
         "'Attributes':{'AWSTraceHeader':{'DataType':'String','StringValue':'Root=1'}}",
+        "'messageAttributes':{'depot':{'DataType':'String','StringValue':'north'}}",
         "'MessageGroupId':'g'",
         "'DelaySeconds':900"
       })

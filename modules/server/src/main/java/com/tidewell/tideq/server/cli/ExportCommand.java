@@ -35,6 +35,9 @@ final class ExportCommand extends TransferCommand {
         OtherEndpoint.isUrl(destination) || !QUEUE_WITHOUT_SCHEME.matcher(destination).matches(),
         destination
             + " looks like a queue. Give its URL, with http:// or https://. For a file of that name, put ./ before it.");
+    UserException.require(
+        !destination.equals("-") && !destination.startsWith("~/"),
+        "--to takes neither - for standard output nor ~ for your home. Give the file's path. For a file of that name, put ./ before it.");
     if (!OtherEndpoint.isUrl(destination)) requireNotPrintedTo(Path.of(destination));
     confirmEmptying(
         own, OtherEndpoint.isUrl(destination) ? destination : "the file " + destination);

@@ -25,11 +25,17 @@ final class AppendedFile implements Closeable {
     requireSound();
     try {
       Channels.newOutputStream(channel).write(bytes);
-      writtenBytes = channel.position();
+      writtenBytes += bytes.length;
     } catch (IOException e) {
       isBroken = true;
       throw e;
     }
+  }
+
+  /** False if another program has cut it or added to it. */
+  synchronized boolean isAsWritten() throws IOException {
+    requireSound();
+    return channel.size() == writtenBytes;
   }
 
   /** Returns once all that the file held at the call is durable. */

@@ -79,9 +79,10 @@ final class DeadLetters implements AutoCloseable {
    */
   @Nullable Set<Long> fingerprints(long count) {
     if (!source.isTideq() || count == UNKNOWN || count > MOST_LISTED) return null;
-    if (count == 0) return Set.of();
     try {
-      return queue.list().map(DeadLetters::fingerprintOf).collect(toSet());
+      // An empty one is listed too, to learn whether this key may.
+      var listed = queue.list().map(DeadLetters::fingerprintOf).collect(toSet());
+      return count == 0 ? Set.of() : listed;
     } catch (UserException e) {
       if (e.getCause() instanceof CallFailedException) return null;
       throw e;
@@ -123,7 +124,8 @@ final class DeadLetters implements AutoCloseable {
     if (crew.isStopping() || !source.isFifo()) return;
     requireNone(
         leased,
-        "are still in flight after their last receive, which may have been this transfer's. Their groups must not go on without them. Stop the queue's workers, and run this again.");
+        "are still in flight after their last receive, which may have been this transfer's. Their groups must not go on without them. Stop the queue's workers, see that %s is up, and run this again."
+            .formatted(url()));
   }
 
   /** Leases stand still while the source is down, so only seconds in which it answers count. */
@@ -134,8 +136,17 @@ final class DeadLetters implements AutoCloseable {
     }
   }
 
-  private static boolean isInFlight(JsonNode message) {
-    return message.has("Body") && !message.has("Revision");
+  static boolean isInFlight(JsonNode message) {
+    return message.path("State").asString("").equals("InFlight");
+  }
+
+  /**
+   * One in flight with no time left is on its way to the dead-letter queue. Unless it has a note,
+   * it will not be fetched back, so its group may go on.
+   */
+  static boolean isWorthAwaiting(JsonNode listed, boolean isNoted) {
+    long seconds = listed.path("VisibleInSeconds").asLong();
+    return seconds <= Drain.PATIENCE.toSeconds() && (seconds > 0 || isNoted);
   }
 
   /**
@@ -150,7 +161,7 @@ final class DeadLetters implements AutoCloseable {
     var held = new ArrayList<String>();
     var heldUp = new HashSet<String>();
     for (var note : notes) {
-      var message = queue.peek(note.name());
+      var message = queue.peekUnlessRefused(note.name());
       if (source.isFifo() && !note.isStored() && isInFlight(message)) {
         held.add(note.name());
         heldUp.add(Parcel.fromQueue(message).group());
@@ -204,13 +215,11 @@ final class DeadLetters implements AutoCloseable {
       var message = source.peek(listed.path("MessageId").asString());
       if (!message.has("Body")) continue;
       var parcel = Parcel.fromQueue(message);
+      boolean isNoted = progress.noteOf(parcel).isLastReceive();
       // A dead letter's count includes its receives in an earlier queue.
       boolean wasReceivedHere =
-          !message.path("Attributes").has("DeadLetterQueueSourceArn")
-              || progress.noteOf(parcel).isLastReceive();
-      if (wasReceivedHere
-          && isInFlight(message)
-          && listed.path("VisibleInSeconds").asLong() <= Drain.PATIENCE.toSeconds())
+          !message.path("Attributes").has("DeadLetterQueueSourceArn") || isNoted;
+      if (wasReceivedHere && isInFlight(message) && isWorthAwaiting(listed, isNoted))
         leased.add(parcel.name());
       if (wasReceivedHere && message.has("Revision") && !heldUp.contains(parcel.group()))
         move(source, parcel);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
@@ -53,7 +54,8 @@ final class FileTarget implements Target, Closeable {
     }
     progress.note(lacked.values(), note -> note.at(Note.Stage.UNSENT, 0));
     endLastLine();
-    appended = new AppendedFile(channel);
+    // A write at a position would fill a file that was emptied meanwhile with zeros.
+    appended = new AppendedFile(FileChannel.open(file, StandardOpenOption.APPEND));
   }
 
   @Override
@@ -61,24 +63,34 @@ final class FileTarget implements Target, Closeable {
     var left = parcels.stream().filter(parcel -> !progress.noteOf(parcel).isStored()).toList();
     append(left, left.stream().map(FileTarget::lineOf).toList());
     appended.sync();
-    requireUntouched();
     long millis = System.currentTimeMillis();
     progress.note(left, parcel -> progress.noteOf(parcel).at(Note.Stage.STORED, millis));
   }
 
+  /** A batch counts only if the file was in its place both before and after the write. */
   private synchronized void append(List<Parcel> parcels, List<byte[]> texts) throws IOException {
-    requireUntouched();
+    if (!isUntouched()) throw touched();
+    long startBytes = channel.size();
     for (int i = 0; i < parcels.size(); i++) {
       if (remember(parcels.get(i))) appended.append(texts.get(i));
     }
+    if (isUntouched()) return;
+    // The batch stays in its queue, so a file that was only renamed must not keep it.
+    if (appended.isAsWritten()) channel.truncate(startBytes).force(true);
+    throw touched();
   }
 
   /** The lock keeps out no editor, and what is written to a file that one has replaced is lost. */
-  private synchronized void requireUntouched() throws IOException {
-    UserException.require(
-        Files.exists(file)
-            && Objects.equals(fileKey, Progress.keyOf(file))
-            && channel.size() == channel.position(),
+  private boolean isUntouched() throws IOException {
+    try {
+      return appended.isAsWritten() && Objects.equals(fileKey, Progress.keyOf(file));
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  private UserException touched() {
+    return new UserException(
         file
             + " was moved, replaced or changed by another program, and may lack messages that were written before. The rest are still in their queue.");
   }
@@ -107,6 +119,7 @@ final class FileTarget implements Target, Closeable {
   @Override
   public void close() throws IOException {
     lines.close();
+    appended.close();
     channel.close();
   }
 }

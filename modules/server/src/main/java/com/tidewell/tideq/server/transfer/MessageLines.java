@@ -112,6 +112,10 @@ final class MessageLines implements Closeable {
       var value = message.path(member);
       if (!value.isObject() && !(value.isEmpty() && value.asString("").isEmpty()))
         throw new UserException(label + " has " + member + " that are not a JSON object.");
+      for (String name : message.propertyNames()) {
+        if (name.equalsIgnoreCase(member) && !name.equals(member) && !message.path(name).isEmpty())
+          throw new UserException(label + " has " + name + ". Spell it " + member + ".");
+      }
     }
     for (var attribute : message.path("MessageAttributes"))
       requireText(attribute, "StringValue", label);

@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** A queue at any SQS endpoint. Each call under way has a client of its own. */
 public final class RemoteQueue implements AutoCloseable {
@@ -166,13 +167,18 @@ public final class RemoteQueue implements AutoCloseable {
     return call("GetMessage", Map.of("MessageId", messageId)).path("Message");
   }
 
-  /** False too if it refuses the question, as it does for an ID that is not of its making. */
+  /** False too if it refuses the question. */
   boolean holds(String messageId) {
+    return peekUnlessRefused(messageId).has("Body");
+  }
+
+  /** A missing node too for a key that may not read, or an ID that is not of the queue's making. */
+  JsonNode peekUnlessRefused(String messageId) {
     try {
-      return peek(messageId).has("Body");
+      return peek(messageId);
     } catch (UserException e) {
       if (e.getCause() instanceof CallFailedException failure && !failure.outcome().isRetryable())
-        return false;
+        return MissingNode.getInstance();
       throw e;
     }
   }
