@@ -4,6 +4,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
 - [Every retry of a tenant's creation gets 503](bugs/retried-tenant-creation-gets-503.md)
 Each that a user can meet has a line in the README's [known issues](../README.md#known-issues), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
@@ -83,7 +84,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [The SDKs for Java could not tag a queue through the Query protocol](bugs/java-could-not-tag.md)
 - [A new node took the founding key while its copy of the catalog arrived](bugs/first-page-passed-for-a-copy.md)
 - [A node with a harmless old disk was said to have diverged](bugs/sound-old-disk-diverged.md)
-- [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [Once all founders were replaced, a new node died at its start](bugs/new-node-knew-no-member.md)
 - [Audit lines hid a topic's grants, and did not tell a restore from its rehearsal](bugs/audit-lines-hid-grants.md)
 - [The retry of a redrive by ID was refused after its destination was created again](bugs/retried-redrive-met-a-new-destination.md)

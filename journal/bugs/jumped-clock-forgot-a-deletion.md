@@ -1,6 +1,6 @@
 # After a jump of one node's clock, a retried deletion took the next queue
 
-**Fixed.**
+**Fixed,** at the price of two refusals that are open.
 
 **Found by** the simulator: seed 2332 on `342fae93`.
 
@@ -31,6 +31,11 @@ By itself that would keep notes for ever on nodes that restart every 20 minutes,
 **Cost.** A node's downtime does not count, nor up to 90 s before it. A row that is written at least every 30 minutes keeps its calls until they fill a page.
 A node with no saved ages (a new one, or any before finalizing) counts every note from its start. For 60 or 315 s it refuses a purge with no ID of a name whose deletion is still noted, and for 35 minutes its purges ask that queue's shard.
 
-**What remains,** by reading. A node of 0.3.0 drops notes by its own clock while it runs. Three checks compare dates, though they drop no note: `Deletion.follows`, `LaneTenants.createdBy`, and whether `SendTraces` asks a queue that has changed.
+**The fix refused deletions,** as an independent test of it found on nodes of 256 MB whose catalog was full. Old calls that stayed in rows were still charged: steady calls were refused from minute 90, and day-old ones again after an upgrade.
+A row's calls are now charged by their dates, which can drop nothing. `FloodOfChangesTest.oldCallsThatStayInTheirRowsTakeNoRoom` failed before.
+
+That test also met the cost above, and a node that was stopped during a deletion, which counts it from its return. Both stay, as known issues: only a wall clock could tell such a node the age, and to trust one was the loss. Asking a peer for its ages would do, and was not built.
+
+**What remains,** by reading. A node of 0.3.0 drops notes by its own clock while it runs. Two checks compare dates, though they drop no note: `Deletion.follows` and whether `SendTraces` asks a queue that has changed.
 
 **Tests.** `JumpedClockTest` and `FloodOfChangesTest.roomComesBackThoughNoNodeRunsForHalfAnHour`.

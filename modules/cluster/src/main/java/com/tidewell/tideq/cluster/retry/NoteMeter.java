@@ -27,8 +27,17 @@ public final class NoteMeter {
    * The notes of calls in one page, or in one row, which goes by the key that starts its pages.
    *
    * @param revision none of them was written later
+   * @param fromSeconds those with an earlier date are not charged
    */
-  private record Batch(NotePageKey key, long revision, Bytes stored) {}
+  private record Batch(NotePageKey key, long revision, Bytes stored, long fromSeconds) {
+    long[] accounts() {
+      var notes = key.isStart() ? NoteRow.decode(stored, 0).calls() : NotePage.decode(stored);
+      return notes.stream()
+          .filter(note -> note.notedSeconds() >= fromSeconds)
+          .mapToLong(Note::account)
+          .toArray();
+    }
+  }
 
   private final Loop home;
   private final Catalog catalog;
@@ -56,17 +65,23 @@ public final class NoteMeter {
     var before = charged.remove(key);
     if (before != null) {
       byAge.remove(before);
-      catalog.notes().refund(accountsOf(decode(key, before.stored)));
+      catalog.notes().refund(before.accounts());
     }
     if (stored == null) return;
-    var notes = decode(key, stored);
-    if (notes.isEmpty()) return;
-    long revision =
-        key.isStart() ? catalog.tables().recentCalls.revisionOf(key.row()) : key.revision();
-    var batch = new Batch(key, revision, stored);
+    var batch =
+        key.isStart() ? ofRow(key, stored) : new Batch(key, key.revision(), stored, Long.MIN_VALUE);
     charged.put(key, batch);
     byAge.add(batch);
-    catalog.notes().charge(accountsOf(notes));
+    catalog.notes().charge(batch.accounts());
+  }
+
+  /**
+   * A row that keeps being written keeps calls of any age. Their dates may set the charge, since a
+   * wrong one drops nothing, and the rows' size is bounded.
+   */
+  private Batch ofRow(NotePageKey key, Bytes stored) {
+    long revision = catalog.tables().recentCalls.revisionOf(key.row());
+    return new Batch(key, revision, stored, home.wallMillis() / 1000 - RecentCalls.KEPT_SECONDS);
   }
 
   /** Rows are few and short, so their old notes can stay until their next write. */
@@ -92,13 +107,5 @@ public final class NoteMeter {
         .takeWhile(batch ->
             catalog.ages().leastAgeMillis(batch.revision, home.nowMillis())
                 > 1000 * RecentCalls.KEPT_SECONDS);
-  }
-
-  private static List<Note> decode(NotePageKey key, Bytes stored) {
-    return key.isStart() ? NoteRow.decode(stored, 0).calls() : NotePage.decode(stored);
-  }
-
-  private static long[] accountsOf(List<Note> notes) {
-    return notes.stream().mapToLong(Note::account).toArray();
   }
 }

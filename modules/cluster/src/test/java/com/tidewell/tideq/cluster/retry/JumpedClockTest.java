@@ -7,8 +7,10 @@ import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +85,20 @@ class JumpedClockTest {
     assertThat(wasDeletedWithinAMinute()).isFalse();
     cluster.simulation.runFor(2 * MINUTE_MILLIS);
     restart();
+    assertThat(wasDeletedWithinAMinute()).isFalse();
+  }
+
+  @Test
+  @KnownBug("A node that missed a queue's deletion starts its purges' lock-out anew")
+  void aNodeThatWasAwayKnowsThatADeletionIsOld() {
+    cluster.create(1, "jobs");
+    cluster.kill(3);
+    cluster.finish(delete("jobs", newCall()));
+    cluster.simulation.runFor(2 * MINUTE_MILLIS);
+
+    cluster.start(3);
+    cluster.awaitReady();
+
     assertThat(wasDeletedWithinAMinute()).isFalse();
   }
 
