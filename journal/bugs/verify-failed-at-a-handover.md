@@ -10,4 +10,6 @@
 
 **Fix.** A comparison that a change of leader or hosts has cut short is begun again, twice at most. A difference is reported at once.
 
-**Test.** `InterruptedVerifyTest` failed before, in all five cases.
+That missed a lead that moved after the leader had hashed its own pages, and before the others answered. Seed 2 of `RepeatedLossTest` met it once other fixes had shifted its story. Such a comparison now counts as cut short too.
+
+**Test.** `InterruptedVerifyTest` failed before, in all five cases, and that seed before the second part.

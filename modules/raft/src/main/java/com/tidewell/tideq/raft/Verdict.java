@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * How the replicas' pages compared with the leader's at one entry.
  *
- * @param index the entry, or 0 if the comparison could not be made at all
+ * @param index the entry, or 0 if the comparison could not be made, or was cut short
  * @param equal the members whose pages equal the leader's, with the leader itself
  * @param unchecked the members that gave no hash
  */

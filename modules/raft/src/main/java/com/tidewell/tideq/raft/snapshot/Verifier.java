@@ -110,7 +110,8 @@ public final class Verifier {
       else if (hash.equals(own)) equal.add(node);
       else different.add(node);
     }
-    var verdict = new Verdict(own == null ? 0 : ended.index, equal, different, unchecked);
+    boolean isCutShort = own == null || (ended.term != core.term() && !unchecked.isEmpty());
+    var verdict = new Verdict(isCutShort ? 0 : ended.index, equal, different, unchecked);
     group.loop.execute(() -> ended.done.accept(verdict));
   }
 }
