@@ -76,6 +76,9 @@ public final class TestCluster {
   /** Likewise. */
   public ViewCaps viewCaps = ViewCaps.DEFAULT;
 
+  /** Likewise. */
+  public long replaceAfterMillis = REPLACE_AFTER_MILLIS;
+
   /** Whether a node can answer one whose address it lacks, as over that one's own connection. */
   public boolean sharesConnections;
 
@@ -256,7 +259,7 @@ public final class TestCluster {
             _ -> false,
             () -> id,
             memoryBytes,
-            REPLACE_AFTER_MILLIS,
+            replaceAfterMillis,
             WEIGHING,
             viewCaps,
             () -> Matcher.RAW,

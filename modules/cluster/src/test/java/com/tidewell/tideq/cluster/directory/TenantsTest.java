@@ -62,6 +62,25 @@ class TenantsTest {
   }
 
   @Test
+  @KnownBug("A retried `CreateKey` can get a key of a later tenant of that name")
+  void retriedCreationOfAKeyGivesNoneToALaterTenantOfItsName() {
+    var call = new CallStamp(1, AttemptTag.doubtful(1, 7), 0);
+    cluster.on(1, node -> node.tenants().addKey(key("lost"), call));
+    cluster.on(1, node -> node.tenants().remove("acme"));
+    cluster.simulation.runFor(5_000);
+    var heirs = key("heirs", ACCOUNT + 1);
+    cluster.on(1, node -> node.tenants().create(new Tenant("acme", heirs.account()), heirs));
+
+    // The gateway looks the name up in each attempt.
+    var next = key("next", describe().tenant().account());
+    var again = call.withAttempt(AttemptTag.doubtful(2, 7));
+    var retry = cluster.begin(2, node -> node.tenants().addKey(next, again));
+    cluster.simulation.runUntil(retry::isDone);
+
+    assertThat(describe().keys()).containsExactly(heirs);
+  }
+
+  @Test
   void revokedKeyIsGoneFromEveryNodeWithinASecond() {
     cluster.eventually(1_000, () -> nodesThatKnow("first") == 5);
     long version = tenants(5).version();
@@ -166,6 +185,10 @@ class TenantsTest {
   }
 
   private static TenantKey key(String id) {
-    return new TenantKey(id, Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 100, TenantKey.NEVER);
+    return key(id, ACCOUNT);
+  }
+
+  private static TenantKey key(String id, long account) {
+    return new TenantKey(id, Bytes.utf8("sealed"), account, Scope.ALL, 100, TenantKey.NEVER);
   }
 }

@@ -106,6 +106,28 @@ class RemovalTest {
   }
 
   @Test
+  @KnownBug("Constant repeats of a lapsed receipt can starve `DeleteMessageById`")
+  void aRemovalGetsThroughWhileALapsedReceiptIsRepeated() {
+    queue = shards.queue(FIFO);
+    queue.sendToGroup(1, List.of("a"));
+    var held = queue.receiveOne(1);
+    shards.simulation.runFor(2_000);
+    var removal = Call.Remove.deleting(read(0));
+    var lapsed = new Call.Delete(List.of(TestQueue.receipt(held)));
+    for (int worker = 0; worker < 16; worker++) repeatForEver(lapsed);
+    shards.simulation.runFor(100);
+
+    var replies = new ArrayList<Reply>();
+    queue.start(removal, replies::add);
+    shards.simulation.runFor(5_000);
+
+    assertThat(replies)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Reply.Removal.class, reply -> assertThat(reply.outcome()).isEqualTo(Outcome.DONE));
+  }
+
+  @Test
   void aDeadLetterGoesBackOnceAndOneSentStraightNeedsADestination() {
     other.deadLetterTo(queue.part, 1);
     queue.send("straight");
@@ -356,6 +378,10 @@ class RemovalTest {
     shards.simulation.runFor(5_000);
 
     assertThat(shards.chargedBytes()).isLessThan(2_000);
+  }
+
+  private void repeatForEver(Call<?> call) {
+    queue.start(call, _ -> repeatForEver(call));
   }
 
   private Message read(int index) {
