@@ -9,6 +9,7 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [After a loss, expired dedup IDs are live again and drop new sends](bugs/loss-revives-dedup-ids.md)
 - [A retried `CreateKey` gets a key of a later tenant](bugs/retried-key-of-a-later-tenant.md)
 - [Repeats of a lapsed receipt starve a removal by ID](bugs/refusals-starve-a-removal.md)
+- [A survivor's old disk made its rebuilt peers doubt their own](bugs/old-survivor-doubts-its-peers.md)
 - [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
 - [Every retry of a tenant's creation gets 503](bugs/retried-tenant-creation-gets-503.md)
@@ -53,7 +54,7 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [A slow node goes on leading beside late peers, or if only its clients' links are slow](bugs/slow-node-leads-on.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bugs/volumes-of-an-old-release.md)
 - [A node that was suspended just after its start failed a call on another](bugs/suspended-just-after-its-start.md), which was seed 4000088
-- At full size on starved cores, [`isolated-leader` and `rolling-upgrade` failed calls](a-check-on-busy-cores.md#fault-scenarios), with the seeds given there. Neither has been repeated on idle cores.
+- At full size on nine cores, [`random` failed calls and `cleanup-race` missed its goal](checks-of-the-fixes-after-0.3.0.md#fault-scenarios), with the seeds given there.
 
 ## Limits
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -137,6 +138,12 @@ class SimulationTest {
   @MethodSource("seedsThatOnceFailed")
   void seedThatOnceFailedPasses(long seed) {
     assertThat(Run.of(seed).failure()).isNull();
+  }
+
+  @Test
+  @KnownBug("A survivor that goes back to an old disk after `accept-loss` can close its shards")
+  void survivorsOldDiskLeavesItsRebuiltPeersServing() {
+    assertThat(Run.of(3_520_279).failure()).isNull();
   }
 
   static Stream<Long> seedsThatOnceFailed() throws IOException {
