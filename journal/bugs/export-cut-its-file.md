@@ -24,3 +24,6 @@ Both checks and the write are now under one lock, and a batch that fails the sec
 **A gap.** A file that was emptied amid a batch got a hole of zeros, and the export exited with 0 in 2 runs of 10. The next write, at the old position, had restored the size. Writes now use `O_APPEND`, and the size is compared with a count of the bytes written.
 
 **Tests.** `InterruptedTransferTest.aFileThatIsRenamedAmidAnExportSharesNoMessageWithTheQueue` and `AppendedFileTest`.
+
+**The repair's own gap,** found by the last independent check: with no check after the sync, an export exited with 0 though its file had been removed during the last one. It now checks once more at its end.
+That batch is gone with the file, like all before it, and the command says that messages may be lacking. `anExportFailsIfItsFileGoesAfterTheLastWrite` failed before.

@@ -208,6 +208,23 @@ class InterruptedTransferTest extends TransferStory {
   }
 
   @Test
+  void anExportFailsIfItsFileGoesAfterTheLastWrite() throws Exception {
+    tenant.send(tenant.createQueue("jobs"), "job");
+    try (var link = new LossyLink(tenant.endpoints().getFirst())) {
+      environment.put("TIDEQ_ENDPOINT", link.endpoint());
+      link.losesAnswerAt = "DeleteMessageBatch";
+      var export = start("export", "jobs", "--to", file);
+      DevCluster.await("an answer is lost", () -> link.lost.get() > 0);
+
+      Files.delete(file);
+      link.losesAnswerAt = "";
+
+      assertThat(export.waitFor()).isOne();
+    }
+    assertThat(dir.resolve("output")).content().contains("moved, replaced or changed");
+  }
+
+  @Test
   void aShellsShorthandIsNotTakenForAFile() throws Exception {
     tenant.createQueue("jobs");
 

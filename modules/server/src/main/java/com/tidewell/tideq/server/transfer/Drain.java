@@ -103,7 +103,9 @@ public final class Drain {
     String path = file.toAbsolutePath().normalize().toString();
     takeUp(progress, from, path, "");
     try (var target = new FileTarget(file, from, progress)) {
-      return new Drain(from, target, progress, crew).run(path, "");
+      var left = new Drain(from, target, progress, crew).run(path, "");
+      target.requireUntouched();
+      return left;
     }
   }
 

@@ -69,7 +69,7 @@ final class FileTarget implements Target, Closeable {
 
   /** A batch counts only if the file was in its place both before and after the write. */
   private synchronized void append(List<Parcel> parcels, List<byte[]> texts) throws IOException {
-    if (!isUntouched()) throw touched();
+    requireUntouched();
     long startBytes = channel.size();
     for (int i = 0; i < parcels.size(); i++) {
       if (remember(parcels.get(i))) appended.append(texts.get(i));
@@ -78,6 +78,10 @@ final class FileTarget implements Target, Closeable {
     // The batch stays in its queue, so a file that was only renamed must not keep it.
     if (appended.isAsWritten()) channel.truncate(startBytes).force(true);
     throw touched();
+  }
+
+  synchronized void requireUntouched() throws IOException {
+    if (!isUntouched()) throw touched();
   }
 
   /** The lock keeps out no editor, and what is written to a file that one has replaced is lost. */
