@@ -8,6 +8,8 @@
 | Planted bugs | `6b5f8a98`, and one on `2795064a` | All 127 were caught. |
 | Scripts of earlier bugs | `2795064a` | 107 of 134 ran, from those that take under 100 s, and 106 passed, some as [replaced](tests-changed-after-failing.md). These failed: `gone_replicas_return`. |
 | An independent check of clients' records | `5963c485` | About 1.7 million attempts, with two upgrades and about 45 accepted losses, at up to 400 calls a second. It found a resend that doubles after a loss, and a changed revision. It left 25 timeouts and 503s on saturated cores untraced. |
+| That check again, by someone else | `2795064a` | About 750,000 attempts, with nothing lost, revived or held by two workers outside an accepted loss. Two of its six runs failed, on seven alarms: two retried receives with a timeout of 0 got other messages, and five 503s after a full restart were not traced. It also found [a gap in exports](bugs/export-cut-its-file.md). |
+| A fresh clone, and its package | `2795064a` | `bin/tideq dev` works, and the package's `tideq bench` passed 14,320 messages. |
 | Stored data of formats 1, 2, 6 and 7, and their backups | `5963c485` | An independent test opened each, with an exact count of its messages. |
 
 ## Fault scenarios

@@ -707,3 +707,7 @@ A lapsed release leaves a blank stamp after its own, so that it cannot pass for 
 An independent reading found the two tightened excuses still wider than their promises. `Damages` excuses by shard and not by message, though it excused nothing in 400 seeds. `OldDisks` moves its end of version 7 on whenever an old backup boots. Both are left so.
 
 An independent reading of `CensusCheck` found two gaps, which are older than its last change and still open. Both concern a message whose send had no answer: it may be listed, skipped and listed again, and it may be listed after a purge.
+
+## A test of transfers that forbade too much
+
+`aDeadLetterThatOneRunCouldNotListIsNamedByTheNext` forbade listing from the start. Such a key now falls back to counts, so the test forbids it in mid-run. An independent reader saw it still fail with its bug put back. The old case yields a count, and no longer the letter's ID.

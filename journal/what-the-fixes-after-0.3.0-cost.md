@@ -69,3 +69,16 @@ The same command and kind of machine, after sends began to keep [traces](bugs/re
 | Seconds that the run's cores waited for their host | 2; 143; 98 | 4; 52; 43 |
 
 Only the first pair had a quiet host. In it the main job is level, and a FIFO message takes 37% more CPU. No replica was down, so these runs do not show what a traced send costs.
+
+## Last, at `be213831`
+
+`benchmarks/cost.sh real fifo`, and every host was quiet. Every message passed its checks.
+
+| Figure | 0.3.0 | `be213831` |
+|---|---|---|
+| CPU a message at 17,000 a second, µs | 263; 257; 248 | 288; 391; 250 |
+| Its send p99, ms | 48; 17; 17 | 171; 304; 25 |
+| CPU a FIFO message at 17,000 a second, µs | 242; 234; 226 | 229; 219; 689 |
+
+**By the medians the main job takes 12% more CPU, and its send p99 is ten times as high.** Two of the three runs were slow, and we did not find out why. The warm-up is only 18 s, and 0.3.0 has had such runs in earlier tables, though mostly on a busy host.
+FIFO queues are level but for one run, whose median send took 1.7 ms in place of 8.5. 0.3.0 has had that kind of run too.

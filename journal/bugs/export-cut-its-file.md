@@ -26,4 +26,4 @@ Both checks and the write are now under one lock, and a batch that fails the sec
 **Tests.** `InterruptedTransferTest.aFileThatIsRenamedAmidAnExportSharesNoMessageWithTheQueue` and `AppendedFileTest`.
 
 **The repair's own gap,** found by the last independent check: with no check after the sync, an export exited with 0 though its file had been removed during the last one. It now checks once more at its end.
-That batch is gone with the file, like all before it, and the command says that messages may be lacking. `anExportFailsIfItsFileGoesAfterTheLastWrite` failed before.
+That batch is gone with the file, like all before it, and the command says that messages may be lacking. That part is open, with no test: before the repair the batch stayed in its queue, and a renamed file doubled it. `anExportFailsIfItsFileGoesAfterTheLastWrite` failed before.
