@@ -8,16 +8,20 @@ package com.tidewell.tideq.base;
  * group are raised at different moments.
  */
 public final class ClusterVersion {
-  /** That of 0.2.0, and the oldest that this build writes. */
+  /** That of 0.2.0, with which an empty disk greets. */
   public static final int V6 = 6;
 
   /** That of 0.3.0. */
   public static final int V7 = 7;
 
+  /** That of the last release, and the oldest whose forms this build writes. */
   public static final int V8 = 8;
 
+  /** That of 0.4.0. */
+  public static final int V9 = 9;
+
   /** The newest that this build knows. No form is gated on it, since the next release moves it. */
-  public static final int CURRENT = V8;
+  public static final int CURRENT = V9;
 
   /** Ends the message of whatever is refused for want of a later version. */
   public static final String REMEDY =

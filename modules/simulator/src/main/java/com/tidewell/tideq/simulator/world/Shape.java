@@ -53,8 +53,8 @@ public record Shape(
   }
 
   private static int foundingVersion(long seed) {
-    if (isIn(FIRST_UPGRADED_SEED, seed)) return ClusterVersion.V6;
-    return isIn(FIRST_SEED_OF_VERSION_7, seed) ? ClusterVersion.V7 : ClusterVersion.CURRENT;
+    if (isIn(FIRST_UPGRADED_SEED, seed)) return ClusterVersion.V8;
+    return isIn(FIRST_SEED_OF_VERSION_7, seed) ? ClusterVersion.V8 : ClusterVersion.CURRENT;
   }
 
   private static boolean isIn(long firstOfMillion, long seed) {
