@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The CPU and latency of each kind of work, with TLS, one after the other on one three-node cluster.
-# The nodes get two thirds of the cores, and the generator the rest.
-# usage: benchmarks/cost.sh [WORK...]     the names below; the first three by default
+# The nodes get half of the cores, or NODE_CORES, and the generator the rest: with fewer it is the limit, and starts sends late.
+# usage: benchmarks/cost.sh [WORK...]     the names below, the first three by default; or rates, each held for DURATION (30s)
 # BENCH_ARGS overrides options of `tideq bench`, as in "--threads 11".
 set -euo pipefail
 source "$(dirname "$0")/lib/cluster.sh"
@@ -26,11 +26,14 @@ declare -A works=(
   [cold]="--mode drain $backlog --rate 17000"
 )
 (($#)) || set -- real triple saturated
-for work; do [[ -n ${works[$work]:-} ]] || die "there is no work '$work'. Choose among: ${!works[*]}"; done
+for work; do
+  [[ ! $work =~ ^[0-9]+$ ]] || works[$work]="--rate $work --warmup 20s --duration ${DURATION:-30s}"
+  [[ -n ${works[$work]:-} ]] || die "there is no work '$work'. Choose among: ${!works[*]}"
+done
 
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
-for_nodes=$((${#cores[@]} * 2 / 3))
-((for_nodes > 0)) || die "this needs at least two cores."
+for_nodes=${NODE_CORES:-$((${#cores[@]} / 2))}
+((for_nodes > 0 && for_nodes < ${#cores[@]})) || die "the nodes and the generator each need a core."
 
 run_on() {
   local IFS=,
@@ -40,7 +43,9 @@ run_on() {
 run_on "${cores[@]:0:for_nodes}"
 TIDEQ_DEV_ARGS="--tls ${TIDEQ_DEV_ARGS:-}" start_cluster
 run_on "${cores[@]:for_nodes}"
-generator=(--threads $(((${#cores[@]} - for_nodes) * 4 / 5 + 1)) --seed "$RANDOM")
+# More threads than the nodes have cores would only wake more often.
+threads=$(((${#cores[@]} - for_nodes) * 3 / 4))
+generator=(--threads $((threads < 1 ? 1 : threads > for_nodes ? for_nodes : threads)) --seed "$RANDOM")
 read -ra overrides <<<"${BENCH_ARGS:-}"
 generator+=("${overrides[@]}")
 
@@ -56,6 +61,6 @@ for work; do
   bench "${main_job[@]}" "${options[@]}" "${generator[@]}" --json >"$cluster_dir/result.json" 2>"$cluster_dir/progress.txt" ||
     die "$work has failed: $(tail -n 3 "$cluster_dir/progress.txt") $(jq -c .checks "$cluster_dir/result.json")"
   jq -r --arg work "$work" '"\($work): \(.messagesPerSecond | round)/s, \(.serverCpu.microsPerMessage) us (generator \(.generatorCpu.microsPerMessage)),"
-    + " send \(.sendMillis | "\(.p50)/\(.p99)/\(.p999)") ms, to receive \(.sendToReceiveMillis.p99)"' "$cluster_dir/result.json"
+    + " send \(.sendMillis | "\(.p50)/\(.p99)/\(.p999)") ms, to receive \(.sendToReceiveMillis.p99), late \(.lateStartMillis.p99 // 0)"' "$cluster_dir/result.json"
 done
-echo "Every check passed. Sends are p50/p99/p99.9, and the time to a receive is p99."
+echo "Every check passed. Sends are p50/p99/p99.9, and the time to a receive and the generator's late starts are p99."

@@ -26,7 +26,8 @@ final class CallTally {
       Calls receive,
       Calls delete,
       SortedMap<String, Long> failedAttempts,
-      long newConnections) {}
+      long newConnections,
+      SlowCalls.Sums slow) {}
 
   /**
    * The calls of one kind that ended in a step.
@@ -52,6 +53,8 @@ final class CallTally {
       return new Calls(micros.getTotalCount(), Percentiles.of(micros), buckets);
     }
   }
+
+  final SlowCalls slow = new SlowCalls();
 
   private final Durations sends = new Durations();
   private final Durations receives = new Durations();
@@ -82,6 +85,11 @@ final class CallTally {
     var failures = new TreeMap<String, Long>();
     failedAttempts.forEach((label, count) -> failures.put(label, count.sumThenReset()));
     return new Step(
-        sends.step(), receives.step(), deletes.step(), failures, newConnections.sumThenReset());
+        sends.step(),
+        receives.step(),
+        deletes.step(),
+        failures,
+        newConnections.sumThenReset(),
+        slow.take());
   }
 }

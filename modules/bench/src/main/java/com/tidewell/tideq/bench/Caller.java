@@ -2,6 +2,7 @@ package com.tidewell.tideq.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import com.tidewell.tideq.bench.SlowCalls.Phase;
 import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Outcome;
 import io.netty.channel.EventLoop;
@@ -28,7 +29,7 @@ final class Caller {
   private static final int MAX_DOUBLINGS = 4;
 
   private final EventLoop loop;
-  private final NodePool nodes;
+  private final Pool pool;
   private final Troubles troubles;
   private final int capacity;
 
@@ -36,25 +37,20 @@ final class Caller {
   private final @Nullable LeaderRouting leaders;
 
   private final LongAdder forwardedCalls;
+  private final SlowCalls slowCalls;
   private final @Nullable Timeline timeline;
 
   private int active;
 
-  Caller(
-      EventLoop loop,
-      NodePool nodes,
-      int capacity,
-      Troubles troubles,
-      @Nullable LeaderRouting leaders,
-      LongAdder forwardedCalls,
-      @Nullable Timeline timeline) {
-    this.timeline = timeline;
-    this.leaders = leaders;
-    this.forwardedCalls = forwardedCalls;
+  Caller(Session session, EventLoop loop, Pool pool, int capacity) {
+    timeline = session.timeline;
+    leaders = session.leaders;
+    forwardedCalls = session.forwardedCalls;
+    slowCalls = session.slowCalls;
     this.loop = loop;
-    this.nodes = nodes;
+    this.pool = pool;
     this.capacity = capacity;
-    this.troubles = troubles;
+    troubles = session.troubles;
   }
 
   boolean hasRoom() {
@@ -96,6 +92,7 @@ final class Caller {
     private final long startNanos = System.nanoTime();
     private final UnaryOperator<Call> again;
     private final Consumer<Outcome.Answered> done;
+    private final Phases phases;
     private boolean metFaultyNode;
 
     Attempts(
@@ -109,27 +106,28 @@ final class Caller {
       this.dueNanos = dueNanos;
       this.again = again;
       this.done = done;
+      phases = new Phases(dueNanos);
     }
 
     void begin(Call call) {
       active++;
       int leader =
-          leaders == null || queue == null
-              ? NodePool.NO_NODE
-              : leaders.nodeFor(queue.url(), startNanos);
-      attempt(call, nodes.takeAt(leader));
+          leaders == null || queue == null ? Nodes.NONE : leaders.nodeFor(queue.url(), startNanos);
+      attempt(call, leader, Nodes.NONE);
     }
 
-    private void attempt(Call call, NodePool.Lease lease) {
-      if (timeline != null) {
-        metFaultyNode |= timeline.isFaulty(lease.node());
-        if (lease.isOpening()) timeline.through(lease.node()).dialled();
-      }
-      lease.connection().call(call, outcome -> ended(call, lease, outcome));
+    private void attempt(Call call, int leader, int failedNode) {
+      phases.enter(Phase.POOL);
+      pool.take(leader, failedNode, lease -> attemptOn(call, lease));
     }
 
-    private void ended(Call call, NodePool.Lease lease, Outcome outcome) {
-      nodes.giveBack(lease, outcome instanceof Outcome.Answered);
+    private void attemptOn(Call call, Lease lease) {
+      if (timeline != null) metFaultyNode |= timeline.isFaulty(lease.node());
+      lease.call(call, phases, outcome -> ended(call, lease, outcome));
+    }
+
+    private void ended(Call call, Lease lease, Outcome outcome) {
+      lease.giveBack(outcome instanceof Outcome.Answered);
       if (outcome instanceof Outcome.Answered answer && isFinal(call, answer)) {
         learnFrom(answer, lease);
         finish(answer, done);
@@ -137,14 +135,22 @@ final class Caller {
         troubles.abandon(call, outcome);
       } else {
         int node = lease.node();
-        retryLater(call, node, outcome, () -> attempt(again.apply(call), nodes.take(node)));
+        phases.attemptFailed();
+        retryLater(call, node, outcome, () -> attempt(again.apply(call), Nodes.NONE, node));
       }
     }
 
-    private void learnFrom(Outcome.Answered answer, NodePool.Lease lease) {
+    private void learnFrom(Outcome.Answered answer, Lease lease) {
+      long nanos = System.nanoTime() - dueNanos;
       if (timeline != null) {
         timeline.servedBy(serverOf(answer, lease));
-        timeline.calls(metFaultyNode).ended(kind, System.nanoTime() - dueNanos);
+        timeline.calls(metFaultyNode).ended(kind, nanos);
+      }
+      if (nanos > SlowCalls.SLOW_NANOS
+          && (kind == CallTally.Kind.SEND || kind == CallTally.Kind.DELETE)) {
+        phases.end();
+        slowCalls.add(phases);
+        if (timeline != null) timeline.calls(metFaultyNode).slow.add(phases);
       }
       if (answer.leaderId() > 0) forwardedCalls.increment();
       if (leaders == null) return;
@@ -154,8 +160,8 @@ final class Caller {
     }
   }
 
-  private static String serverOf(Outcome.Answered answer, NodePool.Lease lease) {
-    return answer.leader() != null ? answer.leader() : lease.connection().endpoint().toString();
+  private static String serverOf(Outcome.Answered answer, Lease lease) {
+    return answer.leader() != null ? answer.leader() : lease.endpoint().toString();
   }
 
   /** A batch is retried whole: its invocation ID keeps the entries that succeeded from doubling. */

@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Routes as deploy/haproxy.cfg does: a call goes to the node that its queue's answers named last,
- * unless that node has fallen silent. Nodes are known by their index in a {@link NodePool}. All
- * threads share it.
+ * unless that node has fallen silent. Nodes are known by their index in {@link Nodes}. All threads
+ * share it.
  */
 final class LeaderRouting {
   /** Spares the threads a shared write for each answer. */
@@ -27,10 +27,10 @@ final class LeaderRouting {
     for (int node = 0; node < ids.size(); node++) answeredNanos.set(node, nowNanos - silenceNanos);
   }
 
-  /** Gives {@link NodePool#NO_NODE} if any node will do. */
+  /** Gives {@link Nodes#NONE} if any node will do. */
   int nodeFor(String queueUrl, long nowNanos) {
     Integer node = leaders.get(queueUrl);
-    if (node == null || nowNanos - answeredNanos.get(node) >= silenceNanos) return NodePool.NO_NODE;
+    if (node == null || nowNanos - answeredNanos.get(node) >= silenceNanos) return Nodes.NONE;
     return node;
   }
 

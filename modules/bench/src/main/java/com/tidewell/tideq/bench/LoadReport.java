@@ -19,6 +19,7 @@ record LoadReport(
     @Nullable Percentiles deleteMillis,
     @Nullable Percentiles lateStartMillis,
     double longestStallMillis,
+    SlowCalls.Sums slowCalls,
     Cpu serverCpu,
     Cpu generatorCpu,
     Counts counts,
@@ -71,6 +72,7 @@ record LoadReport(
     addRow(lines, "  delete", deleteMillis);
     addRow(lines, "  late start", lateStartMillis);
     lines.add(line("longest stall", "%,.1f ms".formatted(longestStallMillis)));
+    if (slowCalls.calls() > 0) lines.add(line("calls over 100 ms", slowCalls.text()));
     lines.add(
         line(
             "backlog growth",

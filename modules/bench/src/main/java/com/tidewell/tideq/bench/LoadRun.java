@@ -60,6 +60,7 @@ final class LoadRun {
     startProducers();
     watchUntil("warm-up", Session.after(options.warmup));
     tally.timers().forEach(Timer::reset);
+    var _ = session.slowCalls.take();
     Reading from = read();
     watchUntil("run", session.measured());
     Reading to = read();
@@ -251,6 +252,7 @@ final class LoadRun {
         tally.delete.total(),
         tally.lateStart.total(),
         longestStall,
+        session.slowCalls.take(),
         // The servers also work for the other parts, which are taken to keep pace with this one.
         LoadReport.Cpu.of(to.serverMillis() - from.serverMillis(), seconds, messages / share),
         LoadReport.Cpu.of(

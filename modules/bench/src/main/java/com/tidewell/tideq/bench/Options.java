@@ -80,7 +80,7 @@ final class Options {
       names = "--changes",
       paramLabel = "FILE",
       description =
-          "While a run with --rate goes on, take --rate, --window, --timeout, --max-late and --faulty from this file.")
+          "While a run with --rate goes on, take --rate, --window, --timeout, --max-late, --keep-idle and --faulty from this file.")
   @Nullable Path changesFile;
 
   @Option(
@@ -258,6 +258,19 @@ final class Options {
   int connections = 8192;
 
   @Option(
+      names = "--fleet",
+      paramLabel = "APPS",
+      description =
+          "Be about this many apps, each with 50 standing connections, whose calls take the first free one. Without it a call that finds none free dials.")
+  int fleet;
+
+  @Option(
+      names = "--keep-idle",
+      paramLabel = "N",
+      description = "Without --fleet, close idle connections to a node beyond this many (none).")
+  int keepIdle = Integer.MAX_VALUE;
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description = "Generator threads (3 for every 8 cores, up to 12).")
@@ -360,6 +373,11 @@ final class Options {
     within("--visibility", visibilitySeconds, 1, 43_200);
     within("--threads", threads, 1, 256);
     within("--connections", connections, 3L * threads, 1_000_000);
+    within("--fleet", fleet, 0, 20_000);
+    require(
+        fleet == 0 || (mode == Mode.RUN && standingPolls == 0),
+        "--fleet needs --mode run, without --standing-polls");
+    within("--keep-idle", keepIdle, 1, Integer.MAX_VALUE);
     within("--fifo", fifoGroups, 0, Integer.MAX_VALUE);
     within("--delay", delaySeconds, 0, visibilitySeconds);
     within("--dead-letter", deadLetterPercent, 0, 100);

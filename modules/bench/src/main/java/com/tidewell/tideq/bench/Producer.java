@@ -45,7 +45,7 @@ final class Producer {
     queues = load.queues();
     tally = load.tally();
     loop = session.client.loops().get(number);
-    caller = session.caller(loop, plan.sendsAtOnce());
+    caller = session.loadCaller(loop, plan.sendsAtOnce());
     requests = new Requests(session.options, load.bodies());
     receiver = new Receiver(load, loop, requests, this::messagesFinished);
     arrivals =

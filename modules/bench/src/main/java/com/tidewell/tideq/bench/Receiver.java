@@ -51,7 +51,7 @@ final class Receiver {
     plan = load.plan();
     queues = load.queues();
     tally = load.tally();
-    caller = session.caller(loop, plan.receivesAtOnce());
+    caller = session.loadCaller(loop, plan.receivesAtOnce());
     this.requests = requests;
     reader =
         session.options.query

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +42,15 @@ final class Session implements AutoCloseable {
   final Traffic traffic;
   final Client client;
   final Troubles troubles = new Troubles();
+  final SlowCalls slowCalls = new SlowCalls();
   final @Nullable Timeline timeline;
+  final @Nullable LeaderRouting leaders;
 
   /** Calls on narrow queues that the node which took them had to pass on. */
   final LongAdder forwardedCalls = new LongAdder();
 
   private final PrintWriter progress;
   private final List<URI> gateways;
-  private final @Nullable LeaderRouting leaders;
   private final Caller bulk;
 
   Session(Options options, ClusterFile cluster, PrintWriter progress, @Nullable Timeline timeline) {
@@ -101,19 +103,35 @@ final class Session implements AutoCloseable {
   private int filesFor(int capacity) {
     if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean os))
       return Integer.MAX_VALUE;
-    double share = (double) capacity / Math.max(capacity, options.connections);
-    return Math.max(capacity, (int) (share * (os.getMaxFileDescriptorCount() - SPARE_FILES)));
+    return Math.max(capacity, shareOf(os.getMaxFileDescriptorCount() - SPARE_FILES, capacity));
   }
 
+  /** A caller's share of what the whole process has, and at least 1. */
+  private int shareOf(long total, int capacity) {
+    return (int) Math.ceil((double) total * capacity / Math.max(capacity, options.connections));
+  }
+
+  /** One that dials. */
   Caller caller(EventLoop loop, int capacity) {
+    IntSupplier mostIdle = () -> shareOf(changes.latest().keepIdle, capacity);
+    var pool = new DiallingPool(nodesFor(loop), filesFor(capacity), mostIdle, this::dialled);
+    return new Caller(this, loop, pool, capacity);
+  }
+
+  /** One for the load itself, of the kind that the options name. */
+  Caller loadCaller(EventLoop loop, int capacity) {
+    if (options.fleet == 0) return caller(loop, capacity);
+    int apps = shareOf(options.fleet, capacity);
     return new Caller(
-        loop,
-        new NodePool(gateways, filesFor(capacity), endpoint -> client.connection(endpoint, loop)),
-        capacity,
-        troubles,
-        leaders,
-        forwardedCalls,
-        timeline);
+        this, loop, new StandingFleet(loop, nodesFor(loop), apps, this::dialled), capacity);
+  }
+
+  private Nodes nodesFor(EventLoop loop) {
+    return new Nodes(gateways, endpoint -> client.connection(endpoint, loop));
+  }
+
+  private void dialled(int node) {
+    if (timeline != null) timeline.through(node).dialled();
   }
 
   /**

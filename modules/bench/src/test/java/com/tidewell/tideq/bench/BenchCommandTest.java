@@ -50,6 +50,7 @@ class BenchCommandTest {
   @ValueSource(
       strings = {
         "--rate 300",
+        "--rate 300 --fleet 3",
         "--window 8 --size-spread 1",
         "--window 40 --batch 10 --body random",
         "--rate 300 --batch 3 --receive-after-ack",
@@ -301,6 +302,40 @@ class BenchCommandTest {
 
     assertThat(sum(timeline, "/healthy/delete/calls")).isEqualTo(result.number("/counts/messages"));
     assertThat(sum(timeline, "/faulty/delete/max")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,true"})
+  void onlyAFleetsCallsWaitForAFreeConnectionInAStall(int apps, boolean waits) throws IOException {
+    var timeline = keysDir.resolve("timeline");
+    cluster.beforeCall =
+        action -> LockSupport.parkNanos(action.equals("SendMessage") ? 300_000_000 : 0);
+
+    var result =
+        bench(
+            "--json --rate 100 --threads 1 --fleet " + apps + " --timeline " + timeline + BRIEFLY);
+
+    long messages = result.number("/counts/messages");
+    assertThat(result.number("/slowCalls/calls")).isGreaterThanOrEqualTo(messages).isPositive();
+    assertThat(result.number("/slowCalls/millis/NODE")).isGreaterThanOrEqualTo(300 * messages);
+    assertThat(result.number("/slowCalls/millis/POOL") > 100 * messages).isEqualTo(waits);
+    assertThat(result.number("/slowCalls/millis/HANDSHAKE") == 0).isEqualTo(waits);
+    assertThat(sum(timeline, "/healthy/slow/calls")).isEqualTo(result.number("/slowCalls/calls"));
+  }
+
+  @Test
+  void fleetOutlastsTheLossOfANode() {
+    var sends = new AtomicInteger();
+    cluster.beforeCall =
+        action -> {
+          if (action.equals("SendMessage") && sends.incrementAndGet() == 100)
+            Thread.startVirtualThread(() -> cluster.kill(2));
+        };
+
+    var result = bench("--json --rate 200 --fleet 4 --warmup 0 --duration 2s");
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(result.number("/counts/messages")).isGreaterThan(100);
   }
 
   @Test

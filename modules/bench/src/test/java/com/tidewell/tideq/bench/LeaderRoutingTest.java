@@ -13,11 +13,11 @@ class LeaderRoutingTest {
     for (int node = 0; node < 3; node++) routing.succeededAt(node, 0);
     routing.named("jobs", 7);
     assertThat(routing.nodeFor("jobs", 0)).isEqualTo(1);
-    assertThat(routing.nodeFor("other", 0)).isEqualTo(NodePool.NO_NODE);
+    assertThat(routing.nodeFor("other", 0)).isEqualTo(Nodes.NONE);
     routing.named("jobs", 9);
     assertThat(routing.nodeFor("jobs", 0)).isEqualTo(2);
     routing.named("jobs", 0);
-    assertThat(routing.nodeFor("jobs", 0)).isEqualTo(NodePool.NO_NODE);
+    assertThat(routing.nodeFor("jobs", 0)).isEqualTo(Nodes.NONE);
   }
 
   @Test
@@ -26,7 +26,7 @@ class LeaderRoutingTest {
     routing.named("jobs", 7);
     routing.succeededAt(1, 0);
     assertThat(routing.nodeFor("jobs", later - 1)).isEqualTo(1);
-    assertThat(routing.nodeFor("jobs", later)).isEqualTo(NodePool.NO_NODE);
+    assertThat(routing.nodeFor("jobs", later)).isEqualTo(Nodes.NONE);
     routing.succeededAt(1, later);
     assertThat(routing.nodeFor("jobs", later)).isEqualTo(1);
   }

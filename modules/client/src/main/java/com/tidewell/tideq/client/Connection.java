@@ -39,6 +39,7 @@ public final class Connection implements AutoCloseable {
 
   private @Nullable Socket socket;
   private @Nullable Consumer<Outcome> waiter;
+  private Runnable dialling = () -> {};
   private Runnable opened = () -> {};
   private boolean written;
   private boolean closed;
@@ -68,6 +69,11 @@ public final class Connection implements AutoCloseable {
   /** Whether the next call needs no dialling. Only for the connection's own loop. */
   public boolean isOpen() {
     return socket != null && socket.channel.isActive();
+  }
+
+  /** Sets what runs whenever a dial's turn has come. */
+  public void onDial(Runnable listener) {
+    dialling = listener;
   }
 
   /** Sets what runs whenever a new socket is ready for its call, after any TLS handshake. */
@@ -156,6 +162,7 @@ public final class Connection implements AutoCloseable {
       var dialled = new Socket(connecting.channel(), untried);
       onLoop(() -> {
         if (Objects.equals(waiter, caller)) {
+          dialling.run();
           socket = dialled;
           deadlineNanos = System.nanoTime() + leftNanos;
           armAlarm();

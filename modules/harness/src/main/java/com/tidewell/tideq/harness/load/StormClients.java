@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -22,6 +23,8 @@ public final class StormClients {
   public static final String CONNECTED = "connected";
   public static final String SOME_ANSWERED = "had some answers";
   public static final String RESENT = "resent";
+
+  private static final int REDIALS_WITHIN_MILLIS = 2000;
 
   /** A {@link TestQueue}, in a form that JSON can carry. */
   public record Target(int id, String url, String accessKey, String secretKey) {
@@ -42,7 +45,8 @@ public final class StormClients {
       long originNanos,
       Target target,
       long firstKey,
-      int clients) {}
+      int clients,
+      boolean redials) {}
 
   private final CountDownLatch go = new CountDownLatch(1);
   private final CountDownLatch resend = new CountDownLatch(1);
@@ -86,6 +90,7 @@ public final class StormClients {
     Uninterruptibles.awaitUninterruptibly(someAnswered);
     IO.println(SOME_ANSWERED);
     IO.readln();
+    if (plan.redials()) wire.dialForEachCall();
     resend.countDown();
     traffic.stop();
   }
@@ -97,6 +102,7 @@ public final class StormClients {
     client.send(queue, wire.nodes().get(home), message);
     someAnswered.countDown();
     Uninterruptibles.awaitUninterruptibly(resend);
+    if (plan.redials()) Wait.millis(ThreadLocalRandom.current().nextInt(REDIALS_WITHIN_MILLIS));
     long start = report.nowNanos();
     for (int node = wire.nodes().get(home);
         !client.send(queue, node, message);

@@ -9,12 +9,12 @@ import java.util.function.Consumer;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Starts {@link StormClients} in a process of their own, and leads them through their stages. */
-public final class StormProcess {
+final class StormProcess {
   private final StormClients.Plan plan;
   private final Process process;
   private final PrintWriter input;
 
-  public StormProcess(StormClients.Plan plan) throws IOException {
+  StormProcess(StormClients.Plan plan) throws IOException {
     this.plan = plan;
     process =
         new ProcessBuilder(
@@ -36,11 +36,11 @@ public final class StormProcess {
     input.println(JsonMapper.shared().writeValueAsString(plan));
   }
 
-  public void proceed() {
+  void proceed() {
     input.println();
   }
 
-  public void await(String stage) throws IOException {
+  void await(String stage) throws IOException {
     var output = new StringBuilder();
     var lines = process.inputReader();
     for (String line = lines.readLine(); !stage.equals(line); line = lines.readLine()) {
@@ -52,13 +52,13 @@ public final class StormProcess {
   }
 
   /** Call it once the clients have resent. */
-  public void readHistory(Consumer<Event> events) throws IOException {
+  void readHistory(Consumer<Event> events) throws IOException {
     try (var reader = new HistoryReader(Path.of(plan.historyFile()))) {
       reader.parts().forEach(part -> reader.events(part).forEach(events));
     }
   }
 
-  public void kill() {
+  void kill() {
     process.destroyForcibly();
   }
 }

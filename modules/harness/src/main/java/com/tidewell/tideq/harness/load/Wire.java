@@ -66,6 +66,7 @@ public final class Wire implements AutoCloseable {
   private final Multiset<String> failures = ConcurrentHashMultiset.create();
   private final LongAdder waited = new LongAdder();
   private final List<Integer> nodes;
+  private volatile boolean reuses = true;
 
   public Wire(ClusterFile cluster) {
     this(
@@ -163,6 +164,12 @@ public final class Wire implements AutoCloseable {
     }
   }
 
+  /** Closes the connections that it has. From now on each call dials one, which stays open. */
+  void dialForEachCall() {
+    reuses = false;
+    pools.values().forEach(pool -> pool.idle().forEach(Connection::close));
+  }
+
   /**
    * Makes a call of the workload once a connection to the node is free. The nodes have equal shares
    * of nine tenths of the limit on open files, so one that hangs takes no calls from the others.
@@ -200,10 +207,11 @@ public final class Wire implements AutoCloseable {
       Duration timeout) {
     byte[] json = JsonMapper.shared().writeValueAsBytes(request);
     Pool pool = requireNonNull(pools.get(node));
-    Connection idle = pool.idle().pollFirst();
+    Connection idle = reuses ? pool.idle().pollFirst() : null;
     Connection connection = idle == null ? client.connection(pool.endpoint()) : idle;
     Outcome outcome = connection.call(new Call(key, target, json, timeout, invocation)).join();
-    pool.idle().addFirst(connection);
+    if (idle == null || reuses) pool.idle().addFirst(connection);
+    else connection.close();
     if (!(outcome instanceof Outcome.Answered answer && answer.isSuccess())) {
       failures.add(outcome.equals(TIMED_OUT) ? "timed out" : outcome.label());
     }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -15,16 +16,21 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
  * Unlike in a {@link LocalCluster}, nothing that nodes exchange passes through this process.
  */
 public final class ZonedCluster implements AutoCloseable {
-  /** Who runs where. Of 14 cores, nine nodes get one each, and of 32 two. */
+  /** Who runs where. */
   public record Seating(List<Cores> nodes, Cores network, Cores clients) {
-    public static Seating of(Cores all, int nodes) {
-      int each = Math.max(1, all.count() * 2 / 3 / nodes);
+    /** With 0 for {@code coresEach}, nine nodes get one each of 14 cores, and two of 32. */
+    public static Seating of(Cores all, int nodes, int coresEach) {
+      int each = coresEach > 0 ? coresEach : Math.max(1, all.count() * 2 / 3 / nodes);
       int rest = Math.max(2, all.count() - each * nodes);
       int network = Math.clamp(rest / 4, 1, Fabric.ZONES);
       return new Seating(
           IntStream.range(0, nodes).mapToObj(i -> all.slice(i * each, each)).toList(),
           all.slice(each * nodes, network),
           all.slice(each * nodes + network, rest - network));
+    }
+
+    public int nodeCores() {
+      return nodes.stream().mapToInt(Cores::count).sum();
     }
   }
 
@@ -75,6 +81,15 @@ public final class ZonedCluster implements AutoCloseable {
 
   public NodeProcess node(int id) {
     return nodes.get(id - 1);
+  }
+
+  /** Stops all nodes at one moment, for so long. */
+  public void freeze(int millis) throws IOException {
+    String pids =
+        nodes.stream()
+            .map(node -> Long.toString(node.handle().orElseThrow().pid()))
+            .collect(Collectors.joining(" "));
+    Commands.run("sh", "-c", "kill -STOP %s; sleep %de-3; kill -CONT %1$s".formatted(pids, millis));
   }
 
   @Override

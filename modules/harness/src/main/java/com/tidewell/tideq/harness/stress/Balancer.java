@@ -12,7 +12,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** HAProxy with {@code deploy/haproxy.cfg} and TLS on both sides, on the generators' cores. */
+/**
+ * HAProxy with a build's {@code deploy/haproxy.cfg} and TLS on both sides, on the generators'
+ * cores.
+ */
 final class Balancer implements AutoCloseable {
   /** Each takes two of a process's 20,000 open files. */
   static final int MOST_CALLS = 8_000;
@@ -25,7 +28,7 @@ final class Balancer implements AutoCloseable {
   private final Path clusterFile;
   private final Process process;
 
-  Balancer(ClusterFile nodes, Path dir, Cores cores) throws IOException {
+  Balancer(Path launcher, ClusterFile nodes, Path dir, Cores cores) throws IOException {
     Path tls = dir.resolve("node1/tls");
     Path identity =
         Files.writeString(
@@ -38,7 +41,7 @@ final class Balancer implements AutoCloseable {
                 "    server node%d %s\n".formatted(node.id(), node.endpoint().getAuthority()))
             .collect(Collectors.joining());
     String settings =
-        Files.readString(Build.ROOT.resolve("deploy/haproxy.cfg"))
+        Files.readString(launcher.toRealPath().resolveSibling("../deploy/haproxy.cfg"))
             .replace("[::]:443 v4v6", "127.0.0.1:" + PORT)
             // As the file advises, for the two thirds of these cores that it comes to use.
             .replace("maxsslrate 300", "maxsslrate " + 100 * cores.count() * 2 / 3)
@@ -61,6 +64,10 @@ final class Balancer implements AutoCloseable {
     clusterFile = dir.resolve("balancer.json");
     var self = new ClusterFile.Node(ID, URI.create("https://localhost:" + PORT), null, null);
     nodes.withNodes(List.of(self)).write(clusterFile);
+  }
+
+  ProcessHandle process() {
+    return process.toHandle();
   }
 
   /** Lists the balancer as the only node. */

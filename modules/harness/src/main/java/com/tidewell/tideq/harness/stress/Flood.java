@@ -53,6 +53,8 @@ final class Flood implements Case {
     findings.note(
         "flood %.0f/s, all together %.0f%% of ceiling",
         floods, 100 * (floods + others.goodput()) / settings.ceiling());
+    findings.atLeast(
+        "flood's % of what is spare", 100 * floods / (settings.ceiling() - settings.rate()), 80);
     findings.atLeast("others' % of their rate", 100 * others.goodput() / settings.rate(), 95);
     findings.atMost("quiet p99", beside.p99Millis(), 2 * calm.healthyCalls().p99Millis());
     findings.atMost("others' p99", others.healthyCalls().p99Millis(), 2 * calmMillis);

@@ -20,7 +20,7 @@ abstract class NodeLoss implements Case {
   @Option(names = "--after", description = "Seconds to go on once it is ready again.")
   int afterSeconds = 8;
 
-  abstract int targetMillis();
+  abstract int targetMillis(Clients clients);
 
   abstract void lose(NodeProcess victim, Fabric fabric) throws IOException;
 
@@ -38,9 +38,10 @@ abstract class NodeLoss implements Case {
     var seen = trial.finish();
 
     Timeline all = seen.toTheLast();
+    int target = targetMillis(stage.settings.clients);
     findings.atMost(
-        "slowest while away", all.until(returnMillis).healthyCalls().maxMillis(), targetMillis());
-    findings.atMost("on return", all.from(returnMillis).healthyCalls().maxMillis(), targetMillis());
+        "slowest while away", all.until(returnMillis).healthyCalls().maxMillis(), target);
+    findings.atMost("on return", all.from(returnMillis).healthyCalls().maxMillis(), target);
     findings.note(
         "calm %.0f, through it %.0f",
         seen.calm().healthyCalls().maxMillis(), all.faultyCalls().maxMillis());
@@ -48,13 +49,14 @@ abstract class NodeLoss implements Case {
     findings.note(
         "healthy leaders accused %d, terms +%d",
         trial.observer.accusations(), trial.observer.newTerms());
+    findings.note("%s", all.causes());
   }
 
   @Command(name = "kill", description = "A node is killed, and started again.")
   static final class Kill extends NodeLoss {
     @Override
-    int targetMillis() {
-      return 250;
+    int targetMillis(Clients clients) {
+      return clients.targetMillis(250, 500);
     }
 
     @Override
@@ -71,8 +73,8 @@ abstract class NodeLoss implements Case {
   @Command(name = "pause", description = "A node is paused, and goes on.")
   static final class Pause extends NodeLoss {
     @Override
-    int targetMillis() {
-      return 600;
+    int targetMillis(Clients clients) {
+      return clients.targetMillis(500, 1000);
     }
 
     @Override
@@ -91,8 +93,8 @@ abstract class NodeLoss implements Case {
       description = "A node dies and closes no connection, and is started again.")
   static final class Power extends NodeLoss {
     @Override
-    int targetMillis() {
-      return 600;
+    int targetMillis(Clients clients) {
+      return clients.targetMillis(500, 1000);
     }
 
     @Override

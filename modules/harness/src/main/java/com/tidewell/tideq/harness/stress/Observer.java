@@ -54,10 +54,11 @@ final class Observer implements AutoCloseable {
       line.append("%3d ".formatted(percentOfCore(node.handle().stream())));
     }
     line.append(
-        "| %3d %3d"
+        "| %3d %3d %3d"
             .formatted(
                 percentOfCore(stage.cluster.fabric().processes()),
-                percentOfCore(stage.generatorProcesses())));
+                percentOfCore(stage.generatorProcesses()),
+                percentOfCore(stage.balancerProcess())));
     if (!first) cpu.put(System.currentTimeMillis(), line.toString());
   }
 
@@ -73,8 +74,8 @@ final class Observer implements AutoCloseable {
   }
 
   /**
-   * Percent of a core for each node, the network and the generators, in the second nearest that
-   * end.
+   * Percent of a core for each node, the network, the generators and the balancer, in the second
+   * nearest that end.
    */
   String cpuAt(long millis) {
     var entry = cpu.floorEntry(millis + 500);

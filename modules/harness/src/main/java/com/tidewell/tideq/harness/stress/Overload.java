@@ -41,7 +41,7 @@ final class Overload implements Case {
     var seen = trial.finish();
 
     Timeline during = seen.troubled().until(endMillis);
-    findings.atLeast("goodput % of ceiling", 100 * during.goodput() / settings.ceiling(), 85);
+    findings.atLeast("goodput % of ceiling", 100 * during.goodput() / settings.ceiling(), 95);
     double worst = during.windows(5).mapToDouble(Timeline::goodput).min().orElse(0);
     findings.note("worst 5 s %.0f%%", 100 * worst / settings.ceiling());
     findings.atMost("leaders accused", (double) trial.observer.accusations(), 0);
@@ -54,8 +54,7 @@ final class Overload implements Case {
         "then s to normal p99",
         Double.isInfinite(cleared) ? cleared : Math.max(0, normal - cleared),
         10);
-    findings.note(
-        "dials %d, terms +%d",
-        during.sum(Timeline.Step::newConnections), trial.observer.newTerms());
+    findings.atMost("new terms", (double) trial.observer.newTerms(), 0);
+    findings.note("dials %d", during.sum(Timeline.Step::newConnections));
   }
 }

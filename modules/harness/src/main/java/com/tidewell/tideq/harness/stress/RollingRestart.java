@@ -32,7 +32,7 @@ final class RollingRestart implements Case {
     var seen = trial.finish();
 
     Latencies calls = seen.toTheLast().healthyCalls();
-    findings.atMost("slowest", calls.maxMillis(), 100);
+    findings.atMost("slowest", calls.maxMillis(), stage.settings.clients.targetMillis(150, 300));
     findings.atMost(
         "failed attempts", (double) seen.toTheLast().sum(Timeline.Step::failedAttempts), 0);
     Latencies calm = seen.calm().healthyCalls();
@@ -40,5 +40,6 @@ final class RollingRestart implements Case {
         "p99 %.0f, calm p99 %.0f max %.0f", calls.p99Millis(), calm.p99Millis(), calm.maxMillis());
     findings.note(
         "leaders accused %d, terms +%d", trial.observer.accusations(), trial.observer.newTerms());
+    findings.note("%s", seen.toTheLast().causes());
   }
 }

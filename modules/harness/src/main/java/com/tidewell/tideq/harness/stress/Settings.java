@@ -18,7 +18,7 @@ final class Settings {
           "The healthy ceiling, in messages a second. Default: what the case ceiling found.")
   long ceiling;
 
-  @Option(names = "--rate", description = "The steady load. Default: 60%% of the ceiling.")
+  @Option(names = "--rate", description = "The steady load. Default: 55%% of the ceiling.")
   long rate;
 
   @Option(names = "--launcher", description = "The nodes' bin/tideq. Generators use this build's.")
@@ -26,7 +26,8 @@ final class Settings {
 
   @Option(
       names = "--warm",
-      description = "Seconds of load before the first case (${DEFAULT-VALUE}).")
+      description =
+          "Seconds of load before the first case (${DEFAULT-VALUE}). With 0 the nodes stay cold.")
   int warmSeconds = 50;
 
   @Option(
@@ -40,13 +41,17 @@ final class Settings {
   @Option(names = "--nodes", description = "Node N is in zone (N - 1) %% 3 + 1 (${DEFAULT-VALUE}).")
   int nodes = 9;
 
+  @Option(names = "--cores", description = "For each node. Default: they share two thirds.")
+  int coresEach;
+
   @Option(names = "--queues", description = "Queues that share the load (${DEFAULT-VALUE}).")
   int queues = 10_000;
 
   @Option(
       names = "--polls",
-      description = "Further connections, each in an idle long poll (${DEFAULT-VALUE}).")
-  int polls = 30_000;
+      description =
+          "Further connections for each node, each in an idle long poll (${DEFAULT-VALUE}).")
+  int pollsEach = 2_500;
 
   @Option(names = "--round-trip", description = "Microseconds between zones (${DEFAULT-VALUE}).")
   int roundTripMicros = 2000;
@@ -55,10 +60,10 @@ final class Settings {
   boolean anyNode;
 
   @Option(
-      names = "--haproxy",
+      names = "--clients",
       description =
-          "Send the main traffic through deploy/haproxy.cfg. All calls then count as healthy, and shares of leads mean nothing.")
-  boolean haproxy;
+          "dialling (the default), fleet or balancer. Through the balancer all calls count as healthy, and shares of leads mean nothing.")
+  Clients clients = Clients.DIALLING;
 
   @Option(
       names = "--set",
@@ -81,7 +86,7 @@ final class Settings {
   }
 
   long rate() {
-    return rate > 0 ? rate : ceiling() * 6 / 10;
+    return rate > 0 ? rate : ceiling() * 55 / 100;
   }
 
   ClusterSpec spec() {

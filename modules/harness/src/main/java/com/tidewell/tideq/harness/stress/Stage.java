@@ -31,6 +31,16 @@ final class Stage implements AutoCloseable {
   private static final int POLLS_A_PROCESS = 10_000;
 
   private static final int WARM_WINDOW = 100;
+  private static final int POLLS_BEGUN_A_SECOND = 125;
+
+  /** So a fleet has a thousand connections to each of the nodes' cores. */
+  private static final int APPS_A_CORE = 20;
+
+  private static final int CONNECTIONS_AN_APP = 50;
+
+  /** Too little to warm or to trouble anything. */
+  static final int TRICKLE = 100;
+
   static final int SETTLING_SECONDS = 30;
 
   final Settings settings;
@@ -52,13 +62,16 @@ final class Stage implements AutoCloseable {
     dir =
         Files.createTempDirectory(Files.createDirectories(settings.dir), "stress-")
             .toAbsolutePath();
-    seating = ZonedCluster.Seating.of(Cores.allowed(), settings.nodes);
+    seating = ZonedCluster.Seating.of(Cores.allowed(), settings.nodes, settings.coresEach);
     report.say("%s in %s, on %s", settings.launcher, dir, seating);
     cluster = new ZonedCluster(settings.spec(), seating, settings.roundTripMicros, dir, report);
     Runtime.getRuntime().addShutdownHook(cleanUpAtExit);
     seating.clients().pinThisProcess();
     var file = ClusterFile.read(cluster.clusterFile());
-    balancer = settings.haproxy ? new Balancer(file, dir, seating.clients()) : null;
+    balancer =
+        settings.clients == Clients.BALANCER
+            ? new Balancer(settings.launcher, file, dir, seating.clients())
+            : null;
     wire = new Wire(file);
     admin = new Admin(wire, file.admin());
   }
@@ -70,26 +83,29 @@ final class Stage implements AutoCloseable {
     }
     admin.awaitHealth();
     report.say("warm up");
-    offer("--window=" + WARM_WINDOW * settings.nodes / trafficParts());
+    offer(
+        settings.warmSeconds == 0
+            ? "--rate=" + TRICKLE
+            : "--window=" + WARM_WINDOW * settings.nodes / trafficParts());
     traffic =
         generate(
             "main",
             trafficParts(),
-            "--queues=%d --threads=2 --connections=%d --rate=1 --warmup=0s --changes=%s %s"
+            "--queues=%d --threads=2 --connections=%d --fleet=%d --rate=1 --warmup=0s --changes=%s %s"
                 .formatted(
                     settings.queues,
                     balancer == null ? 12_000 : Balancer.MOST_CALLS / trafficParts(),
+                    apps() / trafficParts(),
                     dir.resolve("offer"),
                     String.join(" ", settings.benchOptions)));
-    if (settings.polls > 0) {
+    int polls = settings.pollsEach * settings.nodes;
+    if (polls > 0) {
       generate(
           "idle",
-          Math.ceilDiv(settings.polls, POLLS_A_PROCESS),
+          Math.ceilDiv(polls, POLLS_A_PROCESS),
           "--mode=idle --threads=1 --polls=%d --queues=%d --warmup=%ds"
               .formatted(
-                  settings.polls,
-                  Math.ceilDiv(settings.polls, 10),
-                  Math.min(20, settings.warmSeconds)));
+                  polls, Math.ceilDiv(polls, 10), settings.pollsEach / POLLS_BEGUN_A_SECOND));
     }
     traffic.awaitStart();
     Wait.seconds(settings.warmSeconds);
@@ -108,7 +124,7 @@ final class Stage implements AutoCloseable {
   Findings run(Case chosen) throws IOException {
     // After a collapse, the last case's backlog would spoil this one.
     if (!settles(SETTLING_SECONDS)) {
-      offer("--rate=100");
+      offer("--rate=" + TRICKLE);
       Preconditions.checkState(settles(2 * SETTLING_SECONDS), "the backlog does not go");
     }
     admin.awaitHealth();
@@ -139,8 +155,18 @@ final class Stage implements AutoCloseable {
         : "CHECKS FAILED OR UNFINISHED: " + report.failures().getFirst();
   }
 
+  /** Each has two threads. A message costs them nearly as much as it does the nodes. */
   int trafficParts() {
-    return Math.max(1, seating.clients().count() / 2);
+    return Math.max(1, Math.min(seating.nodeCores() * 2 / 3, seating.clients().count() / 2));
+  }
+
+  private int apps() {
+    int apps = APPS_A_CORE * seating.nodeCores();
+    return switch (settings.clients) {
+      case DIALLING -> 0;
+      case FLEET -> apps;
+      case BALANCER -> Math.min(apps, Balancer.MOST_CALLS / CONNECTIONS_AN_APP);
+    };
   }
 
   /** Starts generators of any traffic. Those of one name share their tenants. */
@@ -158,6 +184,10 @@ final class Stage implements AutoCloseable {
 
   Stream<ProcessHandle> generatorProcesses() {
     return generators.stream().flatMap(Generators::processes);
+  }
+
+  Stream<ProcessHandle> balancerProcess() {
+    return balancer == null ? Stream.empty() : Stream.of(balancer.process());
   }
 
   private void cleanUp() {

@@ -24,6 +24,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       Ceiling.class,
       Steady.class,
+      Ramp.class,
+      Freeze.class,
       NodeLoss.Kill.class,
       NodeLoss.Pause.class,
       NodeLoss.Power.class,
@@ -35,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       Rebuild.class,
       Overload.class,
       Flood.class,
+      Herd.class,
       SlowNode.Cpu.class,
       SlowNode.Disk.class,
       SlowNode.Delay.class,
@@ -53,7 +56,11 @@ public final class Stress {
 
   public static void main(String[] args) {
     var stress = new Stress();
-    System.exit(new CommandLine(stress).setExecutionStrategy(stress::run).execute(args));
+    System.exit(
+        new CommandLine(stress)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionStrategy(stress::run)
+            .execute(args));
   }
 
   private int run(CommandLine.ParseResult parsed) {

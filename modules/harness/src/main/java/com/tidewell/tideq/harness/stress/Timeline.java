@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -26,6 +29,7 @@ record Timeline(List<Step> steps, long fromMillis, long toMillis) {
    * A tenth of a second in one generator.
    *
    * @param served calls by the node whose shard answered them
+   * @param slowMillis the time of slow calls through healthy nodes, by its phase
    */
   record Step(
       Path part,
@@ -38,13 +42,18 @@ record Timeline(List<Step> steps, long fromMillis, long toMillis) {
       Latencies healthySends,
       Latencies healthyDeletes,
       Latencies faultyCalls,
-      Multiset<String> served) {
+      Multiset<String> served,
+      Multiset<String> slowMillis) {
     static Step of(Path part, JsonNode row) {
       JsonNode healthy = row.path("healthy");
       JsonNode faulty = row.path("faulty");
       Multiset<String> served = HashMultiset.create();
       row.path("served")
           .forEachEntry((url, calls) -> served.add(URI.create(url).getHost(), calls.asInt()));
+      Multiset<String> slowMillis = HashMultiset.create();
+      healthy
+          .at("/slow/millis")
+          .forEachEntry((phase, millis) -> slowMillis.add(phase, Math.max(0, millis.asInt())));
       return new Step(
           part,
           row.path("atMillis").asLong(),
@@ -56,7 +65,8 @@ record Timeline(List<Step> steps, long fromMillis, long toMillis) {
           Latencies.of(healthy.path("send")),
           Latencies.of(healthy.path("delete")),
           Latencies.sum(Stream.of("send", "delete").map(faulty::path).map(Latencies::of)),
-          served);
+          served,
+          slowMillis);
     }
   }
 
@@ -145,6 +155,19 @@ record Timeline(List<Step> steps, long fromMillis, long toMillis) {
   /** The generators' own part in the latency of a send, at its worst. */
   double lateStartMillis() {
     return steps.stream().mapToDouble(Step::lateStartMillis).max().orElse(0);
+  }
+
+  /** How much was dialled, and where the calls that took over 100 ms spent their time. */
+  String causes() {
+    var millis = new TreeMap<String, Long>();
+    for (Step step : steps)
+      step.slowMillis.forEachEntry((phase, count) -> millis.merge(phase, (long) count, Long::sum));
+    long total = millis.values().stream().mapToLong(Long::longValue).sum();
+    return millis.entrySet().stream()
+        .filter(phase -> 20 * phase.getValue() > total)
+        .map(phase -> " %s %d%%".formatted(phase.getKey(), 100 * phase.getValue() / total))
+        .collect(Collectors.joining("", "dials " + sum(Step::newConnections) + " [", " ]"))
+        .toLowerCase(Locale.ROOT);
   }
 
   /** The share of all calls that shards led by that node answered. */

@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
  * The steady load around one fault: it settles, runs calmly for a while, and then meets the fault.
  */
 final class Trial {
+  private static final int IDLE_CONNECTIONS_A_NODE = 400;
+
   final Observer observer;
 
   private final Stage stage;
@@ -29,7 +31,12 @@ final class Trial {
    */
   static Trial start(Stage stage, List<Integer> faulty, String options) throws IOException {
     String named = faulty.isEmpty() ? "" : "--faulty=" + Joiner.on(',').join(faulty);
-    stage.offer("--rate=%d %s %s".formatted(stage.settings.rate(), named, options));
+    String offer = "--rate=%d %s %s".formatted(stage.settings.rate(), named, options);
+    // The connections that an earlier stall has left would hide this one's.
+    stage.offer(offer + " --keep-idle=" + IDLE_CONNECTIONS_A_NODE / stage.trafficParts());
+    settle(stage);
+    Wait.seconds(1);
+    stage.offer(offer);
     return new Trial(stage, faulty, stage.settings.calmSeconds);
   }
 
@@ -55,7 +62,7 @@ final class Trial {
     settle(stage);
     Timeline all = stage.traffic().since(calmMillis);
     IO.println(
-        "   s goodput backlog    p50    p99    max faulty   late failed  dials | shards led | % of calls led | % CPU: nodes | network, generators");
+        "   s goodput backlog    p50    p99    max faulty   late failed  dials | shards led | % of calls led | % CPU: nodes | network, generators, balancer");
     all.between(calmMillis, endMillis).windows(1).map(this::row).forEach(IO::println);
     stage.report.say("%d shards had a replica on the move", observer.shardsMoved());
     return new Seen(

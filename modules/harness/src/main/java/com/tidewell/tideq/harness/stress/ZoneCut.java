@@ -38,9 +38,9 @@ final class ZoneCut implements Case {
     var seen = trial.finish();
 
     Timeline all = seen.toTheLast();
-    findings.atMost(
-        "slowest send in cut", all.until(returnMillis).healthySends().maxMillis(), 1000);
-    findings.atMost("on return", all.from(returnMillis).healthySends().maxMillis(), 1000);
+    int target = stage.settings.clients.targetMillis(500, 1000);
+    findings.atMost("slowest in cut", all.until(returnMillis).healthyCalls().maxMillis(), target);
+    findings.atMost("on return", all.from(returnMillis).healthyCalls().maxMillis(), target);
     double worst = seen.troubled().windows(5).mapToDouble(Timeline::goodput).min().orElse(0);
     findings.atLeast("worst 5 s % of rate", 100 * worst / stage.settings.rate(), 95);
     findings.atMost("healthy leaders accused", (double) trial.observer.accusations(), 0);
@@ -50,5 +50,6 @@ final class ZoneCut implements Case {
     findings.atMost(
         "s to even leads", back.secondsUntilAlways(2, span -> led.applyAsDouble(span) >= even), 30);
     findings.note("terms +%d, moves %d", trial.observer.newTerms(), trial.observer.shardsMoved());
+    findings.note("%s", all.causes());
   }
 }

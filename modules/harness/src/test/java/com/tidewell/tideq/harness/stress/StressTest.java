@@ -28,7 +28,8 @@ class StressTest {
             NAMESPACE
                 + """
                 timeout 500 "%s/bin/java" -Dtideq.root="%s" %s --dir "%s" --nodes 3 --set memoryMb=512 \
-                --queues 200 --polls 30 --rate 100 --warm 1 --rest 0 --calm 2 zone --seconds 8 --after 1
+                --queues 200 --polls 10 --rate 100 --warm 1 --rest 0 --calm 2 --clients fleet \
+                freeze --after 1 herd --clients 60 zone --seconds 8 --after 1
                 """
                     .formatted(
                         System.getProperty("java.home"),
@@ -40,7 +41,9 @@ class StressTest {
     assertThat(run.waitFor()).as(output).isZero();
     assertThat(output)
         .containsPattern("\\| [1-9]\\d* [1-9]\\d* 0 \\|")
-        .containsPattern("zone seconds=8 after=1: slowest send .*\\nchecks: all [1-9]");
+        .containsPattern("freeze after=1: slowest ([6-9]\\d\\d|\\d{4,}).* node \\d+%")
+        .containsPattern("herd clients=60: last answer \\d")
+        .containsPattern("zone seconds=8 after=1: slowest in cut .*\\nchecks: all [1-9]");
   }
 
   private static Process shell(String command) throws IOException {

@@ -10,19 +10,25 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class NodePoolTest {
-  private static final int CALLS = 3 * NodePool.MOST_OPENING;
+class DiallingPoolTest {
+  private static final int CALLS = 3 * DiallingPool.MOST_OPENING;
 
   private final FakeCluster cluster = new FakeCluster();
   private final Client client = new Client(1);
   private final EventLoop loop = client.loops().getFirst();
-  private final NodePool pool =
-      new NodePool(cluster.file().endpoints(), 2 * CALLS, client::connection);
+  private final AtomicInteger mostIdle = new AtomicInteger(Integer.MAX_VALUE);
+  private final Pool pool =
+      new DiallingPool(
+          new Nodes(cluster.file().endpoints(), client::connection),
+          2 * CALLS,
+          mostIdle::get,
+          _ -> {});
   private final Call call =
       new Call(cluster.file().admin(), Actions.admin("NodeInfo"), "{}".getBytes(UTF_8));
   private final Semaphore arrived = new Semaphore(0);
@@ -74,9 +80,9 @@ class NodePoolTest {
 
     var nodes =
         CompletableFuture.supplyAsync(
-            () -> IntStream.range(0, CALLS).mapToObj(_ -> pool.takeAt(1).node()).toList(), loop);
+            () -> IntStream.range(0, CALLS).mapToObj(_ -> takeAt(1).node()).toList(), loop);
 
-    assertThat(nodes.join()).filteredOn(node -> node == 1).hasSize(NodePool.MOST_OPENING);
+    assertThat(nodes.join()).filteredOn(node -> node == 1).hasSize(DiallingPool.MOST_OPENING);
   }
 
   @Test
@@ -84,12 +90,12 @@ class NodePoolTest {
     var nodes =
         CompletableFuture.supplyAsync(
             () -> {
-              var slow = pool.takeAt(0);
-              pool.giveBack(pool.takeAt(0), true);
-              pool.giveBack(slow, false);
-              var next = pool.takeAt(0);
-              pool.giveBack(next, false);
-              return List.of(next.node(), pool.takeAt(0).node());
+              var slow = takeAt(0);
+              takeAt(0).giveBack(true);
+              slow.giveBack(false);
+              var next = takeAt(0);
+              next.giveBack(false);
+              return List.of(next.node(), takeAt(0).node());
             },
             loop);
 
@@ -97,24 +103,39 @@ class NodePoolTest {
     assertThat(nodes.join().getLast()).isNotZero();
   }
 
+  @Test
+  void trimmingClosesWhatABurstHasLeft() {
+    var first = overlappingCalls(0);
+    mostIdle.set(2);
+    overlappingCalls(0);
+
+    assertThat(overlappingCalls(0)).filteredOn(first::contains).hasSize(2);
+  }
+
+  private Lease takeAt(int leader) {
+    var lease = new CompletableFuture<Lease>();
+    pool.take(leader, Nodes.NONE, lease::complete);
+    return lease.resultNow();
+  }
+
   /** Each begins once the last has reached its node. Then all are answered. */
-  private List<NodePool.Lease> overlappingCalls(int leader) {
+  private List<Lease> overlappingCalls(int leader) {
     var leases = IntStream.range(0, CALLS).mapToObj(_ -> callUntilHeld(leader)).toList();
     mayAnswer.release(CALLS);
     answered.acquireUninterruptibly(CALLS);
     return leases;
   }
 
-  private NodePool.Lease callUntilHeld(int leader) {
-    var lease = CompletableFuture.supplyAsync(() -> pool.takeAt(leader), loop).join();
-    lease
-        .connection()
-        .call(
+  private Lease callUntilHeld(int leader) {
+    var lease = CompletableFuture.supplyAsync(() -> takeAt(leader), loop).join();
+    loop.execute(() ->
+        lease.call(
             call,
+            new Phases(0),
             _ -> {
-              pool.giveBack(lease, true);
+              lease.giveBack(true);
               answered.release();
-            });
+            }));
     arrived.acquireUninterruptibly();
     return lease;
   }
