@@ -9,7 +9,6 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.api.topic.Topics;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.message.Compression;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -25,7 +24,6 @@ import org.junit.jupiter.api.Test;
 /** Whom a gateway addresses, when two subscriptions share a dead-letter queue. */
 class AudienceTest {
   private static final long ACCOUNT = FakeCatalog.TENANT.account();
-  private static final ClusterVersion VERSION = new ClusterVersion(ClusterVersion.V8);
   private static final QueueSettings DEFAULTS =
       QueueSettings.plain(new Rules(false, 345_600, 120_000, null), 30, 1 << 20);
   private static final String DENIAL =
@@ -103,7 +101,7 @@ class AudienceTest {
   }
 
   private List<Addressee> addressees(Queue topic) {
-    return Audience.of(topic, catalog).addresseesOf(new Payload(new Compression()), VERSION);
+    return Audience.of(topic, catalog).addresseesOf(new Payload(new Compression()));
   }
 
   private static Addressee addressee(Queue queue) {

@@ -7,7 +7,6 @@ import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
@@ -82,9 +81,8 @@ class ClonedChangeTest {
     var none = SettingsEditor.defaults(false);
     List<String> accounts = List.of("000000000001", "000000000002");
     var jobs = new QueueName(1, "jobs");
-    var version = new ClusterVersion(ClusterVersion.CURRENT);
     var policy = Policy.adding(none, jobs, "r", "a", accounts, List.of("SendMessage"));
-    var granted = new SettingsEditor(jobs, none, version).set(policy).settings();
+    var granted = new SettingsEditor(jobs, none).set(policy).settings();
 
     assertThatThrownBy(
             () -> Policy.adding(granted, jobs, "r", "a", accounts, List.of("SendMessage")))

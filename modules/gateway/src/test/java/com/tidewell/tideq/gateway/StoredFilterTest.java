@@ -3,7 +3,6 @@ package com.tidewell.tideq.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.topic.Topics;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.message.Compression;
 import com.tidewell.tideq.gateway.message.Payload;
 import com.tidewell.tideq.gateway.topic.Audience;
@@ -99,8 +98,7 @@ class StoredFilterTest {
     var message = new Payload(new Compression());
     var text = Slice.utf8(body.replace('\'', '"'));
     message.body.set(text.array(), text.start(), text.length());
-    var version = new ClusterVersion(ClusterVersion.V8);
-    return !Audience.of(topic, node.catalog).addresseesOf(message, version).isEmpty();
+    return !Audience.of(topic, node.catalog).addresseesOf(message).isEmpty();
   }
 
   private void subscribe(Map<String, String> attributes) {

@@ -1,14 +1,11 @@
 package com.tidewell.tideq.gateway.actions;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Tenant;
-import com.tidewell.tideq.api.topic.Topics;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.policy.AccessRequest;
 import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
@@ -27,28 +24,19 @@ class RestoreScreenTest {
       quoteCharacter = '`',
       textBlock =
           """
-          6 | KmsMasterKeyId | alias/pay
-          6 | Policy | {'Statement':{'Effect':'Deny','Principal':'*','Action':'sqs:PurgeQueue'}}
-          7 | Policy | {'Statement':{'Effect':'Deny','Principal':'*','Action':'*','Resource':'arn:aws:sqs:${r}:*:*'}}
+          KmsMasterKeyId | alias/pay
+          Policy | {'Statement':{'Effect':'Deny','Principal':'*','Action':'sqs:PurgeQueue'}}
+          Policy | {'Statement':{'Effect':'Deny','Principal':'*','Action':'*','Resource':'arn:aws:sqs:${r}:*:*'}}
           """)
-  void whatAnOlderNodeWouldGetWrongWaitsForTheNextVersion(int version, String name, String value) {
+  void aKeyAndADenialAreKept(String name, String value) {
     var queue = queue("jobs", name, value);
 
-    assertThatThrownBy(() -> admit(version, queue)).hasMessageContaining(ClusterVersion.REMEDY);
-    assertThat(admit(version + 1, queue).settings()).isEqualTo(queue.settings());
-  }
-
-  @Test
-  void soDoesATopic() {
-    assertThatThrownBy(() ->
-            admit(ClusterVersion.V6, queue(Topics.entryName("events"), "Note:DisplayName", "x")))
-        .hasMessageContaining(ClusterVersion.REMEDY);
+    assertThat(admit(queue).settings()).isEqualTo(queue.settings());
   }
 
   @Test
   void anAliasWithNoKeyIsNamed() {
-    assertThat(admit(ClusterVersion.V7, queue("jobs", "KmsMasterKeyId", "alias/pay")).remark())
-        .contains("alias/pay");
+    assertThat(admit(queue("jobs", "KmsMasterKeyId", "alias/pay")).remark()).contains("alias/pay");
   }
 
   @ParameterizedTest
@@ -69,7 +57,7 @@ class RestoreScreenTest {
             + conditions
             + "}}}";
 
-    var restored = admit(ClusterVersion.V7, queue("jobs", "Policy", policy));
+    var restored = admit(queue("jobs", "Policy", policy));
 
     assertThat(restored.settings().documents().containsKey("Policy")).isEqualTo(stays);
     assertThat(restored.remark().isEmpty()).isEqualTo(stays);
@@ -91,9 +79,8 @@ class RestoreScreenTest {
 
     assertThat(partnersLetIn(restored)).containsExactly("000000000008");
     assertThat(restored.settings().documents().get("Policy")).doesNotContain("000000000009");
-    assertThat(partnersLetIn(admit(ClusterVersion.V8, queue))).isEmpty();
-    assertThat(admit(ClusterVersion.V8, queue).remark())
-        .contains("000000000008, 000000000009 are left out");
+    assertThat(partnersLetIn(admit(queue))).isEmpty();
+    assertThat(admit(queue).remark()).contains("000000000008, 000000000009 are left out");
   }
 
   @Test
@@ -126,13 +113,12 @@ class RestoreScreenTest {
     var holders = Map.of(8L, partner.with(Tenant.State.SUSPENDED));
 
     assertThat(plain.readmit(queue, restored, holders)).isEmpty();
-    var keeping = new RestoreScreen(plain.version(), plain.hasKey(), plain.formerHolders(), false);
+    var keeping = new RestoreScreen(plain.hasKey(), plain.formerHolders(), false);
     assertThat(keeping.readmit(queue, restored, holders)).isPresent();
   }
 
   private static RestoreScreen inANewCluster() {
-    return new RestoreScreen(
-        new ClusterVersion(ClusterVersion.V8), _ -> false, Map.of("000000000008", "partner"), true);
+    return new RestoreScreen(_ -> false, Map.of("000000000008", "partner"), true);
   }
 
   private static Stream<String> partnersLetIn(Backups.Screened restored) {
@@ -142,9 +128,8 @@ class RestoreScreenTest {
                 .permits(AccessRequest.byTopic("arn:aws:sns:r:" + id + ":a", "SendMessage"), 7));
   }
 
-  private static Backups.Screened admit(int version, Queue queue) {
-    return new RestoreScreen(new ClusterVersion(version), _ -> false, null, false)
-        .admit(queue, Map.of());
+  private static Backups.Screened admit(Queue queue) {
+    return new RestoreScreen(_ -> false, null, false).admit(queue, Map.of());
   }
 
   private static Queue queue(String name, String document, String text) {
