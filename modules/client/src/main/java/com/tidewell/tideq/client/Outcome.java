@@ -68,7 +68,7 @@ public sealed interface Outcome {
     public boolean isRetryable() {
       return switch (status) {
         case 429, 500, 502, 503, 504 -> true;
-        default -> errorCode.equals("RequestThrottled") || errorCode.equals("ThrottlingException");
+        default -> errorCode.equals("RequestThrottled") || errorCode.startsWith("Throttling");
       };
     }
 

@@ -44,7 +44,10 @@ final class Failures {
     }
     if (begun == null) error = turnedAway(head, error);
     else if (begun.mayHaveActed()) error = error.afterUnansweredAttempt();
-    return Service.SNS.isNamedIn(head)
+    boolean isSns = Service.SNS.isNamedIn(head);
+    if (error.error() == SqsError.THROTTLED && (isSns || Service.STS.isNamedIn(head)))
+      error = SqsError.THROTTLING.because(error.getMessage());
+    return isSns
         ? response(Protocol.of(head).ofSns(), SnsErrors.translate(error), requestId)
         : response(Protocol.of(head), error, requestId);
   }
@@ -69,7 +72,7 @@ final class Failures {
         ("Content-Type: " + protocol.contentType() + "\r\n")
             + ("x-amzn-RequestId: " + requestId + "\r\n")
             + ("x-amzn-query-error: " + error.code() + ";" + error.fault() + "\r\n")
-            + (error == SqsError.UNAVAILABLE || error == SqsError.THROTTLED ? RETRY_HEADERS : "");
+            + (error.asksForAPause() ? RETRY_HEADERS : "");
     return Response.of(error.status(), headers, body.toBytes());
   }
 

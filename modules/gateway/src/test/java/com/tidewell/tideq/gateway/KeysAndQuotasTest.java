@@ -301,6 +301,25 @@ class KeysAndQuotasTest {
     assertThat(call(TENANT, "SendMessage", SEND).code()).as("a fifth of a second later").isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"sns,Publish", "sns,ListTopics", "sts,GetCallerIdentity"})
+  void theOtherServicesThrottleWithTheCodeThatAllSdksRetry(String service, String action) {
+    node.loop.runFor(1_000);
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(1, 100, 100, 0)));
+    call(TENANT, "SendMessage", SEND);
+    node.service = service;
+
+    var socket =
+        node.connect()
+            .write(node.sign(TENANT, TestNode.head("/"), ("Action=" + action).getBytes(UTF_8)));
+    node.loop.runFor(2_000);
+    var refused = socket.read();
+
+    assertThat(refused.status()).isEqualTo(400);
+    assertThat(refused.body()).contains("<Code>Throttling</Code>");
+    assertThat(refused.head()).contains("Retry-After: 1");
+  }
+
   @Test
   void aConnectionCountsUntilItsCallEndsOrItCloses() {
     node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(1_000, 1, 100, 0)));

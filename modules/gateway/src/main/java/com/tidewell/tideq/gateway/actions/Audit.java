@@ -32,10 +32,10 @@ import org.slf4j.LoggerFactory;
  * An action whose tenant has no budget left for its lines is not run.
  */
 final class Audit {
-  static final String POLICY = "Policy";
+  private static final String POLICY = "Policy";
 
   /** The queue attributes that decide how long messages last, and who can reach them. */
-  static final List<String> ATTRIBUTES =
+  private static final List<String> ATTRIBUTES =
       List.of(
           "MessageRetentionPeriod",
           POLICY,
@@ -106,7 +106,16 @@ final class Audit {
 
   private Audit() {}
 
-  static Action of(Action action) {
+  static Action of(Operation.Audited which, Action action) {
+    return switch (which) {
+      case NEVER -> action;
+      case ALWAYS -> of(action);
+      case IF_IT_SETS_A_POLICY -> ifItSets(List.of(POLICY), action);
+      case IF_IT_SETS_A_SAFEGUARD -> ifItSets(ATTRIBUTES, action);
+    };
+  }
+
+  private static Action of(Action action) {
     return exchange -> {
       String facts = facts(exchange);
       exchange.chargeAudit(2L * (facts.length() + LINE_BYTES));
@@ -128,7 +137,7 @@ final class Audit {
   }
 
   /** Audits only the calls that set one of these queue attributes. */
-  static Action ifItSets(List<String> attributes, Action action) {
+  private static Action ifItSets(List<String> attributes, Action action) {
     var audited = of(action);
     return exchange ->
         (Collections.disjoint(attributes(exchange.params()).keySet(), attributes)

@@ -91,7 +91,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     type = requested;
     begin();
     try {
-      Guards.checkRight(request, type.right());
+      Guards.checkRight(request);
       var known = request.caller().isActive() ? KnownRoutes.route(request, params) : null;
       var name = known == null ? request.queueName(params) : null;
       read(params);

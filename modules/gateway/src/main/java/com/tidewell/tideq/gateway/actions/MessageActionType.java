@@ -1,6 +1,10 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.gateway.actions.Operation.Api;
+import com.tidewell.tideq.gateway.actions.Operation.Audited;
+import com.tidewell.tideq.gateway.actions.Operation.Effect;
+import com.tidewell.tideq.gateway.actions.Operation.Memory;
+import com.tidewell.tideq.gateway.actions.Operation.Needs;
 import com.tidewell.tideq.gateway.auth.Service;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.wire.Output;
@@ -11,22 +15,23 @@ import org.jspecify.annotations.Nullable;
 /** The operations of the data path, each of which a {@link MessageAction} runs. */
 @SuppressWarnings("ImmutableEnumChecker") // Nothing moves a name.
 enum MessageActionType {
-  SEND(Kind.SEND, Permission.SEND, false),
-  RECEIVE(Kind.RECEIVE, Permission.RECEIVE, false),
-  DELETE(Kind.DELETE, Permission.DELETE, false),
-  CHANGE(Kind.CHANGE_VISIBILITY, Permission.CHANGE_VISIBILITY, false),
-  SEND_BATCH(Kind.SEND, Permission.SEND, true),
-  DELETE_BATCH(Kind.DELETE, Permission.DELETE, true),
-  CHANGE_BATCH(Kind.CHANGE_VISIBILITY, Permission.CHANGE_VISIBILITY, true),
-  PUBLISH(Kind.SEND, Permission.PUBLISH, false),
-  PUBLISH_BATCH(Kind.SEND, Permission.PUBLISH, true);
+  SEND(Kind.SEND, Permission.SEND, Needs.SEND, Memory.DEDUP_KEY, false),
+  RECEIVE(Kind.RECEIVE, Permission.RECEIVE, Needs.RECEIVE, Memory.CLAIM, false),
+  DELETE(Kind.DELETE, Permission.DELETE, Needs.RECEIVE, Memory.RECORD, false),
+  CHANGE(Kind.CHANGE_VISIBILITY, Permission.CHANGE_VISIBILITY, Needs.RECEIVE, Memory.RECORD, false),
+  SEND_BATCH(Kind.SEND, Permission.SEND, Needs.SEND, Memory.DEDUP_KEY, true),
+  DELETE_BATCH(Kind.DELETE, Permission.DELETE, Needs.RECEIVE, Memory.RECORD, true),
+  CHANGE_BATCH(
+      Kind.CHANGE_VISIBILITY, Permission.CHANGE_VISIBILITY, Needs.RECEIVE, Memory.RECORD, true),
+  PUBLISH(Kind.SEND, Permission.PUBLISH, Needs.SEND, Memory.DEDUP_KEY, false),
+  PUBLISH_BATCH(Kind.SEND, Permission.PUBLISH, Needs.SEND, Memory.DEDUP_KEY, true);
 
   private static final MessageActionType[] ALL = values();
 
   final Kind kind;
   final Permission permission;
   final boolean isBatch;
-  final String action;
+  final Operation operation;
 
   /** What a request calls a batch's entries. */
   final String entries;
@@ -38,16 +43,24 @@ enum MessageActionType {
   private final Service service;
 
   private final Slice queryName;
-  final Slice target;
+  private final Slice target;
 
-  MessageActionType(Kind kind, Permission permission, boolean isBatch) {
+  MessageActionType(Kind kind, Permission permission, Needs needs, Memory memory, boolean isBatch) {
     this.kind = kind;
     this.permission = permission;
     this.isBatch = isBatch;
-    action = permission.action() + (isBatch ? "Batch" : "");
+    String action = permission.action() + (isBatch ? "Batch" : "");
     queryName = Slice.utf8(action);
     service = permission == Permission.PUBLISH ? Service.SNS : Service.SQS;
-    target = Slice.utf8(service.target() + "." + action);
+    operation =
+        Operation.ofAws(
+            publishes() ? Api.SNS : Api.SQS,
+            action,
+            needs,
+            Effect.CHANGES_MESSAGES,
+            Audited.NEVER,
+            memory);
+    target = Slice.utf8(operation.target());
     entries = publishes() ? "PublishBatchRequestEntries" : "Entries";
     resultEntry = publishes() ? Output.MEMBER : action + "ResultEntry";
     errorEntry = publishes() ? Output.MEMBER : "BatchResultErrorEntry";
@@ -65,10 +78,6 @@ enum MessageActionType {
         return type;
     }
     return null;
-  }
-
-  Scope.Right right() {
-    return kind == Kind.SEND ? Scope.Right.SEND : Scope.Right.RECEIVE;
   }
 
   MessageAction take(Workspace workspace) {

@@ -11,8 +11,6 @@ import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import java.util.List;
-import java.util.Set;
 
 /** Holds calls to their queue's policy. Each check throws if the call may not go on. */
 final class QueueAccess {
@@ -47,12 +45,9 @@ final class QueueAccess {
     throw denied(action);
   }
 
-  /**
-   * For a call on a subscription. Its parties need no grant, but are bound by all the rest. Only
-   * leaving is always allowed, so that no tenant can tie another's queue to its topic.
-   */
+  /** For a call on a subscription. Its parties need no grant, but are bound by all the rest. */
   static void checkParty(Exchange exchange, QueueSettings topic, long owner) {
-    if (owner != exchange.account() && exchange.action().equals("Unsubscribe")) return;
+
     var request =
         AccessRequest.byAccount(exchange.account(), exchange.action(), exchange.isSecure());
     if (Policy.of(topic).decide(request) == AccessPolicy.Decision.DENY)
@@ -74,18 +69,8 @@ final class QueueAccess {
     check(exchange, settings, exchange.account(), exchange.action());
   }
 
-  /** No policy denies that, or one mistake would lock a queue for good. */
   private static boolean managesOnlyThePolicy(Exchange exchange) {
     return exchange.caller().scope().rights().contains(Scope.Right.MANAGE)
-        && switch (exchange.action()) {
-          case "GetQueueAttributes" ->
-              exchange.params().texts("AttributeNames").equals(List.of(Policy.ATTRIBUTE));
-          case "SetQueueAttributes" ->
-              exchange.params().textMap("Attributes").keySet().equals(Set.of(Policy.ATTRIBUTE));
-          case "GetTopicAttributes" -> true;
-          case "SetTopicAttributes" ->
-              exchange.params().text("AttributeName").equals(Policy.ATTRIBUTE);
-          default -> false;
-        };
+        && exchange.operation().onlyManagesPolicy().test(exchange);
   }
 }

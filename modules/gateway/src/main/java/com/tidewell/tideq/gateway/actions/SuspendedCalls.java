@@ -6,7 +6,6 @@ import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import java.util.Set;
 
 /**
  * Chooses between 403 and 503 for a call with an ID whose tenant was suspended lately. A proxy may
@@ -16,17 +15,6 @@ import java.util.Set;
  * makes its stamp, and no other action begins.
  */
 final class SuspendedCalls {
-  /** These need a stamp before they can change anything. */
-  private static final Set<String> NOTED =
-      Set.of(
-          "CreateQueue",
-          "DeleteQueue",
-          "SetQueueAttributes",
-          "TagQueue",
-          "UntagQueue",
-          "AddPermission",
-          "RemovePermission");
-
   private SuspendedCalls() {}
 
   static SqsException refusal() {
@@ -59,7 +47,7 @@ final class SuspendedCalls {
         exchange.caller().isActive()
             ? Refusals.is(failure, Refusal.TENANT_SUSPENDED)
                 || (isDenied && tenants(exchange).wasSuspendedLately(exchange.account()))
-            : isDenied && NOTED.contains(exchange.action());
+            : isDenied && exchange.operation().memory() == Operation.Memory.NOTE;
     // A receive looks for its trace only after this node's own refusal.
     boolean mayHaveClaimed =
         exchange.kind() == Kind.RECEIVE && !isDenied && exchange.invocation().unique();
@@ -68,9 +56,11 @@ final class SuspendedCalls {
   }
 
   private static boolean looksForTrace(Exchange exchange) {
-    return exchange.kind() == Kind.SEND
-        || exchange.kind() == Kind.RECEIVE
-        || (NOTED.contains(exchange.action()) && exchange.invocation().hasId());
+    return switch (exchange.operation().memory()) {
+      case DEDUP_KEY, CLAIM -> true;
+      case NOTE -> exchange.invocation().hasId();
+      case NONE, STATE, RECORD, MARK, TASK, NOTES -> false;
+    };
   }
 
   /** A worker must learn that it is shut out, so only its trace puts a receive in doubt. */

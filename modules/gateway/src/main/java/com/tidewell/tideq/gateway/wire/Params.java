@@ -46,6 +46,10 @@ public final class Params {
     this.node = node;
   }
 
+  Tape tape() {
+    return tape;
+  }
+
   public boolean has(String name) {
     return tape.member(node, name) != NONE;
   }

@@ -34,8 +34,6 @@ final class QueryReader {
   /** For sorting items: each is a number, and below it a node. */
   private long[] numbered = new long[16];
 
-  private int end;
-
   QueryReader(Tape tape) {
     this.tape = tape;
     tree = new FieldTree(tape);
@@ -44,10 +42,10 @@ final class QueryReader {
 
   /** Overwrites both. Any query string lies in the body's array, with a gap before the body. */
   private void gather(Slice query, Slice body) {
-    end = body.end();
+
     tree.reset(body.array());
     tree.gather(query.start(), query.end());
-    tree.gather(body.start(), end);
+    tree.gather(body.start(), body.end());
   }
 
   /** For SQS, whose fields are like {@code Tag.1.Key}. */
@@ -108,13 +106,14 @@ final class QueryReader {
     int last = NONE;
     for (int child = tape.detachChildren(node), next; child != NONE; child = next) {
       next = tape.next(child);
-      if (isEmptyPlural(child)) continue;
+      if (isEmptyRepeated(child)) continue;
       var repeated = repeatedAs(child);
       if (repeated == null) {
         shape(child);
         tape.addLast(node, last, child);
         last = child;
-      } else if (shapeCollection(child, repeated)) {
+      } else {
+        shapeCollection(child, repeated);
         // It hides any plain field that has its name in JSON.
         tape.addFirst(node, child);
         if (last == NONE) last = child;
@@ -129,20 +128,19 @@ final class QueryReader {
     return null;
   }
 
-  /** Some clients write an empty list or map as its plural name with no value. */
-  private boolean isEmptyPlural(int node) {
+  /** Some clients write an empty list or map as either of its names with no value. */
+  private boolean isEmptyRepeated(int node) {
     if (!isEmpty(node)) return false;
     for (var repeated : REPEATED) {
-      if (tape.isNamed(node, repeated.member)) return true;
+      if (tape.isNamed(node, repeated.member) || tape.isNamed(node, repeated.field)) return true;
     }
     return false;
   }
 
-  /** Returns false if it is to be left out. */
-  private boolean shapeCollection(int node, Repeated repeated) {
-    // The new name may take the delimiter after the old. Only a name with no value has none.
+  private void shapeCollection(int node, Repeated repeated) {
+    // The new name may take the delimiter after the old, since a value or a field follows that.
     int name = tape.nameStart(node);
-    if (name + repeated.field.length() == end) return false;
+
     for (int i = 0; i < repeated.member.length(); i++)
       tape.bytes()[name + i] = (byte) repeated.member.charAt(i);
     tape.setName(node, name, repeated.member.length());
@@ -153,7 +151,6 @@ final class QueryReader {
       tape.setKind(node, Tape.LIST);
       for (int item = tape.firstChild(node); item != NONE; item = tape.next(item)) shape(item);
     }
-    return true;
   }
 
   private void shapeMap(int node, String key, String valueName) {
@@ -161,6 +158,9 @@ final class QueryReader {
     for (int item = tape.detachChildren(node), next; item != NONE; item = next) {
       next = tape.next(item);
       shapeStructure(item);
+      for (int field = tape.firstChild(item); field != NONE; field = tape.next(field)) {
+        if (!tape.isNamed(field, key) && !tape.isNamed(field, valueName)) tape.setStray(field);
+      }
       cursor.moveTo(item).text(key, text);
       tape.setName(item, text.start(), text.length());
       text.clear();

@@ -20,6 +20,8 @@ public enum SqsError {
   INVALID_ATTRIBUTE_VALUE(400, "InvalidAttributeValue"),
   OVER_LIMIT(403, "OverLimit"),
   THROTTLED(403, "RequestThrottled"),
+  /** The same from SNS and STS. Some SDKs know the code above only from SQS. */
+  THROTTLING(400, "com.amazon.coral.availability#ThrottlingException", "Throttling"),
   /** For a retry, whose earlier attempts may have taken effect. */
   THROTTLED_RETRY(503, "RequestThrottled"),
   RESOURCE_NOT_FOUND(404, "ResourceNotFoundException"),
@@ -92,6 +94,11 @@ public enum SqsError {
 
   public boolean isSendersFault() {
     return status < 500;
+  }
+
+  /** Whether the answer tells its client when to try again. */
+  public boolean asksForAPause() {
+    return this == UNAVAILABLE || this == THROTTLED || this == THROTTLING;
   }
 
   public int status() {

@@ -36,6 +36,9 @@ final class Tape {
   private int[] nodes;
   private int size;
 
+  /** A field of a form that has no place in the tree. */
+  private int stray = NONE;
+
   /** The request as it came, which a JSON text has the same place in as in {@link #bytes}. */
   private final Slice original = new Slice();
 
@@ -53,12 +56,23 @@ final class Tape {
   void reset(byte[] source) {
     bytes = source;
     size = 0;
+    stray = NONE;
     var _ = add(0, 0);
   }
 
   /** One over a copy of that many bytes, which the next request does not disturb. */
   Tape copy(int length) {
-    return new Tape(Arrays.copyOf(bytes, length), Arrays.copyOf(nodes, size * FIELDS), size);
+    var copy = new Tape(Arrays.copyOf(bytes, length), Arrays.copyOf(nodes, size * FIELDS), size);
+    copy.stray = stray;
+    return copy;
+  }
+
+  int stray() {
+    return stray;
+  }
+
+  void setStray(int node) {
+    stray = node;
   }
 
   Slice original() {

@@ -132,10 +132,12 @@ final class ReferenceParsers {
   private static Map<String, Object> structure(Node node) {
     var members = new HashMap<String, Object>();
     node.children.forEach((name, child) -> {
-      boolean isPlural =
+      boolean isRepeated =
           LISTS.containsValue(name)
-              || Arrays.stream(MapShape.values()).anyMatch(shape -> shape.member().equals(name));
-      if (isPlural && child.children.isEmpty() && child.value.isEmpty()) return;
+              || LISTS.containsKey(name)
+              || Arrays.stream(MapShape.values())
+                  .anyMatch(shape -> shape.member().equals(name) || shape.element().equals(name));
+      if (isRepeated && child.children.isEmpty() && child.value.isEmpty()) return;
       String member = LISTS.getOrDefault(name, name);
       Object value = null;
       if (LISTS.containsKey(name))

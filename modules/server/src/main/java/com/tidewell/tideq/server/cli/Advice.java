@@ -81,7 +81,8 @@ final class Advice {
               ? " The cluster file is another cluster's, or is from before 'tideq admin-key rotate'."
               : " Check TIDEQ_ACCESS_KEY and the cluster file. An operator makes keys with 'tideq key create'.";
       case "ReceiptHandleIsInvalid" -> " 'tideq receive' prints a new one.";
-      case "RequestThrottled" -> " An operator can raise the limit with 'tideq quota set'.";
+      case "RequestThrottled", "Throttling" ->
+          " An operator can raise the limit with 'tideq quota set'.";
       case "ServiceUnavailable" -> " 'tideq status' shows which nodes and shards are down.";
       default -> "";
     };
