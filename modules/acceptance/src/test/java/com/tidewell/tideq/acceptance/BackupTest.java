@@ -58,6 +58,36 @@ class BackupTest {
   }
 
   @Test
+  void aRestoreGoesBackToTheMasterKeyThatWasInUseAndUndoesNoLaterRotation() throws Exception {
+    var backup = dir.resolve("catalog.json");
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      var data = cluster.nodeDir(1).resolve("data");
+      var cold = dir.resolve("cold");
+      cluster.stop(1);
+      copy(data, cold);
+      cluster.restart(1);
+      cluster.awaitReady(1);
+      String rotated = rotate(cluster);
+      cluster.run("catalog", "backup", backup).succeeds();
+      cluster.stop(1);
+      Files.move(data, data.resolveSibling("lost"));
+      copy(cold, data);
+      cluster.restart(1);
+      cluster.awaitReady(1);
+      cluster.run("catalog", "restore", backup, "--dry-run").succeeds();
+      assertThat(keysInUse(cluster)).doesNotContain(rotated);
+
+      String report = cluster.run("catalog", "restore", backup, "--yes").succeeds();
+
+      assertThat(keysInUse(cluster)).containsExactly(rotated);
+      assertThat(report).contains(rotated);
+      String later = rotate(cluster);
+      cluster.run("catalog", "restore", backup, "--yes").succeeds();
+      assertThat(keysInUse(cluster)).containsExactly(later);
+    }
+  }
+
+  @Test
   void aClusterThatHasLostNothingHasNoOrphanToRestoreOrDelete() throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {
       assertThat(cluster.run("orphan", "list").succeeds()).contains("No orphans");
@@ -85,12 +115,38 @@ class BackupTest {
       Files.copy(old.clusterFile().resolveSibling("founding.yaml"), founding);
     }
     try (var fresh = DevCluster.start(1, "--shards", "1")) {
-      fresh
-          .run("catalog", "restore", backup, "--founding", founding, "--tenant", name, "--yes")
-          .succeeds();
+      assertThat(
+              fresh
+                  .run(
+                      "catalog",
+                      "restore",
+                      backup,
+                      "--founding",
+                      founding,
+                      "--tenant",
+                      name,
+                      "--yes")
+                  .succeeds())
+          .contains("Left out: the master key");
 
       assertThat(fresh.admin("Status", Map.of()).path("problems").toString()).contains("alias/pay");
     }
+  }
+
+  private static String rotate(DevCluster cluster) throws Exception {
+    String id = cluster.tideq("encryption", "new-key").path("keyId").asString();
+    cluster.tideq("encryption", "use", id);
+    return id;
+  }
+
+  private static List<String> keysInUse(DevCluster cluster) {
+    return cluster
+        .admin("ListMasterKeys", Map.of())
+        .path("keys")
+        .valueStream()
+        .filter(key -> key.path("inUse").asBoolean())
+        .map(key -> key.path("keyId").asString())
+        .toList();
   }
 
   private static void copy(Path from, Path to) throws IOException {

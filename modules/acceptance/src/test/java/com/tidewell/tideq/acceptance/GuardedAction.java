@@ -2,11 +2,15 @@ package com.tidewell.tideq.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CaseFormat;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.stream.Stream;
+import software.amazon.awssdk.services.sns.SnsClient;
+import software.amazon.awssdk.services.sqs.SqsClient;
 
 /** A row of {@code guards.txt}, which explains the columns. */
 record GuardedAction(
@@ -43,6 +47,15 @@ record GuardedAction(
 
   static List<GuardedAction> ofAdmins() {
     return all().stream().filter(action -> action.right.equals("admin")).toList();
+  }
+
+  /** By the SDKs' own lists. */
+  boolean isOfAws() {
+    String method =
+        CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_CAMEL, name.substring(name.indexOf('.') + 1));
+    return name.equals("STS.GetCallerIdentity")
+        || Stream.of((name.startsWith("SNS.") ? SnsClient.class : SqsClient.class).getMethods())
+            .anyMatch(each -> each.getName().equals(method));
   }
 
   boolean reaches(String... callers) {

@@ -42,6 +42,7 @@ class GuardsTest {
   private static DevCluster cluster;
   private static Wire wire;
   private GuardedApp app;
+  private Map<String, String> extraMembers = Map.of();
 
   /** Unless a test chooses, each service is called as its SDKs call it. */
   private Function<GuardedAction, Protocol> protocols =
@@ -298,6 +299,23 @@ class GuardsTest {
     check(app.owner, cluster.file().admin(), DENIED, _ -> false);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void ourOwnActionsRefuseAnUnknownMemberAndThoseOfAwsIgnoreIt(Protocol protocol) {
+    protocols = _ -> protocol;
+    extraMembers = Map.of("Unknown", "x");
+    check(app.owner, "has no member Unknown", GuardedAction::isOfAws);
+  }
+
+  @Test
+  void everyAdminActionRefusesAnUnknownMember() {
+    extraMembers = Map.of("Unknown", "x");
+    assertThat(GuardedAction.ofAdmins())
+        .allSatisfy(action ->
+            assertThat(call(app.owner, cluster.file().admin(), action).body())
+                .contains("has no member Unknown"));
+  }
+
   @Test
   void onlyACurrentAdminKeyAdministers() {
     var expired = credentials(cluster.admin("CreateAdminKey", Map.of()));
@@ -368,8 +386,9 @@ class GuardsTest {
   }
 
   private Wire.Answer call(Tenant caller, Credentials key, GuardedAction action) {
-    return app.wire.call(
-        protocols.apply(action), key, action.name(), app.request(caller, action.request()));
+    var request = app.request(caller, action.request()).asObject();
+    extraMembers.forEach(request::put);
+    return app.wire.call(protocols.apply(action), key, action.name(), request);
   }
 
   /** No policy may lock its owner out for good. */

@@ -90,7 +90,7 @@ class OversizedRequestsTest {
       SNS.Unsubscribe {'SubscriptionArn':'none'}
       SNS.DeleteTopic {'TopicArn':'none'}
       STS.GetCallerIdentity {'Version':'2011-06-15'}
-      Admin.CreateTenant {'name':'new','accountId':'999999999999','prefix':'p','rights':['send']}
+      Admin.CreateTenant {'name':'new','accountId':'999999999999'}
       Admin.ListTenants {'after':'a','max':5}
       Admin.DescribeTenant {'name':'spare'}
       Admin.SetQuotas {'name':'spare','requestsPerSecond':9,'connections':9,'queues':9,'storedMb':9}

@@ -164,6 +164,26 @@ class TenantAdminTest {
     }
   }
 
+  @Test
+  void aRetriedCreationGetsAKeyOfItsTenantAndNoneOfALaterOne() throws Exception {
+    var call = creation(Map.of("name", name)).withInvocation(Invocation.first());
+
+    try (var client = new Client(1, cluster.file().trust())) {
+      var lost = answer(client, 1, call).json();
+      var retried = answer(client, 2, call.nextAttempt()).json();
+      assertThat(retried.path("accountId")).isEqualTo(lost.path("accountId"));
+      assertThat(sdk(2, retried).listQueues().queueUrls()).isEmpty();
+
+      cluster.admin("RemoveTenant", Map.of("name", name));
+      var heirs =
+          cluster.admin("CreateTenant", Map.of("name", name, "accountId", lost.path("accountId")));
+
+      assertThat(answer(client, 3, call.nextAttempt().nextAttempt()).status()).isEqualTo(503);
+      assertThat(cluster.tideq("key", "list", name).findValuesAsString("accessKey"))
+          .containsExactly(id(heirs));
+    }
+  }
+
   private Call creation(Map<String, String> request) throws IOException {
     byte[] json = JsonMapper.shared().writeValueAsBytes(request);
     return new Call(cluster.file().admin(), Actions.admin("CreateTenant"), json);

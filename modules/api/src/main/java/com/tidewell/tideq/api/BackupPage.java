@@ -6,6 +6,8 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +17,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision that of the catalog when it was read
  * @param place null in the backups of older builds
+ * @param masterKeys by alias, the IDs of the keys in use. Only the first page has any.
  */
 public record BackupPage(
-    long revision, List<SavedTenant> tenants, List<SavedQueue> queues, @Nullable Place place)
+    long revision,
+    List<SavedTenant> tenants,
+    List<SavedQueue> queues,
+    @Nullable Place place,
+    SortedMap<String, Integer> masterKeys)
     implements Encodable {
   public static final int LAST_STAGE = 2;
 
   private static final int FORMAT = 1;
 
   public BackupPage(long revision, List<SavedTenant> tenants, List<SavedQueue> queues) {
-    this(revision, tenants, queues, null);
+    this(revision, tenants, queues, null, new TreeMap<>());
   }
 
   /** Each page begins where the one before ends. The first start and the last end are empty. */
@@ -60,47 +67,66 @@ public record BackupPage(
     }
   }
 
-  /** That tenant's share of the page, or all of it for an empty name. */
+  /**
+   * That tenant's share of the page, or all of it for an empty name. Any tenant needs the master
+   * keys.
+   */
   public BackupPage of(String tenant) {
     if (tenant.isEmpty()) return this;
     return new BackupPage(
         revision,
         tenants.stream().filter(saved -> saved.tenant.name().equals(tenant)).toList(),
         queues.stream().filter(saved -> saved.tenant.equals(tenant)).toList(),
-        place);
+        place,
+        masterKeys);
   }
 
-  /** What that {@linkplain SavedQueue#stage stage} restores. The tenants are in the first. */
+  /**
+   * What that {@linkplain SavedQueue#stage stage} restores. The tenants and master keys are in the
+   * first.
+   */
   public BackupPage inStage(int stage) {
     var due = queues.stream().filter(saved -> saved.stage() == stage).toList();
-    return new BackupPage(revision, stage == 0 ? tenants : List.of(), due, place);
+    return stage == 0 ? withQueues(due) : new BackupPage(revision, List.of(), due).at(place);
   }
 
-  public BackupPage at(Place where) {
-    return new BackupPage(revision, tenants, queues, where);
+  public BackupPage at(@Nullable Place where) {
+    return new BackupPage(revision, tenants, queues, where, masterKeys);
+  }
+
+  public BackupPage withQueues(List<SavedQueue> some) {
+    return new BackupPage(revision, tenants, some, place, masterKeys);
+  }
+
+  public BackupPage withMasterKeys(SortedMap<String, Integer> inUse) {
+    return new BackupPage(revision, tenants, queues, place, inUse);
   }
 
   public BackupPage withKeys(UnaryOperator<TenantKey> change) {
     var changed =
         tenants.stream()
             .map(saved -> new SavedTenant(saved.tenant, saved.keys.stream().map(change).toList()));
-    return new BackupPage(revision, changed.toList(), queues, place);
+    return new BackupPage(revision, changed.toList(), queues, place, masterKeys);
   }
 
   @Override
   public void encode(Encoder out) {
     out.number(FORMAT).number(revision).list(tenants).list(queues);
-    if (place != null) out.text(place.start).text(place.end);
+    if (place == null) return;
+    out.text(place.start).text(place.end);
+    masterKeys.forEach((alias, id) -> out.text(alias).fixed32(id));
   }
 
   public static BackupPage decode(Decoder in) {
     long format = in.number();
     if (format != FORMAT)
       throw new MalformedException("a backup of format " + format + " needs a newer build");
-    return new BackupPage(
-        in.number(),
-        in.list(SavedTenant::decode),
-        in.list(SavedQueue::decode),
-        in.remaining() == 0 ? null : new Place(in.text(), in.text()));
+    var page =
+        new BackupPage(in.number(), in.list(SavedTenant::decode), in.list(SavedQueue::decode));
+    if (in.remaining() == 0) return page;
+    var place = new Place(in.text(), in.text());
+    var masterKeys = new TreeMap<String, Integer>();
+    while (in.remaining() > 0) masterKeys.put(in.text(), in.fixed32());
+    return page.at(place).withMasterKeys(masterKeys);
   }
 }

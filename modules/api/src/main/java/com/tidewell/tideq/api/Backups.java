@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves and restores the catalog's tenants, keys and queues, from one loop.
+ * Saves and restores the catalog's tenants, keys and queues, and which master keys are in use, from
+ * one loop.
  *
  * <p>A restore only adds what is missing, as if it were created anew. So it is safe on a cluster
  * that serves, and safe to repeat. A repeat also adds grants that were left out, unless the queue

@@ -89,7 +89,10 @@ public interface Tenants {
     return update(name, change, null);
   }
 
-  /** Applies the change to the current entry, again if it loses a race. */
+  /**
+   * Applies the change to the current entry, again if it loses a race. A retry reaches no later
+   * tenant of that name.
+   */
   CompletableFuture<Tenant> update(
       String name, UnaryOperator<Tenant> change, @Nullable CallStamp call);
 
@@ -107,7 +110,18 @@ public interface Tenants {
     return addKey(key, null);
   }
 
-  CompletableFuture<TenantKey> addKey(TenantKey key, @Nullable CallStamp call);
+  default CompletableFuture<TenantKey> addKey(TenantKey key, @Nullable CallStamp call) {
+    return addKey(key, _ -> true, call);
+  }
+
+  /**
+   * The retry of a call that has made a key, here or with a tenant, adds another only beside that
+   * one. So it gives none to a later tenant of that name.
+   *
+   * @param isMeant whether the account still belongs to the tenant that the call names
+   */
+  CompletableFuture<TenantKey> addKey(
+      TenantKey key, Predicate<Tenant> isMeant, @Nullable CallStamp call);
 
   default CompletableFuture<TenantKey> rotateKey(
       TenantKey key, String oldId, long oldExpiresSeconds) {

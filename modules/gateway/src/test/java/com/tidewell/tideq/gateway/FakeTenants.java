@@ -100,7 +100,10 @@ final class FakeTenants implements Tenants {
 
   @Override
   public @Nullable Tenant withName(String name) {
-    throw new UnsupportedOperationException();
+    return tenants.values().stream()
+        .filter(each -> each.name().equals(name))
+        .findAny()
+        .orElse(null);
   }
 
   @Override
@@ -169,7 +172,8 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<TenantKey> addKey(TenantKey key, @Nullable CallStamp call) {
+  public CompletableFuture<TenantKey> addKey(
+      TenantKey key, Predicate<Tenant> isMeant, @Nullable CallStamp call) {
     return refused(Refusal.UNAVAILABLE);
   }
 

@@ -95,7 +95,9 @@ class KeysAndQuotasTest {
     node.tenants.put(LIMITED, new Scope(Scope.ALL.rights(), "app-"));
     for (String name : List.of("payroll", "absent")) {
       String request =
-          "{'QueueUrl':'@','QueueName':'@','SourceArn':'#@','DestinationArn':'#app-jobs','MessageBody':'x','Label':'l','Tags':{'a':'b'},'Attributes':{'DelaySeconds':'1'}}";
+          action.equals("ListMessages")
+              ? "{'QueueUrl':'@'}"
+              : "{'QueueUrl':'@','QueueName':'@','SourceArn':'#@','DestinationArn':'#app-jobs','MessageBody':'x','Label':'l','Tags':{'a':'b'},'Attributes':{'DelaySeconds':'1'}}";
       assertThat(call(LIMITED, action, request.replace("@", name).replace("#", ARN)).code())
           .isEqualTo("AccessDenied");
     }

@@ -36,9 +36,9 @@ class StaleRouteTest {
       })
   void aDeletedQueueIsNotAnsweredFor(String action) {
     node.call("DeleteQueue", "{'QueueUrl':'jobs'}");
+    String name = action.equals("GetQueueUrl") ? "QueueName" : "QueueUrl";
     var answer =
-        node.call(
-            action, "{'QueueUrl':'jobs','QueueName':'jobs','MessageId':'" + new UUID(1, 2) + "'}");
+        node.call(action, "{'%s':'jobs','MessageId':'%s'}".formatted(name, new UUID(1, 2)));
     assertThat(answer.code()).isEqualTo(GONE);
   }
 

@@ -4,12 +4,14 @@ import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Cuts this node's copy of the catalog into the pages of a backup. */
@@ -50,8 +52,11 @@ final class BackupReader {
         tenants.size() < PAGE_ENTRIES
             ? new Backups.Cursor(revision, -1, "")
             : new Backups.Cursor(revision, tenants.getLast().tenant().account(), null);
-    return new Backups.Saved(
-        new BackupPage(catalog.copyRevision(), tenants, List.of()), next, stale);
+    var page = new BackupPage(catalog.copyRevision(), tenants, List.of());
+    if (afterAccount == Backups.Cursor.START.account()
+        && catalog.version().atLeast(ClusterVersion.V9))
+      page = page.withMasterKeys(new TreeMap<>(tables.masterKeys.sorted()));
+    return new Backups.Saved(page, next, stale);
   }
 
   private Backups.Saved queues(long revision, QueueName after) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.Part;
@@ -68,7 +69,7 @@ final class LaneBackups implements Backups {
             loop,
             job -> {
               if (rehearsal) catalog.sync(job, () -> job.succeed(true));
-              else catalog.leapBeyond(job, page.revision(), () -> job.succeed(true));
+              else catalog.leapBeyond(job, page.revision(), () -> restoreMasterKeys(job, page));
             });
     return prepared.thenCompose(_ -> {
       var outcomes = new ArrayList<CompletableFuture<Outcome>>();
@@ -84,6 +85,16 @@ final class LaneBackups implements Backups {
       return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
           .thenApply(_ -> outcomes.stream().map(CompletableFuture::join).toList());
     });
+  }
+
+  /** They come before the tenants, so that no node takes a send under an earlier key. */
+  private void restoreMasterKeys(Job<Boolean> job, BackupPage page) {
+    long asOf = catalog.revision();
+    var missing = Maps.filterKeys(page.masterKeys(), alias -> tables.masterKeys.get(alias) == null);
+    if (missing.isEmpty()) job.succeed(true);
+    else
+      catalog.write(
+          job, asOf, tables.masterKeys.putAll(missing), _ -> restoreMasterKeys(job, page));
   }
 
   private record Verdict(Result result, String remark) {}

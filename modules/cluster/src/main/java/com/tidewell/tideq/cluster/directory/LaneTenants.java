@@ -43,6 +43,7 @@ public final class LaneTenants implements Tenants {
   private final Holds holds;
   private final AdminKeys adminKeys;
   private final RecentCalls recent;
+  private final Namesakes namesakes;
 
   LaneTenants(Loop loop, Catalog catalog, TenantIndex index, Holds holds) {
     this.holds = holds;
@@ -52,6 +53,7 @@ public final class LaneTenants implements Tenants {
     this.index = index;
     adminKeys = new LaneAdminKeys(loop, catalog);
     recent = new RecentCalls(loop, catalog);
+    namesakes = new Namesakes(loop, catalog, recent);
   }
 
   @Override
@@ -176,6 +178,7 @@ public final class LaneTenants implements Tenants {
       var edits =
           List.of(
               tables.tenants.put(tenant.name(), tenant.account()), tables.keys.put(key.id(), key));
+      namesakes.recordKey(attempt, key);
       write(job, asOf, tenant, edits, attempt, _ -> create(job, tenant, key, grantsIt, attempt));
     }
   }
@@ -208,18 +211,24 @@ public final class LaneTenants implements Tenants {
     return attempt(
         call,
         (job, attempt) ->
-            named(job, name, tenant -> update(job, tenant.account(), change, attempt)));
+            named(job, name, _ -> update(job, name, namesakes.creationOf(name), change, attempt)));
   }
 
   /** It writes even what is so already, to stop the write of an older call that was given up. */
   private void update(
-      Job<Tenant> job, long account, UnaryOperator<Tenant> change, ChangeAttempt attempt) {
+      Job<Tenant> job,
+      String name,
+      long creation,
+      UnaryOperator<Tenant> change,
+      ChangeAttempt attempt) {
     long asOf = catalog.revision();
-    var tenant = withAccount(account);
+    var tenant = created(name, creation);
     if (tenant == null) {
       job.refuse(Refusal.NO_SUCH_TENANT);
       return;
     }
+    if (!namesakes.check(job, attempt, tenant, List.of())) return;
+    namesakes.recordChange(attempt, tenant);
     var changed = change.apply(tenant);
     if (attempt.hasSucceeded() || (attempt.isLate() && changed.equals(tenant))) {
       job.succeed(tenant);
@@ -232,7 +241,7 @@ public final class LaneTenants implements Tenants {
         List.of(),
         attempt,
         revision -> {
-          if (revision == 0) update(job, account, change, attempt);
+          if (revision == 0) update(job, name, creation, change, attempt);
           else job.succeed(changed);
         });
   }
@@ -251,25 +260,26 @@ public final class LaneTenants implements Tenants {
             job.refuse(Refusal.NO_SUCH_TENANT);
           } else if (recent.mayBeRetry(call)) {
             job.refuse(Refusal.MAY_BE_RETRY);
-          } else {
-            remove(job, tenant, attempt);
+          } else if (namesakes.check(job, attempt, tenant, List.of())) {
+            namesakes.recordRemoval(attempt, tenant);
+            remove(job, tenant, namesakes.creationOf(name), attempt);
           }
         });
   }
 
-  private void remove(Job<Tenant> job, Tenant tenant, ChangeAttempt attempt) {
+  private void remove(Job<Tenant> job, Tenant tenant, long creation, ChangeAttempt attempt) {
     attempt.concerns(tenant.account());
     long asOf = catalog.revision();
     var removed = tenant.with(Tenant.State.REMOVED);
-    var current = withAccount(tenant.account());
-    if (current == null || attempt.hasSucceeded() || !current.name().equals(tenant.name())) {
+    var current = created(tenant.name(), creation);
+    if (current == null || attempt.hasSucceeded()) {
       job.succeed(removed);
       return;
     }
     if (current.state() == Tenant.State.ACTIVE) {
       // The removal may commit however late, and would take all that was sent until then.
       var suspension = tables.accounts.put(tenant.account(), current.with(Tenant.State.SUSPENDED));
-      attempt.prepare(job, asOf, suspension, () -> remove(job, tenant, attempt));
+      attempt.prepare(job, asOf, suspension, () -> remove(job, tenant, creation, attempt));
       return;
     }
     var edits = new ArrayList<>(List.of(tables.tenants.remove(tenant.name())));
@@ -277,23 +287,28 @@ public final class LaneTenants implements Tenants {
     holds.outdateRoutes(
         job,
         tenant.account(),
-        () -> write(job, asOf, removed, edits, attempt, _ -> remove(job, tenant, attempt)));
+        () ->
+            write(job, asOf, removed, edits, attempt, _ -> remove(job, tenant, creation, attempt)));
   }
 
   @Override
-  public CompletableFuture<TenantKey> addKey(TenantKey key, @Nullable CallStamp call) {
-    return attempt(call, (job, attempt) -> addKey(job, key, null, TenantKey.NEVER, attempt));
+  public CompletableFuture<TenantKey> addKey(
+      TenantKey key, Predicate<Tenant> isMeant, @Nullable CallStamp call) {
+    return attempt(
+        call, (job, attempt) -> addKey(job, key, isMeant, null, TenantKey.NEVER, attempt));
   }
 
   @Override
   public CompletableFuture<TenantKey> rotateKey(
       TenantKey key, String oldId, long oldExpiresSeconds, @Nullable CallStamp call) {
-    return attempt(call, (job, attempt) -> addKey(job, key, oldId, oldExpiresSeconds, attempt));
+    return attempt(
+        call, (job, attempt) -> addKey(job, key, _ -> true, oldId, oldExpiresSeconds, attempt));
   }
 
   private void addKey(
       Job<TenantKey> job,
       TenantKey key,
+      Predicate<Tenant> isMeant,
       @Nullable String oldId,
       long oldExpiresSeconds,
       ChangeAttempt attempt) {
@@ -306,13 +321,14 @@ public final class LaneTenants implements Tenants {
         keys.stream().filter(each -> each.expiresSeconds() <= key.createdSeconds()).toList();
     if (keys.contains(key)) {
       job.succeed(key);
-    } else if (tenant == null) {
+    } else if (tenant == null || !isMeant.test(tenant)) {
       job.refuse(Refusal.NO_SUCH_TENANT);
     } else if (oldId != null && (old == null || expired.contains(old))) {
       job.reject("The key %s has expired or been revoked.", oldId);
     } else if (keys.size() - expired.size() >= MAX_KEYS) {
       job.reject("A tenant can have %d keys. Revoke one first.", MAX_KEYS);
-    } else {
+    } else if (old != null || namesakes.check(job, attempt, tenant, keys)) {
+      namesakes.recordKey(attempt, key);
       var edits = new ArrayList<>(List.of(tables.keys.put(key.id(), key)));
       if (old != null) edits.add(tables.keys.put(old.id(), old.expiringBy(oldExpiresSeconds)));
       expired.forEach(each -> edits.add(tables.keys.remove(each.id())));
@@ -322,7 +338,7 @@ public final class LaneTenants implements Tenants {
           tenant,
           edits,
           attempt,
-          _ -> addKey(job, key, oldId, oldExpiresSeconds, attempt));
+          _ -> addKey(job, key, isMeant, oldId, oldExpiresSeconds, attempt));
     }
   }
 
@@ -353,6 +369,14 @@ public final class LaneTenants implements Tenants {
     }
     attempt.write(
         job, asOf, List.of(tables.keys.remove(key.id())), _ -> revokeKey(job, key, attempt));
+  }
+
+  /**
+   * The name's tenant, if it is still the one of that {@linkplain Namesakes#creationOf creation}.
+   */
+  private @Nullable Tenant created(String name, long creation) {
+    var tenant = withName(name);
+    return namesakes.creationOf(name) == creation ? tenant : null;
   }
 
   private List<TenantKey> keysOf(long account) {

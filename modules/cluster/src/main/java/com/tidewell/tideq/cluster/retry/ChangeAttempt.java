@@ -9,6 +9,8 @@ import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class ChangeAttempt {
   private boolean noted;
 
   private boolean isMadeAnew;
+  private final Set<Long> facts = new TreeSet<>();
 
   private BiConsumer<Job<?>, Runnable> undo = (_, next) -> next.run();
 
@@ -78,7 +81,7 @@ public final class ChangeAttempt {
       Job<?> job, long asOf, List<Edit> edits, @Nullable Queue deleted, LongConsumer next) {
     if (!checkMayWrite(job)) return;
     var all = new ArrayList<>(edits);
-    all.addAll(recent.note(account, call, true, deleted));
+    all.addAll(recent.note(account, call, true, deleted, facts));
     catalog.write(
         job,
         asOf,
@@ -118,6 +121,16 @@ public final class ChangeAttempt {
     return !isMadeAnew && recent.mayHaveSucceeded(call);
   }
 
+  /** Whether any attempt under its call's ID has succeeded, however long ago it was signed. */
+  public boolean hasEverSucceeded() {
+    return call != null && recent.hasEverSucceeded(call);
+  }
+
+  /** Has its write leave a further note, under a hash of something that a note has no room for. */
+  public void record(long fact) {
+    facts.add(fact);
+  }
+
   /** For a call that adds a key. No secret is given twice, so its retry must add another. */
   public void makeAnew() {
     isMadeAnew = true;
@@ -155,7 +168,7 @@ public final class ChangeAttempt {
       catalog.write(
           noting,
           asOf,
-          recent.note(account, call, succeeds, null),
+          recent.note(account, call, succeeds, null, List.of()),
           revision -> {
             noted = revision != 0;
             noting.succeed(true);

@@ -14,13 +14,14 @@ import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TenantsTest {
   private static final Tenant ACME = new Tenant("acme", ACCOUNT);
@@ -46,38 +47,75 @@ class TenantsTest {
     }
   }
 
-  @Test
-  @KnownBug("Every retry of a `CreateTenant` that took effect gets 503")
-  void retriedCreationGetsAnAnswer() {
-    var tenant = new Tenant("other", 8);
-    var call = new CallStamp(1, AttemptTag.ANY, 0);
-    cluster.on(1, node -> node.tenants().create(tenant, key("lost"), _ -> false, call));
+  @ParameterizedTest
+  @ValueSource(longs = {ACCOUNT, ACCOUNT + 1})
+  void retriedCreationOfAKeyGivesNoneToALaterTenantOfItsName(long account) {
+    cluster.on(1, node -> node.tenants().addKey(key("lost"), attempt(1)));
+    var heirs = replaceTenant(account);
+    cluster.simulation.runFor(400_000);
 
-    var retry =
-        cluster.begin(2, node -> node.tenants().create(tenant, key("next"), _ -> false, call));
-    cluster.simulation.runUntil(retry::isDone);
-
-    assertThat(retry.isCompletedExceptionally() ? cluster.refusal(retry) : null)
-        .isNotEqualTo(Refusal.UNAVAILABLE);
+    // The gateway looks the name up in each attempt.
+    var late = new CallStamp(1, AttemptTag.doubtful(2, 7), 400);
+    assertThat(cluster.refusal(2, node -> node.tenants().addKey(key("next", account), late)))
+        .isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(describe().keys()).containsExactly(heirs);
   }
 
   @Test
-  @KnownBug("A retried `CreateKey` can get a key of a later tenant of that name")
-  void retriedCreationOfAKeyGivesNoneToALaterTenantOfItsName() {
-    var call = new CallStamp(1, AttemptTag.doubtful(1, 7), 0);
-    cluster.on(1, node -> node.tenants().addKey(key("lost"), call));
+  void retriedCreationGetsAnotherKeyOnlyWhileOneOfItsKeysLasts() {
     cluster.on(1, node -> node.tenants().remove("acme"));
-    cluster.simulation.runFor(5_000);
-    var heirs = key("heirs", ACCOUNT + 1);
-    cluster.on(1, node -> node.tenants().create(new Tenant("acme", heirs.account()), heirs));
+    cluster.on(1, node -> node.tenants().create(ACME, key("lost"), attempt(1)));
 
-    // The gateway looks the name up in each attempt.
-    var next = key("next", describe().tenant().account());
-    var again = call.withAttempt(AttemptTag.doubtful(2, 7));
-    var retry = cluster.begin(2, node -> node.tenants().addKey(next, again));
-    cluster.simulation.runUntil(retry::isDone);
+    cluster.on(2, node -> node.tenants().addKey(key("next"), attempt(2)));
+    cluster.on(1, node -> node.tenants().revokeKey("lost"));
+    cluster.on(1, node -> node.tenants().rotateKey(key("rotated"), "next", 500));
 
-    assertThat(describe().keys()).containsExactly(heirs);
+    assertThat(cluster.refusal(3, node -> node.tenants().addKey(key("late"), attempt(3))))
+        .isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  @Test
+  void retriedSuspensionDoesNotAnswerForALaterTenantOfItsName() {
+    var first = new CallStamp(1, AttemptTag.first(0), 0);
+    var retry = first.withAttempt(AttemptTag.ANY);
+    cluster.on(1, node -> node.tenants().update("acme", TenantsTest::suspend, first));
+    cluster.on(2, node -> node.tenants().update("acme", TenantsTest::suspend, retry));
+    replaceTenant(ACCOUNT);
+
+    assertThat(
+            cluster.refusal(2, node -> node.tenants().update("acme", TenantsTest::suspend, retry)))
+        .isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  @Test
+  void retryWhoseFirstAttemptLeftNoNoteSparesATenantThatHasJustTakenItsName() {
+    var heirs = replaceTenant(ACCOUNT);
+
+    assertThat(
+            List.of(
+                cluster.refusal(2, node -> node.tenants().addKey(key("next"), attempt(2))),
+                cluster.refusal(
+                    2, node -> node.tenants().update("acme", TenantsTest::suspend, attempt(2))),
+                cluster.refusal(2, node -> node.tenants().remove("acme", attempt(2)))))
+        .containsOnly(Refusal.UNAVAILABLE);
+    assertThat(describe()).isEqualTo(new Tenants.Details(ACME, 0, List.of(heirs)));
+
+    cluster.on(
+        2,
+        node -> node.tenants().addKey(key("new"), new CallStamp(2, AttemptTag.doubtful(1, 8), 0)));
+    cluster.simulation.runFor(400_000);
+    cluster.on(2, node -> node.tenants().addKey(key("later"), attempt(2)));
+  }
+
+  @Test
+  void keyIsNotAddedToAnotherTenantThatHasTakenTheAccount() {
+    assertThat(
+            cluster.refusal(
+                2,
+                node ->
+                    node.tenants()
+                        .addKey(key("next"), owner -> owner.name().equals("former"), null)))
+        .isEqualTo(Refusal.NO_SUCH_TENANT);
   }
 
   @Test
@@ -166,6 +204,23 @@ class TenantsTest {
 
     cluster.on(2, node -> node.directory().delete(ACCOUNT, queues.getFirst().name()));
     cluster.eventually(5_000, () -> !describe().tenant().full());
+  }
+
+  /** Gives the first key of the new tenant. */
+  private TenantKey replaceTenant(long account) {
+    cluster.on(1, node -> node.tenants().remove("acme"));
+    cluster.simulation.runFor(5_000);
+    var heirs = key("heirs", account);
+    cluster.on(1, node -> node.tenants().create(new Tenant("acme", account), heirs));
+    return heirs;
+  }
+
+  private static CallStamp attempt(int number) {
+    return new CallStamp(1, AttemptTag.doubtful(number, 7), 0);
+  }
+
+  private static Tenant suspend(Tenant tenant) {
+    return tenant.with(Tenant.State.SUSPENDED);
   }
 
   private void set(Quotas quotas) {

@@ -40,6 +40,11 @@ final class TenantActions {
     long account = accountId == null ? Credentials.newAccount() : QueueName.parseAccount(accountId);
     if (account <= 0)
       throw Params.invalid("accountId", "It must be twelve digits, not all of them zero.");
+    var stamp = issuing(exchange, name);
+    var made = tenants(exchange).withName(name);
+    if (made != null
+        && (accountId == null || made.account() == account)
+        && repeatsASuccess(exchange, stamp)) return addKey(exchange, made, Scope.ALL);
     return issue(
         exchange,
         account,
@@ -50,7 +55,16 @@ final class TenantActions {
                     new Tenant(name, account),
                     key,
                     settings -> Sharing.favours(settings, account),
-                    issuing(exchange, name)));
+                    stamp));
+  }
+
+  /** Under an ID that may be a copy, the tenant could be that of another process. */
+  private static boolean repeatsASuccess(Exchange exchange, @Nullable CallStamp stamp) {
+    var call = exchange.invocation();
+    return stamp != null
+        && call.unique()
+        && call.isRetry()
+        && tenants(exchange).mayHaveSucceeded(stamp);
   }
 
   static CompletableFuture<Result> list(Exchange exchange) {
@@ -107,12 +121,18 @@ final class TenantActions {
     var scope = scope(exchange.params());
     return tenants(exchange)
         .describe(exchange.params().text("tenant"))
-        .thenCompose(details ->
-            issue(
-                exchange,
-                details.tenant().account(),
-                scope,
-                key -> tenants(exchange).addKey(key, issuing(exchange, details.tenant().name()))));
+        .thenCompose(details -> addKey(exchange, details.tenant(), scope));
+  }
+
+  private static CompletableFuture<Result> addKey(Exchange exchange, Tenant tenant, Scope scope) {
+    String name = tenant.name();
+    return issue(
+        exchange,
+        tenant.account(),
+        scope,
+        key ->
+            tenants(exchange)
+                .addKey(key, owner -> owner.name().equals(name), issuing(exchange, name)));
   }
 
   static CompletableFuture<Result> rotateKey(Exchange exchange) {
@@ -165,10 +185,9 @@ final class TenantActions {
    */
   static @Nullable CallStamp issuing(Exchange exchange, String name) {
     var call = exchange.invocation();
-    if (call.attempt() == 0) return null;
-    return exchange
-        .stamp(name, "")
-        .withAttempt(AttemptTag.doubtful(call.attempt(), call.request()));
+    if (!call.hasId()) return null;
+    int number = Math.clamp(call.attempt(), 1, AttemptTag.LAST_NUMBER);
+    return exchange.stamp(name, "").withAttempt(AttemptTag.doubtful(number, call.request()));
   }
 
   /** The one answer that holds a tenant's secret. */

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members that one of our own actions takes. Were another ignored, a misspelt limit would be no
@@ -42,9 +43,14 @@ public final class Members {
 
   /** Throws unless each of the request's members is one of these, in its shape, and given once. */
   public void check(String action, Params request, Protocol protocol) {
-    var tape = request.tape();
+    var fault = faultIn(action, request.tape(), protocol);
+    // Every other attempt at its call had the same members.
+    if (fault != null) throw fault.conclusively();
+  }
+
+  private @Nullable SqsException faultIn(String action, Tape tape, Protocol protocol) {
     if (tape.stray() != NONE)
-      throw SqsError.INVALID_PARAMETER.because(
+      return SqsError.INVALID_PARAMETER.because(
           "An entry of a map has no member " + nameOf(tape, tape.stray()) + ".");
     var seen = new HashSet<String>();
     for (int node = tape.firstChild(Tape.ROOT); node != NONE; node = tape.next(node)) {
@@ -52,10 +58,11 @@ public final class Members {
       if (protocol != Protocol.JSON && (ENVELOPE.contains(name) || name.startsWith(SIGNATURE)))
         continue;
       var shape = shapes.get(name);
-      if (shape == null) throw unknown(action, name);
-      if (!seen.add(name)) throw Params.invalid(name, "It is given twice.");
-      if (!has(shape, tape, node)) throw Params.wrongType(name);
+      if (shape == null) return unknown(action, name);
+      if (!seen.add(name)) return Params.invalid(name, "It is given twice.");
+      if (!has(shape, tape, node)) return Params.wrongType(name);
     }
+    return null;
   }
 
   private SqsException unknown(String action, String name) {

@@ -172,9 +172,7 @@ final class CatalogCommand extends Subcommand {
     UserException.require(
         isWhole(backup, answers.subList(0, pages)),
         "the backup is damaged, since pages are missing or out of order.");
-    var outcomes = new ArrayList<JsonNode>();
-    answers.forEach(answer -> answer.path("outcomes").forEach(outcomes::add));
-    return new RestoreReport(backup.taken, rehearsal, outcomes);
+    return RestoreReport.of(backup.taken, rehearsal, answers);
   }
 
   private JsonNode restoreWhatFits(

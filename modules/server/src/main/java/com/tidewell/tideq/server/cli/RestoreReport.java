@@ -10,7 +10,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** What a restore did or would do, and what no restore can. */
-record RestoreReport(String taken, boolean rehearsal, List<JsonNode> outcomes) {
+record RestoreReport(
+    String taken, boolean rehearsal, List<JsonNode> outcomes, int masterKeys, List<String> notes) {
   private static final int MOST_ROWS = 50;
 
   private static final List<String> LIMITS =
@@ -18,6 +19,18 @@ record RestoreReport(String taken, boolean rehearsal, List<JsonNode> outcomes) {
           "Messages are not in a backup. A restored queue is empty, and has no dedup IDs, receipts or move tasks.",
           "Tenants, keys and queues made after the backup are not in it, and nor are admin keys or nodes.",
           "A restored tenant has the keys of that time, also those revoked since. Queues deleted since come back.");
+
+  static RestoreReport of(String taken, boolean rehearsal, List<JsonNode> answers) {
+    return new RestoreReport(
+        taken,
+        rehearsal,
+        answers.stream().flatMap(answer -> answer.path("outcomes").valueStream()).toList(),
+        answers.stream().mapToInt(answer -> answer.path("masterKeys").asInt(0)).sum(),
+        answers.stream()
+            .flatMap(answer -> answer.path("remarks").valueStream())
+            .map(JsonNode::asString)
+            .toList());
+  }
 
   boolean isEmpty() {
     return outcomes.isEmpty();
@@ -28,7 +41,7 @@ record RestoreReport(String taken, boolean rehearsal, List<JsonNode> outcomes) {
   }
 
   boolean restoresAnything() {
-    return !with(Backups.Result.RESTORED).isEmpty();
+    return masterKeys > 0 || !with(Backups.Result.RESTORED).isEmpty();
   }
 
   static String counted(long tenants, long queues) {
@@ -36,12 +49,16 @@ record RestoreReport(String taken, boolean rehearsal, List<JsonNode> outcomes) {
   }
 
   String restored() {
-    return counted(Backups.Result.RESTORED);
+    return counted(Backups.Result.RESTORED)
+        + (masterKeys == 0
+            ? ""
+            : ", with " + Terminal.counted(masterKeys, "master key") + " in use");
   }
 
   JsonNode toJson() {
     var json = JsonMapper.shared().createObjectNode().put("taken", taken).put("dryRun", rehearsal);
     json.putArray("outcomes").addAll(outcomes);
+    notes.forEach(json.putArray("remarks")::add);
     LIMITS.forEach(json.putArray("limits")::add);
     return json;
   }
@@ -78,6 +95,7 @@ record RestoreReport(String taken, boolean rehearsal, List<JsonNode> outcomes) {
     if (remarks.size() > shown.size())
       lines.add("--json lists " + (remarks.size() - shown.size()) + " more.");
     lines.add("");
+    lines.addAll(notes);
     lines.addAll(LIMITS);
     return String.join("\n", lines);
   }

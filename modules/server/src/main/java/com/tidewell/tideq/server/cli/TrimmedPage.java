@@ -24,8 +24,7 @@ record TrimmedPage(String rest, BackupPage.SavedQueue leftOut) {
         Collections.max(
             queues, Comparator.comparingLong(saved -> saved.queue().settings().storedBytes()));
     queues.remove(largest);
-    var rest =
-        vault.sealBackup(new BackupPage(page.revision(), page.tenants(), queues, page.place()));
+    var rest = vault.sealBackup(page.withQueues(queues));
     return new TrimmedPage(Base64.getEncoder().encodeToString(rest.toArray()), largest);
   }
 
