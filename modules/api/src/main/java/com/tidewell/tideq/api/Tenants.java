@@ -1,6 +1,7 @@
 package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.api.retry.CallStamp;
+import com.tidewell.tideq.api.retry.Trace;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,8 +47,8 @@ public interface Tenants {
   /** When this node saw that key go, by its wall clock. 0 if it does not remember. */
   long revokedSeconds(String keyId);
 
-  /** Whether this node's copy has the note of a change that succeeded, and may be that call. */
-  boolean mayHaveSucceeded(CallStamp call);
+  /** What this node's copy has of a success of that call. A doubtful ID leaves it unknown. */
+  Trace traceOf(CallStamp call);
 
   /** Answers from this node's copy if it can. Only a quorum can say NO_SUCH_KEY. */
   default CompletableFuture<Access> find(String keyId) {

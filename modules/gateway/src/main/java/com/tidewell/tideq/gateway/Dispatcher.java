@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway;
 
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.gateway.actions.Context;
+import com.tidewell.tideq.gateway.actions.Doubt;
 import com.tidewell.tideq.gateway.actions.RoutePrefetcher;
 import com.tidewell.tideq.gateway.auth.SignatureChecker;
 import com.tidewell.tideq.gateway.auth.SignatureReader;
@@ -97,7 +98,7 @@ final class Dispatcher implements HttpService {
               SqsError.UNAVAILABLE.because(
                   "The node's memory for unanswered calls is full. Try again shortly.");
         };
-    return failures.answer(headers, HttpCall.newId(), error, null);
+    return failures.answer(headers, HttpCall.newId(), error, Doubt.ofTurnedAway(headers, error));
   }
 
   /** Whether it posts to the root, or to a path that starts with an account as a queue's does. */

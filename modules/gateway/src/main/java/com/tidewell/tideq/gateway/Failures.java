@@ -3,20 +3,19 @@ package com.tidewell.tideq.gateway;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.RejectedException;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.gateway.actions.Exchange;
+import com.tidewell.tideq.gateway.actions.Doubt;
 import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.gateway.auth.Service;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
-import com.tidewell.tideq.gateway.retry.Invocation;
 import com.tidewell.tideq.gateway.topic.SnsErrors;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.concurrent.CancellationException;
-import org.jspecify.annotations.Nullable;
 
 /** Counts and logs the failed calls of one loop, and makes their answers. */
 final class Failures {
@@ -33,8 +32,8 @@ final class Failures {
     log = new FailureLog(loop);
   }
 
-  /** The exchange is null unless the failure came from what the action found in the cluster. */
-  Response answer(RequestHead head, String requestId, Throwable failure, @Nullable Exchange begun) {
+  /** The trace is what is known of the other attempts at its call. */
+  Response answer(RequestHead head, String requestId, Throwable failure, Trace others) {
     var cause = Refusals.unwrap(failure);
     var error = explain(cause);
     // A worker that stops hangs up on its long poll, and that is no failure of ours.
@@ -42,8 +41,7 @@ final class Failures {
       traffic.failed(error.error());
       log.failed(() -> requestId, error, error.error() == SqsError.INTERNAL_FAILURE ? cause : null);
     }
-    if (begun == null) error = turnedAway(head, error);
-    else if (begun.mayHaveActed()) error = error.afterUnansweredAttempt();
+    error = Doubt.reply(others, error);
     boolean isSns = Service.SNS.isNamedIn(head);
     if (error.error() == SqsError.THROTTLED && (isSns || Service.STS.isNamedIn(head)))
       error = SqsError.THROTTLING.because(error.getMessage());
@@ -56,7 +54,7 @@ final class Failures {
     return switch (cause) {
       case SqsException known -> known;
       case RefusedException refused when refused.getCause() instanceof RuntimeException withheld ->
-          explain(Refusals.unwrap(withheld)).inDoubt();
+          Doubt.reply(Trace.UNKNOWN, explain(Refusals.unwrap(withheld)));
       case RefusedException refused -> Refusals.explain(refused.refusal());
       case RejectedException rejected -> SqsError.REJECTED.because(rejected.reason());
       case CancellationException _ -> Refusals.explain(Refusal.UNAVAILABLE);
@@ -74,15 +72,6 @@ final class Failures {
             + ("x-amzn-query-error: " + error.code() + ";" + error.fault() + "\r\n")
             + (error.asksForAPause() ? RETRY_HEADERS : "");
     return Response.of(error.status(), headers, body.toBytes());
-  }
-
-  /** What is wrong with a request itself was wrong with its earlier attempts too. */
-  private static SqsException turnedAway(RequestHead head, SqsException error) {
-    return switch (error.error()) {
-      case THROTTLED, UNKNOWN_KEY, ACCESS_DENIED, REQUEST_TIMEOUT ->
-          Invocation.isRetry(head) ? error.afterUnansweredAttempt() : error;
-      default -> error;
-    };
   }
 
   /** It has been caught, but a broken invariant must reach the loop and stop the node. */

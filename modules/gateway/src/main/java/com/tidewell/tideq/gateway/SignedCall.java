@@ -9,17 +9,16 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.gateway.actions.Context;
+import com.tidewell.tideq.gateway.actions.Doubt;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.Kind;
 import com.tidewell.tideq.gateway.actions.Outcome;
 import com.tidewell.tideq.gateway.actions.Refusals;
-import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.ConnectionCount;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.http.ResponseHead;
-import com.tidewell.tideq.gateway.retry.RequestIds;
 import com.tidewell.tideq.gateway.tenancy.Applicant;
 import com.tidewell.tideq.gateway.tenancy.Permit;
 import com.tidewell.tideq.gateway.tenancy.QuotaGate;
@@ -81,8 +80,8 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
 
   @Override
   public Runnable prepareRefusal(Throwable reason) {
-    return call.holdRefusal(
-        failures.answer(call.headers(), call.id(), explain(reason, /* admitted= */ false), null));
+    var others = Doubt.ofUnadmitted(call, signature, tenants, reason);
+    return call.holdRefusal(failures.answer(call.headers(), call.id(), reason, others));
   }
 
   @Override
@@ -103,30 +102,13 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
 
   @Override
   public void fail(Throwable failure, boolean begun) {
+    var others = Doubt.ofAdmitted(exchange, failure, begun);
     permit.end();
-    var reason = explain(failure, /* admitted= */ true);
-    var answer = failures.answer(call.headers(), call.id(), reason, begun ? exchange : null);
+    var answer = failures.answer(call.headers(), call.id(), failure, others);
     if (begun && Refusals.is(failure, Refusal.OVERLOADED))
       permit.answerOverloaded(call.holdRefusal(answer));
     else if (isOfUnroutedFlood()) permit.answerLater(call.holdRefusal(answer));
     else call.respond(answer);
-  }
-
-  /** A request from a time when its key still worked may repeat one that took effect. */
-  private Throwable explain(Throwable failure, boolean admitted) {
-    boolean mayRepeat =
-        Refusals.isUnknownKey(failure)
-            && !Credentials.namesAdmin(signature.keyId())
-            && (admitted || signature.signedSeconds() <= keysLastSeconds())
-            && RequestIds.mayHaveOne(call);
-    return mayRepeat ? Refusals.explain(Refusal.NO_SUCH_KEY).afterUnansweredAttempt() : failure;
-  }
-
-  private long keysLastSeconds() {
-    var access = tenants.known(signature.keyId());
-    return access == null
-        ? tenants.revokedSeconds(signature.keyId())
-        : access.key().expiresSeconds();
   }
 
   private boolean isOfUnroutedFlood() {

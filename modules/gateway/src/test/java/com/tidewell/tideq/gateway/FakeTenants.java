@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.api.retry.CallStamp;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.gateway.tenancy.Vault;
 import java.util.HashMap;
 import java.util.List;
@@ -121,8 +122,8 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
-  public boolean mayHaveSucceeded(CallStamp call) {
-    return noted.stream().anyMatch(note -> note.hash() == call.hash());
+  public Trace traceOf(CallStamp call) {
+    return Trace.foundIf(noted.stream().anyMatch(note -> note.hash() == call.hash()));
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.api.retry.CallStamp;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
@@ -122,9 +123,8 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
-  public boolean mayHaveSucceeded(CallStamp call) {
-    return recent.findSuccess(call) != null
-        || RecentCalls.ofCreations(loop, catalog).findSuccess(call) != null;
+  public Trace traceOf(CallStamp call) {
+    return recent.traceOf(call).or(RecentCalls.ofCreations(loop, catalog).traceOf(call));
   }
 
   @Override

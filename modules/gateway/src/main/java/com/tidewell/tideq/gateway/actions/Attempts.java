@@ -5,11 +5,12 @@ import com.tidewell.tideq.api.Effects;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.retry.Trace;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Whether this node's own attempts at one request may have taken effect though it failed. */
+/** What this node has learnt of the attempts at one request, its own among them. */
 final class Attempts {
   /** The route of the latest call that writes, or of the first that is in doubt. */
   private @Nullable Queue route;
@@ -18,13 +19,13 @@ final class Attempts {
   private long sinceRevision;
 
   private boolean partDone;
-  private boolean inDoubt;
+  private Trace trace = Trace.ABSENT;
 
   void reset() {
     route = null;
     sinceRevision = Long.MAX_VALUE;
     partDone = false;
-    inDoubt = false;
+    trace = Trace.ABSENT;
   }
 
   /** Call it before a step that may have to look for another route. */
@@ -36,17 +37,18 @@ final class Attempts {
     return sinceRevision;
   }
 
-  boolean areInDoubt() {
-    return inDoubt;
+  /** Whether one of them has taken effect. */
+  Trace trace() {
+    return trace;
   }
 
-  void markInDoubt() {
-    inDoubt = true;
+  void learn(Trace found) {
+    trace = trace.or(found);
   }
 
   /** For a call that is its step's only one, and so fails if its step does. */
   void writesTo(Queue queue) {
-    if (!inDoubt) route = queue;
+    if (trace == Trace.ABSENT) route = queue;
   }
 
   /** Takes every other call. One part of a wide queue can fail while another succeeds. */
@@ -57,21 +59,25 @@ final class Attempts {
     if (queue.parts().size() == 1 || call instanceof Call.Receive) return reply;
     return reply.whenComplete((answer, failure) -> {
       if (failure == null) partDone |= Effects.mayHaveActed(call, answer);
-      else inDoubt |= leavesDoubt(failure);
+      else learn(traceOf(failure));
     });
   }
 
   /** The request's step has failed under one route, and may run again under another. */
   void stepFailed(Throwable failure) {
-    inDoubt |= partDone || leavesDoubt(failure);
+    learn(partDone ? Trace.FOUND : traceOf(failure));
   }
 
   /** Whether the call may have reached a queue that had this one's name before. */
   boolean mayHaveReachedAnother(Queue queue) {
-    return inDoubt && route != null && Collections.disjoint(route.parts(), queue.parts());
+    return trace != Trace.ABSENT
+        && route != null
+        && Collections.disjoint(route.parts(), queue.parts());
   }
 
-  private static boolean leavesDoubt(Throwable failure) {
-    return Refusals.unwrap(failure) instanceof RefusedException refused && refused.isInDoubt();
+  private static Trace traceOf(Throwable failure) {
+    return Refusals.unwrap(failure) instanceof RefusedException refused && refused.isInDoubt()
+        ? Trace.UNKNOWN
+        : Trace.ABSENT;
   }
 }

@@ -2,8 +2,6 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.RefusedException;
-import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.gateway.http.Header;
@@ -12,7 +10,6 @@ import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
-import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.Collections;
@@ -267,12 +264,6 @@ final class Audit {
   }
 
   private static String outcome(@Nullable Throwable failure) {
-    if (failure == null) return "ok";
-    return switch (Refusals.unwrap(failure)) {
-      case SqsException known -> known.error().code();
-      case RefusedException refused -> Refusals.explain(refused.refusal()).error().code();
-      case RejectedException _ -> SqsError.REJECTED.code();
-      default -> SqsError.INTERNAL_FAILURE.code();
-    };
+    return failure == null ? "ok" : Refusals.errorOf(failure).code();
   }
 }

@@ -207,7 +207,7 @@ abstract sealed class EntryAction<E extends RequestEntry> extends MessageAction
 
   final void failAlone(E entry, SqsException failure) {
     if (!type().isBatch) throw failure;
-    entry.failure = exchange().mayHaveActed() ? failure.afterUnansweredAttempt() : failure;
+    entry.failure = Doubt.reply(Doubt.ofAttempts(exchange()), failure);
   }
 
   private void writeEntries(Output out, String name, String element, boolean failed) {

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Invariant;
@@ -61,11 +62,11 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   abstract void run(QueueRoute route);
 
   /**
-   * Whether an attempt that it may repeat, unmarked, took effect before its queue or its grant
-   * went.
+   * Asks its memory whether an attempt that it may repeat, unmarked, took effect before its queue
+   * or its grant went.
    */
-  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name) {
-    return CompletableFuture.completedFuture(false);
+  CompletableFuture<Trace> recall(QueueName name) {
+    return CompletableFuture.completedFuture(Trace.ABSENT);
   }
 
   /** What its client is told of a failure. */
@@ -99,7 +100,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
       if (!request.caller().isActive()) {
         var target = Invariant.present(name, "the name of a queue with no route");
         request.checkPrefix(target);
-        follow(target, CompletableFuture.failedFuture(SuspendedCalls.refusal()));
+        follow(target, CompletableFuture.failedFuture(Refusals.suspended()));
         return;
       }
       if (known != null && tryRun(known)) return;
@@ -283,9 +284,9 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
       if (failure == null || !Refusals.mayFollowAChange(failure)) end(failure, true);
       else
         CompletableFuture.completedFuture(name)
-            .thenCompose(_ -> mayRepeatASuccess(name))
-            .whenComplete((met, unknown) -> {
-              if (unknown == null && met) exchange().attempts().markInDoubt();
+            .thenCompose(_ -> recall(name))
+            .whenComplete((trace, unknown) -> {
+              if (unknown == null) exchange().attempts().learn(trace);
               end(unknown == null ? failure : unknown, true);
             });
     });

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
@@ -73,6 +74,20 @@ public final class Refusals {
     };
   }
 
+  /** This node's own word. */
+  static SqsException suspended() {
+    return SqsError.ACCESS_DENIED.because("The tenant is suspended.");
+  }
+
+  static SqsError errorOf(Throwable failure) {
+    return switch (unwrap(failure)) {
+      case SqsException known -> known.error();
+      case RefusedException refused -> explain(refused.refusal()).error();
+      case RejectedException _ -> SqsError.REJECTED;
+      default -> SqsError.INTERNAL_FAILURE;
+    };
+  }
+
   /** For a call that must not reach the queue that has its name now. */
   static SqsException madeAgain() {
     return SqsError.UNAVAILABLE.because(
@@ -113,7 +128,7 @@ public final class Refusals {
   }
 
   /** Whether the key has ended or never was, by this node's word or a shard's. */
-  public static boolean isUnknownKey(Throwable failure) {
+  static boolean isUnknownKey(Throwable failure) {
     return is(failure, Refusal.NO_SUCH_KEY) || isError(failure, SqsError.UNKNOWN_KEY);
   }
 

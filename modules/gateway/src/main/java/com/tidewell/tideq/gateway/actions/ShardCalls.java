@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.wide.WidePolls;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -61,7 +62,7 @@ final class ShardCalls implements Queues {
             .toList();
     if (!changes.isEmpty()) {
       // Their receive counts have risen, so the answer cannot be a refusal.
-      exchange.attempts().markInDoubt();
+      exchange.attempts().learn(Trace.FOUND);
       var _ = exchange.backend().queues().call(queue, part, new Call.ChangeVisibility(changes));
     }
     exchange.checkStanding();

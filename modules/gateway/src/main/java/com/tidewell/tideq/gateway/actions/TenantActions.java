@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.api.retry.CallStamp;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.settings.Limits;
@@ -64,7 +65,7 @@ final class TenantActions {
     return stamp != null
         && call.unique()
         && call.isRetry()
-        && tenants(exchange).mayHaveSucceeded(stamp);
+        && tenants(exchange).traceOf(stamp) != Trace.ABSENT;
   }
 
   static CompletableFuture<Result> list(Exchange exchange) {

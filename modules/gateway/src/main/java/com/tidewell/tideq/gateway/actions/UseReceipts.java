@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.VerdictsFrame;
+import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
@@ -131,9 +132,10 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
       case OK -> throw Invariant.broken("a success needs no explaining");
       case OVERTAKEN, OVERTAKEN_IN_DOUBT -> Refusals.explain(Refusal.OVERTAKEN);
       case UNKNOWN ->
-          SqsError.INVALID_RECEIPT
-              .because("The receipt handle is no longer valid, or its lease is at its limit.")
-              .afterUnansweredAttempt();
+          Doubt.reply(
+              Trace.UNKNOWN,
+              SqsError.INVALID_RECEIPT.because(
+                  "The receipt handle is no longer valid, or its lease is at its limit."));
       case STALE_RECEIPT, FORGOTTEN ->
           SqsError.INVALID_RECEIPT.because(
               verdict == Reply.Verdict.FORGOTTEN && !deletes()

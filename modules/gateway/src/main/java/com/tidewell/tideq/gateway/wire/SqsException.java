@@ -28,23 +28,8 @@ public final class SqsException extends RuntimeException {
     return this;
   }
 
-  /**
-   * What the client is told if an earlier attempt at its call may have taken effect. A refusal
-   * would say that none has.
-   */
-  public SqsException afterUnansweredAttempt() {
-    // These two say themselves that such a call has had its effect.
-    boolean owned = error == SqsError.PURGE_IN_PROGRESS || error == SqsError.QUEUE_DELETED_RECENTLY;
-    return conclusive || owned || !error.isSendersFault() ? this : inDoubt();
-  }
-
-  /** A 503 that names this error. */
-  public SqsException inDoubt() {
-    // SDKs slow down by the code.
-    var told = error == SqsError.THROTTLED ? SqsError.THROTTLED_RETRY : SqsError.UNAVAILABLE;
-    return told.because(
-        "An earlier attempt may have taken effect. The last was refused with %s: %s"
-            .formatted(error.code(), message));
+  public boolean isConclusive() {
+    return conclusive;
   }
 
   public SqsError error() {
