@@ -17,6 +17,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [A retry undoes nothing newer](a-retry-undoes-nothing.md)
 - [A retried receive must get its claim back](retried-receives.md)
 - [Refusals after a repeat](refusals-after-a-repeat.md)
+- [A retry and a tenant's namesake](namesakes.md)
 - [Suspended machines](suspended-machines.md)
 
 ## Features
@@ -193,6 +194,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## The code
 
+- [One row for an action, and one verdict on doubt](declaring-actions.md)
 - [Packages that show the parts](packages.md)
 
 ## Testing

@@ -7,12 +7,10 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 Each that a user can meet has a line in the README's [known issues](../README.md#known-issues), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
 
 - [After a loss, expired dedup IDs are live again and drop new sends](bugs/loss-revives-dedup-ids.md)
-- [A retried `CreateKey` gets a key of a later tenant](bugs/retried-key-of-a-later-tenant.md)
 - [Repeats of a lapsed receipt starve a removal by ID](bugs/refusals-starve-a-removal.md)
 - [A survivor's old disk made its rebuilt peers doubt their own](bugs/old-survivor-doubts-its-peers.md)
 - [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
-- [Every retry of a tenant's creation gets 503](bugs/retried-tenant-creation-gets-503.md)
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)
 - [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)
 - [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
@@ -79,6 +77,12 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A misspelt member gave a key every right](bugs/misspelt-member.md)
+- [A retried `CreateKey` got a key of a later tenant](bugs/retried-key-of-a-later-tenant.md)
+- [Every retry of a tenant's creation got 503](bugs/retried-tenant-creation-gets-503.md)
+- [A restore went back to the first master key](bugs/restore-forgot-the-master-key.md)
+- [boto3 did not retry a throttled publish](bugs/throttled-publish.md)
+- [An empty `Tag=` hid the tags](bugs/empty-tag-field.md)
 - [A shard moved back onto its diverged replica, and the move never ended](bugs/move-onto-a-diverged-replica.md)
 - [The steps for a cold copy failed if hosts had been replaced since](bugs/cold-copy-after-replaced-hosts.md)
 - [`join` added a node that lacked the master keys](bugs/join-without-master-keys.md)

@@ -12,7 +12,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 ## Stalls and refusals
 
 - Soon after an accepted loss, a send once got 503 for 60 s with only one node cut off. No logs were kept, and four complete runs did not repeat it. It is unexplained, and may have been the test's own fault.
-- In the query protocol an empty `Tag=` hides `Tags.1.Key`: 4 of 12 orders of the fields got 400 `MissingParameter`. `isEmptyPlural` skips `Tags=` but not `Tag=`, which becomes an empty map that wins. No SDK is known to write it, and 0.3.0 refuses all 12. No fix has been tried.
 - PHP did not trust the cluster through `AWS_CA_BUNDLE`, and an empty signing region gets `SignatureDoesNotMatch`.
 - After a rollback, only the paused witness was replaced. When it woke, nodes 2 and 3 both diverged, which closed shards that were sound on 2, 3 and 4. They seem to follow a node that is no longer a member.
 - Twice, `status` showed NO LEADER for a moved shard's state group, and pointed to `accept-loss`. A diverged replica on a former host had a higher term, and `Survey.leader` demands the highest of all reports. Whether calls failed was not checked.

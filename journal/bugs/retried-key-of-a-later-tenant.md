@@ -1,6 +1,6 @@
-# A retried `CreateKey` gets a key of a later tenant
+# A retried `CreateKey` got a key of a later tenant
 
-**Open.** No fix has been tried. 0.3.0 has it.
+**Fixed** in 0.4.0, if the retry reaches a node of that release.
 
 **Found by** an independent test of recent fixes, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `TenantActions.createKey` looks the name up in each attempt, and `ChangeAttempt.makeAnew` ignores the earlier success.
 
-**What could be tried.** Refuse a retry whose account is not that of its call's note. A later tenant with the same account would still pass: that needs a revision in the note, as [a retried `CreateTenant`](retried-tenant-creation-gets-503.md) does.
+**Fix.** A retry gets a key only beside one that its call has made: [A retry and a tenant's namesake](../namesakes.md). A request with an ID but no attempt's number had no note at all, and now has one.
 
-**Test.** `TenantsTest.retriedCreationOfAKeyGivesNoneToALaterTenantOfItsName` is expected to fail. It drives the catalog, and looks the name up as the gateway does.
+**Tests.** `TenantsTest.retriedCreationOfAKeyGivesNoneToALaterTenantOfItsName` and the three after it.

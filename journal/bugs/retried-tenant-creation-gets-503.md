@@ -1,6 +1,6 @@
-# Every retry of a tenant's creation gets 503
+# Every retry of a tenant's creation got 503
 
-**Fixed in part.** The 503 now says why, and the load generator gets past it. 0.3.0 has it.
+**Fixed** in 0.4.0: under a unique ID the retry gets another key of its tenant, by [the design that tells namesakes apart](../namesakes.md). Under a doubtful ID it may be another process's call, and 503 stays the answer. The rest is the first, partial fix.
 
 **Found by** a run on 27 nodes, and traced by an independent test of unexplained stalls.
 
@@ -17,4 +17,4 @@
 An independent test of that fix got a full key of a later tenant, and read its messages: in 6 of 6 runs with one node's clock 5 s ahead, and in 10 of 10 if both creations fell in one second. A repeat also got a key after the first had been rotated away.
 Revisions would tell the tenants apart exactly, but a call's note stores none. A 503 is the lesser harm.
 
-**Tests.** `TenantAdminTest.aRefusedRetryOfAChangeThatSucceededIsToldWhy` and `BenchCommandTest.setUpOutlastsTheLostAnswerToATenantsCreation` failed before. `TenantsTest.retriedCreationGetsAnAnswer` is expected to fail.
+**Tests.** `TenantAdminTest.aRefusedRetryOfAChangeThatSucceededIsToldWhy` and `BenchCommandTest.setUpOutlastsTheLostAnswerToATenantsCreation` failed before. `TenantAdminTest.aRetriedCreationGetsAKeyOfItsTenantAndNoneOfALaterOne` tests the later fix.

@@ -1,9 +1,11 @@
 package com.tidewell.tideq.acceptance;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.acceptance.Wire.Protocol;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.gateway.wire.Members;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +37,8 @@ class OversizedRequestsTest {
   private static final List<Integer> LIMITS_ON_ITEMS = List.of(10, 50, 100, 600, 1_990);
 
   /**
-   * A request for each action. Q, T, S, K and P stand for a queue, a topic, a subscription, a key
-   * and a free local port.
+   * Requests that reach further than those of {@code guards.txt}. Q, T, S, K and P stand for a
+   * queue, a topic, a subscription, a key and a free local port.
    */
   private static final String REQUESTS =
       """
@@ -100,17 +102,11 @@ class OversizedRequestsTest {
       Admin.SuspendTenant {'name':'spare','goneNodes':[9]}
       Admin.ResumeTenant {'name':'spare'}
       Admin.RemoveTenant {'name':'none','goneNodes':[9]}
-      Admin.CreateAdminKey {'unknown':''}
       Admin.ExpireOtherAdminKeys {'graceSeconds':0,'goneNodes':[9]}
-      Admin.ListAdminKeys {'unknown':''}
-      Admin.ListMasterKeys {'unknown':''}
       Admin.UseMasterKey {'keyId':'k','goneNodes':[9]}
-      Admin.Status {'unknown':''}
       Admin.QueueInfo {'tenant':'spare','name':'jobs'}
-      Admin.NodeInfo {'unknown':''}
       Admin.AddNode {'peer':'P','endpoint':'P','zone':'z','machine':'m'}
       Admin.AddNode {'peer':'P','endpoint':'P','id':1}
-      Admin.ListNodes {'unknown':''}
       Admin.DrainNode {'id':999}
       Admin.UndrainNode {'id':999}
       Admin.RemoveNode {'id':999}
@@ -120,7 +116,6 @@ class OversizedRequestsTest {
       Admin.BackUpCatalog {'after':'0/0'}
       Admin.RestoreCatalog {'pageToScreen':'AAAA','tenant':'spare','vaultKey':'AAAA','keepGrantsOf':''}
       Admin.RestoreCatalog {'upload':'u','pageBytes':3,'offset':0,'piece':'AAAA'}
-      Admin.ListOrphans {'unknown':''}
       Admin.RestoreOrphan {'id':'o','tenant':'spare','name':'n'}
       Admin.DeleteOrphan {'id':'o'}
       Admin.DeleteLostMessages {'shard':'0'}
@@ -156,10 +151,35 @@ class OversizedRequestsTest {
     for (var each : List.of(cluster, app, tenant, neighbour, client, wire)) each.close();
   }
 
-  @Test
-  void everyActionThatANodeServesHasARequest() {
-    assertThat(REQUESTS.lines().map(line -> line.substring(0, line.indexOf(' '))))
-        .hasSameElementsAs(Wire.servedActions());
+  /** An action that has none above gets its request of {@code guards.txt}, so none is left out. */
+  private static Stream<String> requestsOf(GuardedAction action) {
+    var own = REQUESTS.lines().filter(line -> line.startsWith(action.name() + " ")).toList();
+    String plain =
+        action
+            .request()
+            .replace("$url", "jobs")
+            .replace("$topic", "T")
+            .replace("{}", "{'unknown':''}");
+    var given = own.isEmpty() ? List.of(action.name() + " " + plain) : own;
+    String rest =
+        Wire.declaredMembers(action.name()).entrySet().stream()
+            .filter(member -> !given.toString().contains("'" + member.getKey() + "':"))
+            .map(member -> ",'%s':%s".formatted(member.getKey(), sampleOf(member.getValue())))
+            .collect(joining());
+    return rest.isEmpty()
+        ? given.stream()
+        : Stream.concat(
+            given.stream(),
+            Stream.of(
+                given.getFirst().replaceFirst("}$", rest + "}").replace("'unknown':'',", "")));
+  }
+
+  private static String sampleOf(Members.Shape shape) {
+    return switch (shape) {
+      case TEXT -> "'1'";
+      case TEXTS -> "['1']";
+      case MAP -> "{'k':'1'}";
+    };
   }
 
   @ParameterizedTest
@@ -170,7 +190,11 @@ class OversizedRequestsTest {
     String key =
         cluster.admin("CreateTenant", Map.of("name", "spare")).path("accessKey").asString();
     int port = FreePorts.take(1);
-    var lines = REQUESTS.lines().filter(line -> line.matches("(" + services + ").*")).toList();
+    var lines =
+        GuardedAction.all().stream()
+            .filter(action -> action.name().matches("(" + services + ").*"))
+            .flatMap(OversizedRequestsTest::requestsOf)
+            .toList();
     for (String line : lines) {
       String action = line.substring(0, line.indexOf(' '));
       String request =

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.tidewell.tideq.acceptance.SimulatedService.Answer;
+import com.tidewell.tideq.gateway.actions.Actions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -115,30 +116,9 @@ class ShardNeedsTest {
     return needed;
   }
 
-  /** From the gateway's own tables, which it shows to no other package. */
-  private static List<String> actionsOfTheGateway() throws ReflectiveOperationException {
-    var actions = new ArrayList<String>();
-    for (var table :
-        List.of(
-            List.of(SQS, "Actions", "SQS"),
-            List.of(SNS, "SnsActions", "ALL"),
-            List.of(STS, "Actions", "STS"),
-            List.of(ADMIN, "Actions", "ADMIN"))) {
-      ((Map<?, ?>) read(table.get(1), table.get(2), null))
-          .keySet()
-          .forEach(name -> actions.add(table.getFirst() + name));
-    }
-    for (var type : (Object[]) read("MessageActionType", "ALL", null)) {
-      var name = (String) read("MessageActionType", "action", type);
-      actions.add((name.startsWith("Publish") ? SNS : SQS) + name);
-    }
-    return actions;
-  }
-
-  private static Object read(String type, String name, Object of)
-      throws ReflectiveOperationException {
-    var field = Class.forName("com.tidewell.tideq.gateway.actions." + type).getDeclaredField(name);
-    field.setAccessible(true);
-    return field.get(of);
+  private static List<String> actionsOfTheGateway() {
+    return Actions.targets().stream()
+        .map(target -> target.replace("AWSSecurityTokenService.", STS))
+        .toList();
   }
 }

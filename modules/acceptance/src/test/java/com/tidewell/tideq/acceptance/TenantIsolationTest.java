@@ -68,8 +68,8 @@ class TenantIsolationTest {
     for (String action : Stream.concat(SHAREABLE.stream(), OWNERS_ONLY.stream()).toList()) {
       var absent =
           catchThrowableOfType(
-              CallFailedException.class, () -> stranger.call(action, request("absent")));
-      assertThatThrownBy(() -> stranger.call(action, request("dead")))
+              CallFailedException.class, () -> stranger.call(action, request(action, "absent")));
+      assertThatThrownBy(() -> stranger.call(action, request(action, "dead")))
           .hasMessage(absent.getMessage())
           .hasMessageContaining(NOT_FOUND);
     }
@@ -151,11 +151,12 @@ class TenantIsolationTest {
     grant("SendMessage");
 
     for (String action : SHAREABLE) {
-      assertThat(stranger.errorOf(action, request("dead")))
+      assertThat(stranger.errorOf(action, request(action, "dead")))
           .as(action)
           .isEqualTo(action.startsWith("Send") ? "" : "AccessDenied");
     }
-    assertThat(stranger.errorOf("SendMessage", request("jobs"))).isEqualTo(NOT_FOUND);
+    assertThat(stranger.errorOf("SendMessage", request("SendMessage", "jobs")))
+        .isEqualTo(NOT_FOUND);
     assertThat(owner.receive(url))
         .map(each -> each.attributesAsStrings().get("SenderId"))
         .contains(stranger.accountId());
@@ -170,9 +171,9 @@ class TenantIsolationTest {
   void aGrantOfEverythingStillLeavesTheQueueToItsOwner() {
     grant("*");
     for (String action : OWNERS_ONLY)
-      assertThat(stranger.errorOf(action, request("dead"))).as(action).isEqualTo(NOT_FOUND);
+      assertThat(stranger.errorOf(action, request(action, "dead"))).as(action).isEqualTo(NOT_FOUND);
     for (String action : SHAREABLE)
-      assertThat(stranger.errorOf(action, request("dead"))).as(action).isEmpty();
+      assertThat(stranger.errorOf(action, request(action, "dead"))).as(action).isEmpty();
   }
 
   private void grant(String action) {
@@ -182,10 +183,14 @@ class TenantIsolationTest {
             r.queueUrl(url).label("partner").awsAccountIds(stranger.accountId()).actions(action));
   }
 
-  /**
    * Valid parameters for any action on the owner's queue. Each action ignores those of the others.
    */
-  private Map<String, Object> request(String queue) {
+  /** It suits any action of SQS, but our own take only their members. */
+  private Map<String, Object> request(String action, String queue) {
+    String queueUrl = url.replace("/dead", "/" + queue);
+    if (action.equals("ListMessages")) return Map.of("QueueUrl", queueUrl);
+    if (action.equals("GetMessage"))
+      return Map.of("QueueUrl", queueUrl, "MessageId", held.messageId());
     var entry =
         Map.of(
             "Id",
@@ -199,12 +204,7 @@ class TenantIsolationTest {
     var request = new HashMap<String, Object>(entry);
     request.putAll(
         Map.of(
-            "QueueUrl",
-            url.replace("/dead", "/" + queue),
-            "QueueName",
-            queue,
-            "QueueOwnerAWSAccountId",
-            owner.accountId()));
+            "QueueUrl", queueUrl, "QueueName", queue, "QueueOwnerAWSAccountId", owner.accountId()));
     request.putAll(
         Map.of(
             "Entries",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.gateway.actions.Actions;
+import com.tidewell.tideq.gateway.wire.Members;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -65,6 +66,13 @@ final class Wire implements AutoCloseable {
   /** From the tables by which a node finds them. */
   static List<String> servedActions() {
     return Actions.targets().stream().map(Wire::shortName).toList();
+  }
+
+  /** Those that one of our own actions declares. */
+  static Map<String, Members.Shape> declaredMembers(String action) {
+    int dot = action.indexOf('.');
+    var members = Actions.membersOf(TARGETS.get(action.substring(0, dot)) + action.substring(dot));
+    return members == null ? Map.of() : members.shapes();
   }
 
   private static String shortName(String target) {

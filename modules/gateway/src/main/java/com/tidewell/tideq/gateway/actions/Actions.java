@@ -3,10 +3,12 @@ package com.tidewell.tideq.gateway.actions;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.tidewell.tideq.gateway.topic.SnsErrors;
+import com.tidewell.tideq.gateway.wire.Members;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The operations that run on futures, in their guards: all but {@link MessageActionType}'s. */
 public final class Actions {
@@ -23,6 +25,12 @@ public final class Actions {
             Stream.of(MessageActionType.values()).map(type -> type.operation.target()),
             BY_TARGET.keySet().stream())
         .toList();
+  }
+
+  /** Null for an action of AWS. */
+  public static @Nullable Members membersOf(String target) {
+    var row = BY_TARGET.get(target);
+    return row == null ? null : row.operation().members();
   }
 
   static Row find(String target) {

@@ -4,6 +4,7 @@ import static com.tidewell.tideq.gateway.wire.Tape.NONE;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,7 +22,7 @@ public final class Members {
   private static final String SIGNATURE = "X-Amz-";
 
   /** None holds a structure, so nothing can hide in one. */
-  private enum Shape {
+  public enum Shape {
     TEXT,
     TEXTS,
     MAP
@@ -39,6 +40,10 @@ public final class Members {
       members.shapes.put(CharMatcher.anyOf("[]{}").trimTrailingFrom(word), shape);
     }
     return members;
+  }
+
+  public Map<String, Shape> shapes() {
+    return Collections.unmodifiableMap(shapes);
   }
 
   /** Throws unless each of the request's members is one of these, in its shape, and given once. */
