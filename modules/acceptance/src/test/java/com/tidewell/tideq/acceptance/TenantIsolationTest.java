@@ -183,8 +183,6 @@ class TenantIsolationTest {
             r.queueUrl(url).label("partner").awsAccountIds(stranger.accountId()).actions(action));
   }
 
-   * Valid parameters for any action on the owner's queue. Each action ignores those of the others.
-   */
   /** It suits any action of SQS, but our own take only their members. */
   private Map<String, Object> request(String action, String queue) {
     String queueUrl = url.replace("/dead", "/" + queue);

@@ -318,10 +318,11 @@ class TopicsTest {
   void noCallOnQueuesReachesATopic() {
     assertThat(tenant.sqs().listQueues().queueUrls()).hasSize(1);
     assertThat(tenant.sqs().listQueues(r -> r.queueNamePrefix("~")).queueUrls()).isEmpty();
-    for (String action :
-        List.of("SendMessage", "ReceiveMessage", "PurgeQueue", "DeleteQueue", "ListMessages"))
+    for (String action : List.of("SendMessage", "ReceiveMessage", "PurgeQueue", "DeleteQueue"))
       assertThat(tenant.errorOf(action, Map.of("QueueUrl", "~invoices", "MessageBody", "x")))
           .isEqualTo("QueueDoesNotExist");
+    assertThat(tenant.errorOf("ListMessages", Map.of("QueueUrl", "~invoices")))
+        .isEqualTo("QueueDoesNotExist");
     assertRefused("InvalidParameter", () -> app.subscribe(topic, "~invoices"));
   }
 
