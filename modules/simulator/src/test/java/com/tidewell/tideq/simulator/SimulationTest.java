@@ -64,6 +64,12 @@ class SimulationTest {
   }
 
   @Test
+  void noRetryReachesALaterTenantOfItsName() {
+    assertThat(passing(Workload.FIRST_OPERATED_SEED, 40).tally())
+        .containsKey("refused NO_SUCH_TENANT");
+  }
+
+  @Test
   void promisesHoldWithFairQueuesAndLongDelays() {
     assertThat(passing(Workload.FIRST_WIDE_SEED + Workload.FIRST_GROUPED_SEED, 60).tally())
         .containsKeys("quiet groups served", "long delays");

@@ -35,6 +35,9 @@ public final class Workload {
    */
   public static final long FIRST_GROUPED_SEED = 500_000;
 
+  /** In each million seeds, those from this one on have an operator who replaces a tenant. */
+  public static final long FIRST_OPERATED_SEED = 990_000;
+
   private final World world;
   private final Dice dice;
   private final History history;
@@ -115,6 +118,8 @@ public final class Workload {
       quietGroups = new QuietGroups(client, tenant);
       weigh(30, quietGroups::act);
     }
+    if (world.simulation.seed() % 1_000_000 >= FIRST_OPERATED_SEED)
+      weigh(8, new Operator(client)::act);
     weigh(dice.between(2, 12), senders::resend);
     weigh(dice.between(2, 12), workers::useOldReceipt);
     weigh(dice.between(0, 2), tenant::passThrough);
