@@ -227,6 +227,6 @@ class TenantIsolationTest {
             List.of(stranger.accountId()),
             "Actions",
             List.of("*")));
-    return request;
+    return Map.copyOf(request);
   }
 }
