@@ -3,7 +3,6 @@ package com.tidewell.tideq.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.tidewell.tideq.base.ClusterVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +24,7 @@ final class GuardedApp implements AutoCloseable {
   final Wire wire;
   private final Map<String, String> values = new HashMap<>();
 
-  GuardedApp(DevCluster cluster, Wire wire, int version) {
+  GuardedApp(DevCluster cluster, Wire wire) {
     this.wire = wire;
     owner = new Tenant(cluster);
     partner = new Tenant(cluster);
@@ -34,7 +33,7 @@ final class GuardedApp implements AutoCloseable {
     values.put("queues", "arn:aws:sqs:us-east-1:" + owner.accountId());
     makeQueues();
     makeMessages();
-    if (version >= ClusterVersion.V7) makeTopic();
+    makeTopic();
   }
 
   /** What the cluster's version cannot make is called "none". */

@@ -62,7 +62,7 @@ class GuardsTest {
 
   @BeforeEach
   void makeAnApp() {
-    app = new GuardedApp(cluster, wire, ClusterVersion.CURRENT);
+    app = new GuardedApp(cluster, wire);
   }
 
   @AfterEach
@@ -329,9 +329,9 @@ class GuardsTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {ClusterVersion.V6, ClusterVersion.V7})
-  void anUnfinishedUpgradeHoldsBackOnlyLaterActions(int version) throws Exception {
+  @Test
+  void anUnfinishedUpgradeHoldsBackOnlyLaterActions() throws Exception {
+    int version = ClusterVersion.V8;
     var archive =
         DevCluster.ROOT.resolve(
             "modules/acceptance/src/test/formats/version-%d.tar.gz".formatted(version));
@@ -339,7 +339,7 @@ class GuardsTest {
         var toOld = new Wire(old.endpoint(1))) {
       assertThat(old.admin("NodeInfo", Map.of()).path("version").asInt()).isEqualTo(version);
       app.close();
-      app = new GuardedApp(old, toOld, version);
+      app = new GuardedApp(old, toOld);
 
       check(app.owner, "upgrade finalize", action -> action.since() <= version);
       assertThat(GuardedAction.ofAdmins())

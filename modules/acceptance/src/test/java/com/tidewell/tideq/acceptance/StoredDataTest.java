@@ -30,6 +30,9 @@ import software.amazon.awssdk.services.sqs.model.QueueDoesNotExistException;
 class StoredDataTest {
   private static final Path MODULE = DevCluster.ROOT.resolve("modules/acceptance");
   private static final String NOTES = "answers.properties";
+  private static final String EXPORT = "export.jsonl";
+  private static final String BACKUP = "backup.json";
+  private static final List<String> MOVING = List.of("a", "b", "c", "d", "e", "f", "g", "h");
   private static final String LARGE_BODY = "pallet 4711; ".repeat(500);
 
   /**
@@ -58,9 +61,12 @@ class StoredDataTest {
       var notes = new Properties();
       fill(sqs, "early", notes);
       fillWithTopics(sqs, sns, "early-events", notes);
+      fillWithKeys(cluster, sqs, notes);
+      writeFiles(cluster, sqs);
       Thread.sleep(CHECKPOINT_WAIT);
       fill(sqs, "late", notes);
       fillWithTopics(sqs, sns, "late-events", notes);
+      startATask(sqs);
       try (var out = Files.newOutputStream(cluster.clusterFile().resolveSibling(NOTES))) {
         notes.store(out, null);
       }
@@ -158,6 +164,90 @@ class StoredDataTest {
     notes.put(name + ".topic", topic);
   }
 
+  /** A queue under its own master key, a rotated default key, and a limited and a revoked key. */
+  private static void fillWithKeys(DevCluster cluster, SqsClient sqs, Properties notes)
+      throws Exception {
+    for (var alias : List.of("alias/pay", "alias/aws/sqs")) {
+      var key = cluster.tideq("encryption", "new-key", "--alias", alias);
+      cluster.run("encryption", "use", key.path("keyId").asString()).succeeds();
+    }
+    sqs.createQueue(
+        r -> r.queueName("pay").attributesWithStrings(Map.of("KmsMasterKeyId", "alias/pay")));
+    send(sqs, "pay", "under its own key");
+    for (var name : List.of("sender", "revoked")) {
+      var key = cluster.tideq("key", "create", "dev", "--rights", "send", "--prefix", "pay");
+      notes.put(name + ".id", key.path("accessKey").asString());
+      notes.put(name + ".secret", key.path("secretKey").asString());
+    }
+    cluster.run("key", "revoke", notes.get("revoked.id")).succeeds();
+  }
+
+  private static void checkKeys(DevCluster cluster, SqsClient sqs, Properties notes) {
+    try (var sender = sdkOf(cluster, "sender", notes);
+        var revoked = sdkOf(cluster, "revoked", notes)) {
+      send(sender, "pay", "from a limited key");
+      assertThatThrownBy(() -> receive(sender, "pay")).hasMessageContaining("403");
+      assertThatThrownBy(() -> send(revoked, "pay", "refused")).hasMessageContaining("403");
+    }
+    assertThat(receive(sqs, "pay"))
+        .extracting(Message::body)
+        .containsExactly("under its own key", "from a limited key");
+  }
+
+  private static SqsClient sdkOf(DevCluster cluster, String key, Properties notes) {
+    return cluster
+        .sdk(1, notes.getProperty(key + ".id"), notes.getProperty(key + ".secret"))
+        .build();
+  }
+
+  /** An export and a backup of the catalog, of a queue that is then deleted. */
+  private static void writeFiles(DevCluster cluster, SqsClient sqs) throws Exception {
+    sqs.createQueue(r -> r.queueName("saved").tags(Map.of("team", "billing")));
+    send(sqs, "saved", "exported");
+    cluster.run("export", "saved", "--to", cluster.clusterFile().resolveSibling(EXPORT)).succeeds();
+    cluster.run("catalog", "backup", cluster.clusterFile().resolveSibling(BACKUP)).succeeds();
+    sqs.deleteQueue(r -> r.queueUrl("saved"));
+  }
+
+  private static void checkFiles(DevCluster cluster, SqsClient sqs) throws Exception {
+    cluster
+        .run("catalog", "restore", cluster.clusterFile().resolveSibling(BACKUP), "--yes")
+        .succeeds();
+    cluster
+        .run("import", "saved", "--from", cluster.clusterFile().resolveSibling(EXPORT))
+        .succeeds();
+    assertThat(sqs.listQueueTags(r -> r.queueUrl("saved")).tags()).containsEntry("team", "billing");
+    assertThat(receive(sqs, "saved")).extracting(Message::body).containsExactly("exported");
+  }
+
+  /** It is still running as the nodes are killed. */
+  private static void startATask(SqsClient sqs) {
+    sqs.createQueue(r -> r.queueName("moving"));
+    sqs.createQueue(r -> r.queueName("moved"));
+    String source = attributes(sqs, "moving").get("QueueArn");
+    var policy = "{\"deadLetterTargetArn\":\"%s\",\"maxReceiveCount\":9}".formatted(source);
+    sqs.setQueueAttributes(
+        r -> r.queueUrl("moved").attributesWithStrings(Map.of("RedrivePolicy", policy)));
+    MOVING.forEach(body -> send(sqs, "moving", body));
+    String target = attributes(sqs, "moved").get("QueueArn");
+    sqs.startMessageMoveTask(
+        r -> r.sourceArn(source).destinationArn(target).maxNumberOfMessagesPerSecond(1));
+  }
+
+  private static void checkTheTask(SqsClient sqs) throws InterruptedException {
+    String source = attributes(sqs, "moving").get("QueueArn");
+    DevCluster.await(
+        "the task ends",
+        () ->
+            sqs.listMessageMoveTasks(r -> r.sourceArn(source))
+                .results()
+                .getFirst()
+                .status()
+                .equals("COMPLETED"));
+    assertThat(receive(sqs, "moved")).extracting(Message::body).isEqualTo(MOVING);
+    assertThat(receive(sqs, "moving")).isEmpty();
+  }
+
   private static void checkTopics(SqsClient sqs, SnsClient sns, String name, Properties notes)
       throws InterruptedException {
     for (var body : List.of("{\"paid\":0}", "{\"paid\":2}"))
@@ -193,6 +283,12 @@ class StoredDataTest {
       // Nor have those before format 7 these.
       for (var name : List.of("early-events", "late-events")) {
         if (notes.containsKey(name + ".topic")) checkTopics(sqs, sns, name, notes);
+      }
+      // Nor have those before format 8 these.
+      if (notes.containsKey("sender.id")) {
+        checkKeys(cluster, sqs, notes);
+        checkTheTask(sqs);
+        checkFiles(cluster, sqs);
       }
     }
   }

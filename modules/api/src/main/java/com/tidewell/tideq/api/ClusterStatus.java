@@ -41,9 +41,8 @@ public record ClusterStatus(
       return versionIn(BUILD_VERSION);
     }
 
-    /** 0.2.0 reports neither. */
     private int versionIn(String vital) {
-      return up ? vitals.getOrDefault(vital, (long) ClusterVersion.V6).intValue() : 0;
+      return vitals.getOrDefault(vital, 0L).intValue();
     }
   }
 

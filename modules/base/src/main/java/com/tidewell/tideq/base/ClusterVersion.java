@@ -8,11 +8,12 @@ package com.tidewell.tideq.base;
  * group are raised at different moments.
  */
 public final class ClusterVersion {
-  /** That of 0.2.0, with which an empty disk greets. */
-  public static final int V6 = 6;
-
-  /** That of 0.3.0. */
-  public static final int V7 = 7;
+  /**
+   * That of a node which has yet to learn its cluster's, since its disk was empty or has been
+   * migrated. It writes the forms of {@link #V8}, and raises nobody. Every build since 0.2.0 takes
+   * this number from an empty disk's greeting.
+   */
+  public static final int NONE = 6;
 
   /** That of the last release, and the oldest whose forms this build writes. */
   public static final int V8 = 8;
@@ -30,7 +31,7 @@ public final class ClusterVersion {
   private volatile int active;
 
   public ClusterVersion(int active) {
-    Invariant.check(active >= V6 && active <= CURRENT, "no version %d", active);
+    Invariant.check(active == NONE || isKnown(active), "no version %d", active);
     this.active = active;
   }
 
@@ -46,7 +47,11 @@ public final class ClusterVersion {
   /** For the node's storage alone, once it has recorded that durably. */
   public void raiseTo(int version) {
     Invariant.check(
-        version > active && version <= CURRENT, "no way from version %d to %d", active, version);
+        version > active && isKnown(version), "no way from version %d to %d", active, version);
     active = version;
+  }
+
+  private static boolean isKnown(int version) {
+    return version >= V8 && version <= CURRENT;
   }
 }

@@ -22,20 +22,20 @@ import org.jspecify.annotations.Nullable;
  * any group, and a node that has been sent a new form can never start on an earlier build.
  */
 final class VersionGate implements Greeter {
-  /** 0.2.0 says no version. Its greetings begin with a byte of 0 or 1. */
+  /** A node with no version says none. The inner greeting begins with a byte of 0 or 1. */
   private record Greeting(int version, Bytes inner) implements Encodable {
     @Override
     public void encode(Encoder out) {
-      if (version > ClusterVersion.V6) out.number(version);
+      if (version > ClusterVersion.NONE) out.number(version);
       out.raw(inner);
     }
 
     static Greeting decode(Bytes bytes) {
       var in = new Decoder(bytes);
       int version = in.smallNumber();
-      return version > ClusterVersion.V6
+      return version > ClusterVersion.NONE
           ? new Greeting(version, in.rest())
-          : new Greeting(ClusterVersion.V6, bytes);
+          : new Greeting(ClusterVersion.NONE, bytes);
     }
   }
 

@@ -32,6 +32,7 @@ import com.tidewell.tideq.simkit.SimNetwork;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
 import com.tidewell.tideq.simkit.TappedPeers;
+import com.tidewell.tideq.storage.Migration;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.util.ArrayList;
@@ -108,9 +109,9 @@ public final class TestCluster {
     this(seed, shards, cellSize, founders, ClusterVersion.CURRENT);
   }
 
-  /** As if every node had been upgraded from 0.2.0, and none finalized. */
+  /** As if every node had been upgraded from the last release, and none finalized. */
   public static TestCluster unfinalized(long seed, int nodes, int shards) {
-    return onVersion(ClusterVersion.V6, seed, nodes, shards);
+    return onVersion(ClusterVersion.V8, seed, nodes, shards);
   }
 
   public static TestCluster onVersion(int version, long seed, int nodes, int shards) {
@@ -118,9 +119,9 @@ public final class TestCluster {
     return new TestCluster(seed, shards, Cells.UNBOUNDED, founders, version);
   }
 
-  /** Starts on the disks that the founders had at that time of another simulation. */
+  /** Migrates the disks that the founders had at that time of another simulation, and starts. */
   public TestCluster(long seed, int shards, long stoppedMillis, List<SimDisk.Image> disks) {
-    foundingVersion = ClusterVersion.V6;
+    foundingVersion = ClusterVersion.NONE;
     this.shards = shards;
     cellSize = Cells.UNBOUNDED;
     founders = IntStream.rangeClosed(1, disks.size()).mapToObj(id -> founder(id, "")).toList();
@@ -130,6 +131,9 @@ public final class TestCluster {
     for (var founder : founders) {
       machines.put(founder.id(), new Machine(new SimDisk(simulation)));
       disk(founder.id()).rollBack(disks.get(founder.id() - 1));
+      var command = new SimProcess(simulation);
+      var _ = Migration.run(disk(founder.id()).mount(command));
+      command.kill();
     }
     start(founders.stream().mapToInt(Founder::id).toArray());
   }
@@ -243,7 +247,7 @@ public final class TestCluster {
           disk,
           founders.stream().anyMatch(each -> each.id() == id)
               ? foundingVersion
-              : ClusterVersion.V6);
+              : ClusterVersion.NONE);
     var storage = NodeStorage.open(disk, StorageSettings.tiny());
     var loops =
         List.<Loop>of(

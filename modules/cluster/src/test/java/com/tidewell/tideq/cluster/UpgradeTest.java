@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node runs this build. The harness's rolling upgrade has the last release beside it. */
 class UpgradeTest {
@@ -22,13 +21,12 @@ class UpgradeTest {
     cluster.join(1, 4, "");
     cluster.awaitReady();
 
-    assertThat(versions(cluster)).containsExactly(8, 8, 8, 8);
+    assertThat(versions(cluster)).containsExactly(9, 9, 9, 9);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {6, 7})
-  void noRestartJoinOrEmptyDiskFinalizes(int version) {
-    var cluster = TestCluster.onVersion(version, 1, 3, 2);
+  @Test
+  void noRestartJoinOrEmptyDiskFinalizes() {
+    var cluster = TestCluster.unfinalized(1, 3, 2);
 
     cluster.join(1, 4, "");
     cluster.wipe(2);
@@ -36,29 +34,24 @@ class UpgradeTest {
     cluster.start(2, 3);
     cluster.awaitReady();
 
-    assertThat(versions(cluster)).containsExactly(version, version, version, version);
+    assertThat(versions(cluster)).containsExactly(8, 8, 8, 8);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {6, 7})
-  void noSendIsTracedUntilTheUpgradeIsFinalized(int version) {
-    var cluster = TestCluster.onVersion(version, 1, 3, 1);
-    cluster.passLead(0, 3);
-    var orders = cluster.create(1, "orders");
-    long subject = orders.parts().getFirst().subject();
-    var stream = cluster.node(1).shards().getFirst().stream();
-    cluster.send(1, orders, "first");
+  @Test
+  void migratedNodesServeAndTakeNoVersionUntilTheyAreFinalized() {
+    var cluster = TestCluster.onVersion(ClusterVersion.NONE, 1, 3, 2);
+    var queue = cluster.create(1, "jobs");
+    cluster.send(2, queue, "before");
+    cluster.wipe(2);
     cluster.kill(3);
-    cluster.simulation.runFor(5_000);
+    cluster.start(2, 3);
+    cluster.awaitReady();
+    assertThat(versions(cluster)).containsOnly(ClusterVersion.NONE);
 
-    cluster.send(1, orders, "before");
-    assertThat(finalizeUpgrade(cluster, Set.of(3))).containsExactly(3);
-    cluster.simulation.runFor(5_000);
-    cluster.send(1, orders, "after");
-    cluster.simulation.runFor(1_000);
+    assertThat(finalizeUpgrade(cluster, Set.of())).isEmpty();
 
-    assertThat(stream.traceOf(subject, 2)).isNull();
-    assertThat(stream.traceOf(subject, 3)).isNotNull();
+    assertThat(versions(cluster)).containsExactly(9, 9, 9);
+    assertThat(cluster.drain(3, queue)).containsExactly("before");
   }
 
   @Test
@@ -68,12 +61,12 @@ class UpgradeTest {
 
     assertThatThrownBy(() -> finalizeUpgrade(cluster, Set.of()))
         .hasMessageContaining("[3] do not answer");
-    assertThat(versions(cluster)).containsExactly(6, 6, 0);
+    assertThat(versions(cluster)).containsExactly(8, 8, 0);
     assertThat(finalizeUpgrade(cluster, Set.of(3))).containsExactly(3);
 
     cluster.start(3);
     cluster.awaitReady();
-    assertThat(versions(cluster)).containsExactly(8, 8, 8);
+    assertThat(versions(cluster)).containsExactly(9, 9, 9);
   }
 
   @Test
@@ -97,7 +90,7 @@ class UpgradeTest {
 
     assertThat(finalizeUpgrade(cluster, Set.of(3))).containsExactly(3);
 
-    assertThat(versions(cluster)).containsExactly(8, 8, 0);
+    assertThat(versions(cluster)).containsExactly(9, 9, 0);
   }
 
   @Test
@@ -109,7 +102,7 @@ class UpgradeTest {
     cluster.start(1);
     cluster.awaitReady();
 
-    assertThat(versions(cluster)).containsExactly(8, 8, 8);
+    assertThat(versions(cluster)).containsExactly(9, 9, 9);
   }
 
   static IntStream moments() {
@@ -136,7 +129,7 @@ class UpgradeTest {
 
     var versions = Set.copyOf(versions(cluster));
     assertThat(versions).hasSize(1);
-    if (someWereCurrent) assertThat(versions).containsExactly(8);
+    if (someWereCurrent) assertThat(versions).containsExactly(9);
     assertThat(finalizeUpgrade(cluster, Set.of())).isEmpty();
     assertThat(cluster.drain(3, queue)).containsExactly("before");
   }

@@ -26,12 +26,6 @@ class DelayLimitTest {
     assertThat(answer.code()).isEqualTo("InvalidAttributeValue");
   }
 
-  @Test
-  void aLongDelayWaitsForTheEndOfTheUpgrade() {
-    assertThat(send(TestNode.unfinalized(), 900).status()).isEqualTo(200);
-    assertThat(send(TestNode.unfinalized(), 901).body()).contains("tideq upgrade finalize");
-  }
-
   private static Answer send(TestNode node, int seconds) {
     node.call("CreateQueue", "{'QueueName':'jobs'}");
     return node.call(

@@ -91,12 +91,6 @@ class DenialTest {
         .isEqualTo(403);
   }
 
-  @Test
-  void aDenialWaitsForTheEndOfTheUpgrade() {
-    assertThat(TestNode.unfinalized().call("CreateQueue", creation(ONLY_TLS)).body())
-        .contains("tideq upgrade finalize");
-  }
-
   private Answer byStranger(String action) {
     return node.exchange(node.request(FakeCatalog.STRANGER, "AmazonSQS." + action, SEND));
   }

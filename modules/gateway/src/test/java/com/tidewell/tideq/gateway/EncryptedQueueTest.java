@@ -21,19 +21,6 @@ class EncryptedQueueTest {
   private TestNode node = new TestNode();
 
   @Test
-  void beforeTheUpgradeIsFinalizedNothingIsEncryptedAndAskingIsRefused() {
-    node = TestNode.unfinalized();
-    create("jobs", "");
-    send("jobs", "a");
-
-    assertThat(encrypted()).containsExactly(false);
-    assertThat(attributes()).contains("\"SqsManagedSseEnabled\":\"false\"");
-    for (String asked :
-        List.of("'SqsManagedSseEnabled':'true'", "'KmsMasterKeyId':'alias/aws/sqs'"))
-      assertThat(set(asked).body()).contains("tideq upgrade finalize");
-  }
-
-  @Test
   void aChangeOfSettingsHoldsForNewMessagesAndAllStayReadable() {
     create("jobs", "");
     send("jobs", "a");
@@ -129,20 +116,6 @@ class EncryptedQueueTest {
     assertThat(node.shards.callsOf(Call.Receive.class))
         .allMatch(call -> call.visibilitySeconds() > 0);
     assertThat(handedBack()).containsExactly("1: " + Call.Change.UNREADABLE);
-  }
-
-  @Test
-  void beforeTheUpgradeIsFinalizedATimeoutOfZeroSendsNoRelease() {
-    node = TestNode.unfinalized();
-    create("dead", "");
-    String policy =
-        "{\\'deadLetterTargetArn\\':\\'arn:aws:sqs:x:111122223333:dead\\',\\'maxReceiveCount\\':1}";
-    assertThat(create("jobs", "'VisibilityTimeout':'0','RedrivePolicy':'" + policy + "'").status())
-        .isEqualTo(200);
-    send("jobs", "a");
-
-    assertThat(bodies(receive("jobs"))).containsExactly("a");
-    assertThat(handedBack()).isEmpty();
   }
 
   @Test

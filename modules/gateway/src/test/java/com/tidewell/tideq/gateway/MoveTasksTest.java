@@ -7,7 +7,6 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.base.ClusterVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -108,30 +107,6 @@ class MoveTasksTest {
     assertThat(node.shards.callsOf(Call.CancelRedrive.class))
         .map(Call.CancelRedrive::barsStart)
         .containsExactly(false, true);
-  }
-
-  @Test
-  void beforeTheUpgradeIsFinalizedEachPartGetsItsCopyOfATask() {
-    node = TestNode.unfinalized();
-    var _ = createQueues("jobs");
-    widen();
-
-    assertThat(start("id-1", 1).status()).isEqualTo(200);
-
-    assertThat(node.shards.callsOf(Call.StartRedrive.class))
-        .map(call -> call.start().part())
-        .containsExactly(0, 1);
-    assertThat(starts()).isEmpty();
-  }
-
-  @Test
-  void beforeTheUpgradeIsFinalizedAQueueThatWasCreatedAgainStartsNoTask() {
-    node = TestNode.unfinalized();
-    var _ = createQueues("jobs");
-    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000;
-
-    assertThat(start("id-1", 1).body()).contains(ClusterVersion.REMEDY);
-    assertThat(node.shards.callsOf(Call.StartRedrive.class)).isEmpty();
   }
 
   @Test

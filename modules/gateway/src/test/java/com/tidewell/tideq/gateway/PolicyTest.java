@@ -66,15 +66,6 @@ class PolicyTest {
     assertThat(strangerMay("DeleteQueue", "")).isFalse();
   }
 
-  @Test
-  void aWildcardThatTheLastReleaseCannotReadWaitsForTheEndOfTheUpgrade() {
-    var mixed = TestNode.unfinalized();
-    mixed.call("CreateQueue", "{'QueueName':'jobs'}");
-
-    assertThat(grant(mixed, "sqs:*").status()).isEqualTo(200);
-    assertThat(grant(mixed, "sqs:Send*").body()).contains("tideq upgrade finalize");
-  }
-
   @ParameterizedTest
   @CsvSource({
     "cn-north-1, aws-cn",

@@ -14,7 +14,6 @@ import static com.tidewell.tideq.gateway.SdkRequests.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
@@ -144,49 +143,6 @@ class RetriesTest {
     for (int i = 0; i < 2; i++) node.call("SendMessage", SEND, attempt(agent, 1));
 
     assertThat(fateOfLastSend()).isEqualTo(Fate.REFUSED);
-  }
-
-  @Test
-  void soItIsBeforeTheUpgradeIsFinalized() {
-    var old = TestNode.unfinalized();
-    old.call("CreateQueue", "{'QueueName':'jobs'}");
-
-    assertThat(old.call("SendMessage", SEND, attempt(KOTLIN, 1)).status()).isEqualTo(200);
-    var repeat = old.call("SendMessage", SEND, attempt(KOTLIN, 1));
-
-    assertThat(repeat.status()).isEqualTo(503);
-    assertThat(repeat.body()).contains("MessageDeduplicationId");
-    assertThat(old.shards.sentKeys())
-        .singleElement()
-        .matches(key -> !AttemptTag.isAnonymous(key.attempt()));
-  }
-
-  @Test
-  void beforeThenADoubtfulRetryIsLookedUpFirstSinceALookUpIsJudgedByTheNewRule() {
-    var old = TestNode.unfinalized();
-    old.call("CreateQueue", "{'QueueName':'jobs'}");
-
-    for (int number = 1; number <= 2; number++) old.call("SendMessage", SEND, attempt(CPP, number));
-
-    assertThat(old.shards.calls)
-        .hasExactlyElementsOfTypes(Call.Send.class, Call.FindSends.class, Call.Send.class);
-  }
-
-  @Test
-  void beforeThenTwoCopiesThatBothPassTheLookUpAreStoredOnce() {
-    var old = TestNode.unfinalized();
-    old.call("CreateQueue", "{'QueueName':'jobs'}");
-    old.shards.holding = true;
-    for (int i = 0; i < 2; i++)
-      old.connect().write(old.request("SendMessage", SEND, attempt(KOTLIN, 1)));
-    old.loop.runFor(10);
-    old.shards.holding = false;
-
-    old.shards.held.forEach(
-        lookUp -> lookUp.complete(new Reply.Found(List.of(Reply.Found.NOTHING))));
-
-    var keys = old.shards.sentKeys();
-    assertThat(keys).hasSize(2).containsOnly(keys.getFirst());
   }
 
   @ParameterizedTest

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Matcher.Result;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a search matches, in payloads as a gateway stores them. */
 class SearchingTest {
@@ -62,16 +60,6 @@ class SearchingTest {
     payload.array()[payload.offset() + payload.length() - 1] ^= 1;
 
     assertThat(search("'Text':'load'")).isEqualTo(Result.UNREADABLE);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"SearchMessages", "DeleteMessageById", "RedriveMessageById"})
-  void theLastReleaseGetsNoCallThatItCannotRead(String action) {
-    node = TestNode.unfinalized();
-    call("CreateQueue", "'QueueName':'jobs'");
-
-    assertThat(node.call(action, "{'QueueUrl':'jobs','Text':'a'}").body())
-        .contains(ClusterVersion.REMEDY);
   }
 
   private Result search(String criteria) {

@@ -65,13 +65,11 @@ class StoredFormsTest {
     call("ListMessages", "{'QueueUrl':'jobs','MaxResults':1}");
     call("PurgeQueue", "{'QueueUrl':'jobs'}");
     call("DeleteQueue", "{'QueueUrl':'jobs'}");
-    node.shards.calls.forEach(call -> describe(call, finalized));
+    node.shards.calls.forEach(this::describe);
     lines.add(node.catalog.stamps.toString().replaceAll(", dueMillis=-?\\d+", ""));
 
     var recorded = Resources.readLines(Resources.getResource("stored-forms.txt"), UTF_8);
-    // From version 7, a standard queue's tag has the group's hash, as a FIFO queue's always had.
-    if (finalized)
-      recorded.replaceAll(line -> line.replace(" tag 7 ", " tag " + (HASH_OF_GROUP + 7) + " "));
+    recorded.replaceAll(line -> line.replace(" tag 7 ", " tag " + (HASH_OF_GROUP + 7) + " "));
     assertThat(lines).containsExactlyElementsOf(recorded);
   }
 
@@ -79,12 +77,11 @@ class StoredFormsTest {
     lines.add(action + " " + node.call(action, json, SDK).body());
   }
 
-  private void describe(Call<?> call, boolean isEncrypted) {
+  private void describe(Call<?> call) {
     switch (call) {
       case Call.Send send -> {
         for (var message : send.messages()) {
-          var stored = message.payload();
-          var plain = isEncrypted ? TestNode.decrypted(stored) : stored;
+          var plain = TestNode.decrypted(message.payload());
           String payload = HexFormat.of().formatHex(plain.toArray());
           lines.add(message.key() + " tag " + message.tag() + " payload " + payload);
         }

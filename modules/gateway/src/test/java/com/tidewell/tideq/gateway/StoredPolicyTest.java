@@ -2,7 +2,6 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import org.junit.jupiter.api.Test;
 
 /** A policy that 0.2.0 admitted and enforced, and that 0.3.0 could not read. */
@@ -35,11 +34,5 @@ class StoredPolicyTest {
         "{'QueueUrl':'jobs','Label':'a','AWSAccountIds':['000000000001'],'Actions':['*']}";
     assertThat(node.call("AddPermission", grant).code()).isEmpty();
     assertThat(node.call("DeleteQueue", "{'QueueUrl':'jobs'}").code()).isEmpty();
-  }
-
-  @Test
-  void noNewOneIsTakenWhileANodeMightBeUnableToReadIt() {
-    assertThat(TestNode.unfinalized().call("CreateQueue", DECLARATION).body())
-        .contains(ClusterVersion.REMEDY);
   }
 }

@@ -66,7 +66,7 @@ final class TestNode {
 
   static TestNode unfinalized() {
     var settings = new GatewaySettings(SECRET, null, 64 << 20, Integer.MAX_VALUE);
-    return new TestNode(new Gateway(settings, (_, _) -> false, _ -> {}), ClusterVersion.V6);
+    return new TestNode(new Gateway(settings, (_, _) -> false, _ -> {}), ClusterVersion.V8);
   }
 
   private TestNode(Gateway gateway, int version) {

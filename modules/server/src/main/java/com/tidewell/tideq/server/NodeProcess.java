@@ -74,7 +74,7 @@ public final class NodeProcess {
       requireBlank(nodeDir, disk);
       // A node that joins learns from its first peer whether the cluster is that far.
       boolean founds = config.founding().stream().anyMatch(founder -> founder.id() == config.id());
-      NodeStorage.format(disk, founds ? ClusterVersion.CURRENT : ClusterVersion.V6);
+      NodeStorage.format(disk, founds ? ClusterVersion.CURRENT : ClusterVersion.NONE);
       new DataOwnership(config, nodeDir, disk).mark();
     }
     HeapCeiling.create(nodeDir);

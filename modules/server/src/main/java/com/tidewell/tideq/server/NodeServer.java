@@ -19,6 +19,7 @@ import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.server.monitor.Monitor;
 import com.tidewell.tideq.server.monitor.TenantScrapes;
 import com.tidewell.tideq.storage.FounderAddresses;
+import com.tidewell.tideq.storage.Migration;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import com.tidewell.tideq.storage.local.LocalDisk;
@@ -79,6 +80,10 @@ public final class NodeServer implements AutoCloseable {
     Thread.ofPlatform().name("certificates").daemon().start(tlsLoad);
     var ownership = new DataOwnership(config, nodeDir, disk);
     ownership.check();
+    UserException.require(
+        !Migration.isDue(disk),
+        "%s is in a format older than 8, and has not been changed. Stop every node, run 'tideq migrate %s' on this one and the same on the others, and start them. To upgrade with no outage, see docs/operations/upgrades.md."
+            .formatted(NodeConfig.dataDir(nodeDir), nodeDir));
     storage = NodeStorage.open(disk, storageSettings(config));
     ownership.mark();
     founderAddresses = new FounderAddresses(disk, peersOfFounders(config));

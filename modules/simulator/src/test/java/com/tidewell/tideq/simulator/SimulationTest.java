@@ -101,7 +101,7 @@ class SimulationTest {
   @Test
   void promisesHoldBeforeAndWhileAnUpgradeIsFinalized() {
     assertThat(passing(Shape.FIRST_UPGRADED_SEED, 100).tally()).containsKey("finalizations");
-    assertThat(passing(Shape.FIRST_SEED_OF_VERSION_7, 60).tally()).containsKey("finalizations");
+    assertThat(passing(Shape.FIRST_UPGRADED_TOPIC_SEED, 60).tally()).containsKey("finalizations");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.storage.Storage.Condition;
@@ -9,11 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file that says that this directory was formatted, and what has happened to it since.
  *
- * @param version the newest that this node may have written or been sent
+ * @param version the newest that this node may have written or been sent, or {@link
+ *     ClusterVersion#NONE}. That is stored as version 9 and a last byte, so earlier builds refuse
+ *     it.
+ * @param isOld whether the format is older than any that this build writes
  * @param condition stays as it is until it has been acknowledged
  * @param copied whether the file is not the one that was written
  */
-record Identity(int version, long logId, Condition condition, boolean copied) {
+record Identity(int version, boolean isOld, long logId, Condition condition, boolean copied) {
   static final String NAME = "identity";
 
   private static final String DRAFT = "identity.new";
@@ -35,20 +39,23 @@ record Identity(int version, long logId, Condition condition, boolean copied) {
     try (var file = disk.openToRead(NAME)) {
       var in = file == null ? null : Format.verified(file.read(0, MAX_BYTES));
       if (in == null || in.remaining() < Long.BYTES || in.fixed32() != MAGIC) return null;
-      return new Identity(
-          Format.requireKnown(in.fixed32(), "the data directory"),
-          in.fixed64(),
-          in.choice(Condition.values()),
-          !in.text().equals(disk.fingerprint(NAME)));
+      int stored = Format.requireKnown(in.fixed32(), "the data directory");
+      long logId = in.fixed64();
+      var condition = in.choice(Condition.values());
+      boolean copied = !in.text().equals(disk.fingerprint(NAME));
+      boolean isOld = stored < ClusterVersion.V8;
+      boolean hasNone = isOld || (in.remaining() > 0 && in.bool());
+      return new Identity(hasNone ? ClusterVersion.NONE : stored, isOld, logId, condition, copied);
     }
   }
 
   /** Replaces the file, atomically and durably. */
   static Identity save(Disk disk, int version, long logId, Condition condition) {
-    var out = new Encoder(64).fixed32(MAGIC).fixed32(version);
+    boolean hasNone = version == ClusterVersion.NONE;
+    var out = new Encoder(64).fixed32(MAGIC).fixed32(hasNone ? ClusterVersion.V9 : version);
     out.fixed64(logId).choice(condition);
-    Format.replace(disk, NAME, DRAFT, () -> out.text(disk.fingerprint(DRAFT)));
-    return new Identity(version, logId, condition, false);
+    Format.replace(disk, NAME, DRAFT, () -> out.text(disk.fingerprint(DRAFT)).bool(hasNone));
+    return new Identity(version, false, logId, condition, false);
   }
 
   /** The ID in the newest segment that has a sound first header, for when this file is lost. */

@@ -21,10 +21,24 @@ record Hello(Protocols protocols, int from, int to, int thread, Bytes greeting, 
     /** Cluster version 6 came with protocol 8, and each since has had the next. */
     private static final int ABOVE_VERSION = 2;
 
-    static final Protocols OF_BUILD = from(ClusterVersion.V6);
+    static final Protocols OF_BUILD = from(ClusterVersion.V8);
 
     static Protocols from(int activeVersion) {
-      return new Protocols(activeVersion + ABOVE_VERSION, ClusterVersion.CURRENT + ABOVE_VERSION);
+      return new Protocols(
+          Math.max(activeVersion, ClusterVersion.V8) + ABOVE_VERSION,
+          ClusterVersion.CURRENT + ABOVE_VERSION);
+    }
+
+    /**
+     * Throws unless a node of that version may link to a peer that speaks these. The last release
+     * also runs in older formats. Only a node with a version may greet it then, and so raise it:
+     * some operator has finalized this cluster. One with none would send it forms that it lacks.
+     */
+    void requireFitFor(int activeVersion) {
+      from(activeVersion).requireOverlap(this);
+      if (activeVersion == ClusterVersion.NONE && oldest < OF_BUILD.oldest)
+        throw new MalformedException(
+            "the peer runs the last release, on an empty disk or in a format older than 8. If that lasts, run that release's 'tideq upgrade finalize', or stop every node and run 'tideq migrate' on each");
     }
 
     void requireOverlap(Protocols peers) {

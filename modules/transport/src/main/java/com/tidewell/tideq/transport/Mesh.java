@@ -151,7 +151,7 @@ public final class Mesh {
   }
 
   Hello checked(Hello hello) {
-    Hello.Protocols.from(version.active()).requireOverlap(hello.protocols());
+    hello.protocols().requireFitFor(version.active());
     if (hello.to() != self)
       throw new MalformedException("it takes this node for node " + hello.to());
     var objection = greeter.objection(hello.from(), hello.greeting());

@@ -276,10 +276,28 @@ class MeshTest {
   }
 
   @Test
-  void aNodeOfTheCurrentVersionRefusesTheLastReleaseAndSaysWhich() {
-    var lastRelease = new Hello.Protocols(9, 9);
+  void aNodeWithNoVersionMeetsTheLastReleaseOnlyOnceThatIsFinalized() {
+    new Hello.Protocols(10, 10).requireFitFor(ClusterVersion.NONE);
+    Hello.Protocols.from(ClusterVersion.NONE).requireFitFor(ClusterVersion.NONE);
 
-    Hello.Protocols.from(ClusterVersion.V7).requireOverlap(lastRelease);
+    for (var unfinalized : List.of(new Hello.Protocols(8, 10), new Hello.Protocols(9, 10)))
+      assertThatThrownBy(() -> unfinalized.requireFitFor(ClusterVersion.NONE))
+          .hasMessageContaining("tideq migrate");
+  }
+
+  @Test
+  void anEmptyDiskOfTheLastReleaseIsGreetedUntilTheUpgradeIsFinalized() {
+    new Hello.Protocols(8, 10).requireFitFor(ClusterVersion.V8);
+
+    assertThatThrownBy(() -> new Hello.Protocols(8, 10).requireFitFor(ClusterVersion.V9))
+        .hasMessageEndingWith("upgrade the peer");
+  }
+
+  @Test
+  void aNodeOfTheCurrentVersionRefusesTheLastReleaseAndSaysWhich() {
+    var lastRelease = new Hello.Protocols(10, 10);
+
+    Hello.Protocols.from(ClusterVersion.V8).requireOverlap(lastRelease);
     assertThatThrownBy(
             () -> Hello.Protocols.from(ClusterVersion.CURRENT).requireOverlap(lastRelease))
         .hasMessageEndingWith("upgrade the peer");

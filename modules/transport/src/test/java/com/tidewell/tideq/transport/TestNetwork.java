@@ -86,7 +86,7 @@ final class TestNetwork implements AutoCloseable {
   long unsentBytes = 96 << 20;
 
   final class Node implements Greeter {
-    final ClusterVersion version = new ClusterVersion(ClusterVersion.V6);
+    final ClusterVersion version = new ClusterVersion(ClusterVersion.NONE);
     final LoopGroup group;
     final List<Loop> loops;
     final Mesh mesh;

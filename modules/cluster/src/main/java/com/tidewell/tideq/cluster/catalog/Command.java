@@ -14,7 +14,7 @@ sealed interface Command extends Encodable {
    * makes it safe to repeat, however late: even a key that came and went in between has changed. A
    * write that makes its owner hold more must also fit the allowance.
    *
-   * @param heedsQuotas whether it must keep to each tenant's quota of queues. It needs version 8.
+   * @param heedsQuotas whether it must keep to each tenant's quota of queues. Older entries do not.
    */
   record Write(long asOf, List<Edit> edits, Allowance allowance, boolean heedsQuotas)
       implements Command {

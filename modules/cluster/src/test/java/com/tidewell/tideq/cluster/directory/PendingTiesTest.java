@@ -115,21 +115,6 @@ class PendingTiesTest {
     assertThat(listed).isCompletedWithValue(near);
   }
 
-  @Test
-  @KnownBug("A list can show a change that got 503 before the upgrade was finalized")
-  void anAnswerWaitsForAChangeFromBeforeTheUpgrade() {
-    cluster = TestCluster.onVersion(7, 1, 6, 2);
-    near = create("near", 0, SETTINGS);
-    var far = createFar(Tie.SOURCE, SETTINGS);
-    farNodes.forEach(cluster::kill);
-    leavePending(far, tied(Tie.SOURCE));
-
-    var answer = cluster.begin(1, ask(Tie.SOURCE, far));
-    cluster.simulation.runUntil(answer::isDone);
-
-    assertThat(answer).isCompletedExceptionally();
-  }
-
   private void nameManyDeadLetterQueues() {
     var far = createFar(Tie.SOURCE, SETTINGS);
     var targets =

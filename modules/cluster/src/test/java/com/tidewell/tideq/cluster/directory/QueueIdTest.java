@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.cluster.OldDisks;
 import com.tidewell.tideq.cluster.TestCluster;
 import java.util.List;
 import java.util.Set;
@@ -69,11 +70,9 @@ class QueueIdTest {
 
   @Test
   void olderQueuesOnAShardThatIsDownHoldUpNoOthers() {
-    var cluster = TestCluster.unfinalized(1, 6, 2);
-    for (int i = 0; i < 700; i++) cluster.create(1, "old-" + i);
-    cluster.kill(4, 5);
+    var cluster = OldDisks.start("queues-without-ids").cluster();
 
-    cluster.finalizeUpgrade();
+    cluster.kill(4, 5);
 
     cluster.eventually(6_000, 1_000, () -> shardsWithOlderQueues(cluster).equals(Set.of(1)));
     cluster.start(4, 5);
@@ -90,16 +89,16 @@ class QueueIdTest {
 
   @Test
   void olderQueueGetsItsIdAfterTheUpgradeAndKeepsItsRoute() {
-    var cluster = TestCluster.unfinalized(1, 3, 1);
-    var old = cluster.create(1, "old");
-    cluster.send(1, old, "order");
-    cluster.simulation.runFor(3_000);
-    assertThat(cluster.lookUp(2, "old").id()).isEqualTo(Queue.NO_ID);
+    var cluster = OldDisks.start("queues-without-ids").cluster();
+    var directory = cluster.node(1).backend(0).directory();
+    cluster.simulation.runUntil(() -> directory.known(ACCOUNT, "old-0") != null);
+    var old = directory.known(ACCOUNT, "old-0");
+    assertThat(old.id()).isEqualTo(Queue.NO_ID);
 
-    cluster.finalizeUpgrade();
-    cluster.eventually(5_000, () -> cluster.lookUp(2, "old").id() != Queue.NO_ID);
+    cluster.awaitReady();
+    cluster.eventually(5_000, () -> cluster.lookUp(2, "old-0").id() != Queue.NO_ID);
 
-    assertThat(cluster.lookUp(2, "old")).isEqualTo(old.identified());
+    assertThat(cluster.lookUp(2, "old-0")).isEqualTo(old.identified());
     var other = cluster.create(1, "other").withParts(old.parts(), List.of());
     assertThat(cluster.refusal(cluster.poll(2, other, 0))).isEqualTo(Refusal.STALE_ROUTE);
     cluster.send(3, old, "under the old route");

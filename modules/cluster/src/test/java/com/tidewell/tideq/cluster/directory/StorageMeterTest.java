@@ -9,7 +9,6 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.stream.IntStream;
@@ -38,34 +37,14 @@ class StorageMeterTest {
     cluster.eventually(5_000, () -> !isFull(tenant));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {ClusterVersion.V7, ClusterVersion.V8})
-  void emptyQueueOnADeadShardKeepsNoTenantFull(int version) {
-    cluster = TestCluster.onVersion(version, 1, 6, 2);
-    var tenant = tenant(1);
-    var queue = queueOn(SOUND, tenant);
-    queueOn(DOOMED, tenant);
-    fill(queue);
-    cluster.eventually(5_000, () -> isFull(tenant));
-    killDoomedShard();
-
-    delete(tenant, queue);
-
-    cluster.eventually(5_000, () -> !isFull(tenant));
-  }
-
   @Test
-  void beforeVersion8ANewLeaderFreesATenantWhoseMarkItHasSeenExplained() {
-    cluster = TestCluster.onVersion(ClusterVersion.V7, 1, 6, 2);
+  void emptyQueueOnADeadShardKeepsNoTenantFull() {
     var tenant = tenant(1);
     var queue = queueOn(SOUND, tenant);
     queueOn(DOOMED, tenant);
     fill(queue);
     cluster.eventually(5_000, () -> isFull(tenant));
     killDoomedShard();
-    cluster.kill(1, 2, 3);
-    cluster.start(1, 2, 3);
-    cluster.simulation.runFor(30_000);
 
     delete(tenant, queue);
 

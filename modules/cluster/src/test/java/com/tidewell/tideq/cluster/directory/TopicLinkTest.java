@@ -16,7 +16,6 @@ import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.Publication;
 import com.tidewell.tideq.api.topic.QueueLink;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
@@ -154,7 +153,6 @@ class TopicLinkTest {
 
   @Test
   void aQueueThatIsChangedInTheSecondOfItsCreationStaysListed() {
-    cluster = TestCluster.onVersion(ClusterVersion.V7, 62, 3, 4);
     createTopic(List.of(cluster.create(1, "billing")));
 
     var changing = change(1, "billing", draft -> draft.delaySeconds = 9);

@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Rules;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.simkit.SimProcess;
@@ -24,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A dead letter is on its way to another shard, and cannot get there, when its source is purged.
  */
 class PurgeAndMovesTest {
-  private int version = ClusterVersion.CURRENT;
   private TestCluster cluster;
   private Queue source;
   private Queue dead;
@@ -35,7 +32,7 @@ class PurgeAndMovesTest {
   private int via;
 
   private void createQueues(long seed, int... starvedPorts) {
-    cluster = TestCluster.onVersion(version, seed, 5, 5);
+    cluster = new TestCluster(seed, 5, 5);
     for (int port : starvedPorts) cluster.running().forEach(id -> cluster.starvePort(id, port));
     var queues = cluster.queueOnEachShard(1);
     cluster.simulation.runFor(15_000);
@@ -182,22 +179,6 @@ class PurgeAndMovesTest {
     assertThat(cluster.drain(target, dead)).containsExactly("in time");
     cluster.simulation.runFor(20_000);
     assertThat(cluster.drain(target, dead)).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {ClusterVersion.V6, ClusterVersion.V7})
-  void beforeFinalizingAPurgeIsNotAnsweredWhileItsMoveMayYetArrive(int earlierVersion) {
-    version = earlierVersion;
-    createQueues(1, Ports.PULSE);
-    var paused = pauseTheTargetBehindAMove();
-    var purge = new Call.Purge(cluster.sendOf("").messages().getFirst().key());
-
-    assertThat(cluster.refusal(cluster.call(via, source, purge))).isEqualTo(Refusal.UNAVAILABLE);
-
-    paused.forEach(SimProcess::resume);
-    cluster.network.heal();
-    cluster.finish(cluster.call(via, source, purge));
-    assertThat(cluster.drain(via, dead)).containsExactly("in time", "held back");
   }
 
   private List<SimProcess> pauseTheTargetBehindAMove() {

@@ -74,6 +74,10 @@ public final class LostCatalog {
 
   /** Of the catalog, and then of the shard that was on the same nodes. */
   public void acceptTheLosses() {
+    acceptTheLosses(cluster);
+  }
+
+  static void acceptTheLosses(TestCluster cluster) {
     for (int shard : List.of(Admin.CATALOG, 0))
       cluster.on(4, node -> node.admin().acceptLoss(shard, Set.of()));
     cluster.simulation.runFor(20_000);

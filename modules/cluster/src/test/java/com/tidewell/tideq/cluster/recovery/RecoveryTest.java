@@ -2,13 +2,11 @@ package com.tidewell.tideq.cluster.recovery;
 
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -329,21 +327,6 @@ class RecoveryTest extends LostShardScenario {
     awaitRecovery();
 
     assertThat(cluster.status(1).shards().get(SHARD).closedQueues()).isZero();
-  }
-
-  @Test
-  void lossIsRefusedUntilTheUpgradeIsFinalized() {
-    cluster = TestCluster.unfinalized(71, 5, 2);
-    lost = cluster.queueOnEachShard(1).get(SHARD).name();
-    var jobs = send(lost, 5);
-    loseFirstDisk();
-
-    assertThatThrownBy(this::acceptLoss).hasMessageContaining(ClusterVersion.REMEDY);
-
-    cluster.finalizeUpgrade();
-    acceptLoss();
-    awaitRecovery();
-    assertThat(cluster.drain(2, queue(lost))).isEqualTo(jobs);
   }
 
   /** The survivor has every entry, so every message must end in just one of the two queues. */

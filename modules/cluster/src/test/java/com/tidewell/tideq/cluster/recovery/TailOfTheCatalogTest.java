@@ -1,18 +1,18 @@
 package com.tidewell.tideq.cluster.recovery;
 
-import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static com.tidewell.tideq.cluster.recovery.LostCatalog.STRANGER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.Orphans;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.cluster.OldDisks;
 import com.tidewell.tideq.cluster.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,6 @@ class TailOfTheCatalogTest {
   @Test
   void lossIsAcceptedStraightAfterAFinalizeThatHadNoCatalog() {
     var loss = new LostCatalog(TestCluster.unfinalized(1, 6, 2));
-    assertThatThrownBy(loss::acceptTheLosses).hasMessageContaining(ClusterVersion.REMEDY);
 
     loss.cluster.finalizeUpgrade();
     loss.acceptTheLosses();
@@ -43,21 +42,20 @@ class TailOfTheCatalogTest {
 
   @Test
   void queueFromBeforeIdsIsAnOrphanThatTheOperatorMustName() {
-    var cluster = TestCluster.unfinalized(1, 6, 2);
-    var key = new TenantKey("key", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
-    cluster.on(1, node -> node.tenants().create(new Tenant("acme", ACCOUNT), key));
-    var loss = new LostCatalog(cluster);
+    var old = OldDisks.start("orphan-without-id");
+    var cluster = old.cluster();
+    cluster.simulation.runFor(20_000);
     cluster.finalizeUpgrade();
-    loss.acceptTheLosses();
-    var lost = loss.forgotten.getFirst();
-    String id = Orphans.Orphan.idOf(lost.parts().getFirst());
+    LostCatalog.acceptTheLosses(cluster);
+    String id = Orphans.Orphan.idOf(new Part(LostCatalog.SOUND_SHARD, old.number("subject")));
 
     assertThatThrownBy(() ->
             cluster.on(4, node -> node.admin().orphans().restore(id, null, "found", _ -> SETTINGS)))
         .hasMessageContaining("tenant is not known");
     cluster.on(4, node -> node.admin().orphans().restore(id, "acme", "found", _ -> SETTINGS));
 
-    assertThat(cluster.drain(5, cluster.lookUp(5, "found"))).containsExactly(lost.name());
+    assertThat(cluster.drain(5, cluster.lookUp(5, "found")))
+        .containsExactly(old.notes().get("name"));
   }
 
   @Test

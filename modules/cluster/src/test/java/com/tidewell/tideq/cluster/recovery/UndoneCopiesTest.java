@@ -7,10 +7,8 @@ import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.topic.Topics;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.stream.Inbox;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,15 +63,6 @@ class UndoneCopiesTest extends UndoneMovesScenario {
     call(topic, publish("later", lost));
     awaitVisible(lost, 1);
     assertThat(drain(lost)).containsExactly("later");
-  }
-
-  @Test
-  @KnownBug(
-      "Until an upgrade from 0.3.0 is finalized, a loss can double, revive or miss a topic's copies")
-  void copyThatMovedOnBeforeVersion8IsOnlyInItsNextQueue() {
-    use(TestCluster.onVersion(ClusterVersion.V7, 71, 5, 2));
-
-    copyThatHasMovedOnIsOnlyInItsNextQueue(Behind.BOTH, /* isRedrive= */ false);
   }
 
   @Test

@@ -14,8 +14,6 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One tenant makes changes until their notes have spent its share of a small catalog. */
 class FloodOfChangesTest {
@@ -78,22 +76,19 @@ class FloodOfChangesTest {
     assertThat(floodUntilRefused()).isEqualTo(first);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oldCallsThatStayInTheirRowsTakeNoRoom(boolean restartsUnfinalized) {
-    if (restartsUnfinalized) cluster = TestCluster.onVersion(7, 1, 3, 1);
+  @Test
+  void oldCallsThatStayInTheirRowsTakeNoRoom() {
     shrinkNodes();
     int room = floodUntilRefused();
     cluster.simulation.runFor(31 * MINUTE_MILLIS);
 
     for (long round = 1; round <= 4; round++) {
-      if (restartsUnfinalized) restart();
       for (int row = 1; row <= room / 3; row++) {
         var call = create(ACCOUNT, "jobs", new CallStamp((round << 20) + row, AttemptTag.ANY, 0));
         cluster.simulation.runUntil(call::isDone);
         assertThat(call).as("round %d", round).isCompleted();
       }
-      cluster.simulation.runFor((restartsUnfinalized ? 40 : 20) * MINUTE_MILLIS);
+      cluster.simulation.runFor(20 * MINUTE_MILLIS);
     }
   }
 

@@ -308,10 +308,8 @@ class RetriedChangeTest {
     assertThat(cluster.create(1, "after").version() - before).isLessThan(10);
   }
 
-  @ParameterizedTest
-  @CsvSource({"true", "false"})
-  void anotherAccountsFloodPushesOutOnlyItsOwnNotesAndNoneOnceFinalized(boolean isFinalized) {
-    if (!isFinalized) cluster = TestCluster.unfinalized(1, 3, 3);
+  @Test
+  void anotherAccountsFloodPushesOutNoNotes() {
     cluster.create(1, "jobs");
     cluster.finish(delete(1, unique(1)));
     var recreated = cluster.create(1, "jobs");
@@ -332,8 +330,7 @@ class RetriedChangeTest {
 
     assertThat(cluster.lookUp(2, "jobs")).isEqualTo(recreated);
     assertThat(tag.apply(200)).isEqualTo(newest);
-    if (isFinalized) assertThat(tag.apply(1)).isEqualTo(newest);
-    else assertThat(tag.apply(1)).as("a call that has been forgotten").isGreaterThan(newest);
+    assertThat(tag.apply(1)).isEqualTo(newest);
   }
 
   @Test

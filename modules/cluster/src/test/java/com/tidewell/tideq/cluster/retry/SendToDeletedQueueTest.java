@@ -63,20 +63,6 @@ class SendToDeletedQueueTest {
   }
 
   @Test
-  void beforeAnUpgradeIsFinalizedANewSendToAWideQueueIsRefusedAsEver() {
-    var mixed = TestCluster.unfinalized(1, 3, 4);
-    mixed.on(
-        1, node -> node.directory().create(ACCOUNT, "jobs", TestCluster.SETTINGS.withWidth(4)));
-    mixed.on(1, node -> node.directory().delete(ACCOUNT, "jobs"));
-    var keys = LongStream.range(0, 10).mapToObj(i -> new DedupKey(77, i, 0)).toList();
-
-    boolean isInDoubt =
-        mixed.on(1, node -> node.directory().mayHaveStored(ACCOUNT, ACCOUNT, "jobs", _ -> keys));
-
-    assertThat(isInDoubt).isFalse();
-  }
-
-  @Test
   void aQueueTellsThoughItsNameHasHadAnotherSince() {
     cluster.create(1, "jobs");
     cluster.on(3, node -> node.directory().delete(ACCOUNT, "jobs", null));

@@ -348,9 +348,11 @@ final class Diagnosis {
     if (nodes.stream().anyMatch(node -> node.version() == ClusterVersion.CURRENT))
       return Stream.empty();
     var old = nodesThat(node -> node.up() && node.buildVersion() < ClusterVersion.CURRENT);
+    boolean isMigrated = nodes.stream().noneMatch(node -> node.version() == ClusterVersion.V8);
     return old.isEmpty()
         ? Stream.of(
-            "The upgrade is not finalized, so nodes can still go back. To finish it, run 'tideq upgrade finalize'.")
+            "The upgrade is not finalized%s. To finish it, run 'tideq upgrade finalize'."
+                .formatted(isMigrated ? "" : ", so nodes can still go back"))
         : problem(
             "Still on the last release",
             "node",

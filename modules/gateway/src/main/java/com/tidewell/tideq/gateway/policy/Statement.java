@@ -126,16 +126,6 @@ record Statement(
     return principal.equals(ANYONE) || principal.equals(AccessRequest.TOPICS);
   }
 
-  boolean isPlainGrant(Resource resource) {
-    return allows
-        && conditions.isEmpty()
-        && principals.stream().allMatch(ACCOUNT.asMatchPredicate())
-        && actions.stream()
-            .allMatch(action ->
-                !Glob.isPartial(action.name())
-                    && action.matchesAny(resource.service(), resource.shareable()));
-  }
-
   private static Set<String> principals(JsonNode json) {
     if (json.isString() && json.asString().equals(ANYONE)) return ImmutableSet.of(ANYONE);
     Members.allowOnly(json, "AWS", "Service");

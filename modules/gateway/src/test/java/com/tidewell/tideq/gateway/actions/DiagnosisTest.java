@@ -32,7 +32,7 @@ class DiagnosisTest {
               """
                   .replace("GROUP", GROUP)
                   .replace(
-                      "LIVE", "\"up\": true, \"vitals\": {\"version\": 8, \"buildVersion\": 8}"))
+                      "LIVE", "\"up\": true, \"vitals\": {\"version\": 9, \"buildVersion\": 9}"))
           .asObject();
 
   @Test
@@ -252,13 +252,13 @@ class DiagnosisTest {
 
   @Test
   void anUnfinishedUpgradeIsAWarningThatSaysWhatIsLeft() {
-    status.path("nodes").forEach(node -> node.withObject("/vitals").put("version", 6));
+    status.path("nodes").forEach(node -> node.withObject("/vitals").put("version", 8));
     assertThat(inZones().warnings())
         .singleElement()
         .asString()
         .startsWith("The upgrade is not finalized");
 
-    status.withObject("/nodes/2/vitals").removeAll();
+    status.withObject("/nodes/2/vitals").put("buildVersion", 8);
     assertThat(inZones().warnings())
         .map(DiagnosisTest::headline)
         .containsExactly("Still on the last release: node 3");

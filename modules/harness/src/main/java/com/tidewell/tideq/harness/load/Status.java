@@ -9,7 +9,6 @@ public record Status(List<Node> nodes, Group catalog, List<Shard> shards) {
   /** Under load a current replica is still this many entries behind, at times. */
   private static final int CURRENT_LAG = 500;
 
-  /** 0.2.0 gives no versions. */
   public record Node(
       int id, boolean up, @Nullable Integer version, @Nullable Integer buildVersion) {}
 

@@ -3,7 +3,6 @@ package com.tidewell.tideq.raft.recovery;
 import static com.tidewell.tideq.raft.Trio.numbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.raft.Story;
@@ -125,18 +124,6 @@ class DivergenceTest {
     assertThat(trio.values(witness)).isEqualTo(numbers(1, 20));
     assertThat(trio.values(3)).containsExactly(1L, 101L);
     assertThat(List.of(witness, 3)).anyMatch(node -> trio.replica(node).hasDiverged());
-  }
-
-  @Test
-  @KnownBug(
-      "Until an upgrade from 0.3.0 is finalized, a paused witness of an old disk can stop nodes")
-  void norDoesItBeforeVersionEight() {
-    var trio = new Trio(1);
-    trio.nodes.foundAgain(ClusterVersion.V7);
-
-    int witness = wakeASecondLeader(trio);
-
-    assertThat(trio.values(witness)).isEqualTo(numbers(1, 20));
   }
 
   /** Returns the witness, which led up to 20. Another has written 101 in the same term. */

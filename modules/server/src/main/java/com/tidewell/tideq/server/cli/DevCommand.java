@@ -64,6 +64,7 @@ final class DevCommand implements Callable<Integer> {
 
   private void startCluster() throws IOException, InterruptedException {
     var cluster = Files.exists(options.clusterFile()) ? reopen() : create();
+    cluster.nodes().forEach(node -> MigrateCommand.migrate(options.dirOf(node)));
     Runtime.getRuntime().addShutdownHook(new Thread(children::stop, "stop"));
     var started = new ArrayList<ClusterFile.Node>();
     for (var node : cluster.nodes()) {

@@ -139,16 +139,12 @@ final class EncryptionCommand extends Subcommand {
       table.row(
           key.path("keyId").asString(),
           key.path("alias").asString(),
-          key.path("inUse").asBoolean() && answer.path("encrypts").asBoolean()
-              ? "encrypts"
-              : "only decrypts",
+          key.path("inUse").asBoolean() ? "encrypts" : "only decrypts",
           key.path("lackedBy").isEmpty() ? "-" : Table.joined(key.path("lackedBy")));
     }
     var lines = new ArrayList<>(List.of(table.toString()));
     if (!answer.path("silentNodes").isEmpty())
       lines.add("These nodes did not answer: " + Table.joined(answer.path("silentNodes")));
-    if (!answer.path("encrypts").asBoolean())
-      lines.add("Nothing is encrypted until 'tideq upgrade finalize'.");
     return String.join(System.lineSeparator(), lines);
   }
 }

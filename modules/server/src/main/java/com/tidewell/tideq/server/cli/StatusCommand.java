@@ -2,6 +2,7 @@ package com.tidewell.tideq.server.cli;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
+import com.tidewell.tideq.base.ClusterVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -99,12 +100,12 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     return table;
   }
 
-  /** A node of 0.2.0 gives no versions, not even those of the others. */
   private static String version(JsonNode node) {
     int version = node.path("version").asInt(0);
     int build = node.path("buildVersion").asInt(0);
     if (version == 0) return "-";
-    return version + (build > version ? " (ready for " + build + ")" : "");
+    return (version == ClusterVersion.NONE ? "none" : version)
+        + (build > version ? " (ready for " + build + ")" : "");
   }
 
   private static String bytes(JsonNode count) {

@@ -38,7 +38,7 @@ import tools.jackson.databind.JsonNode;
     description = "A replicated, SQS-compatible message queue.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    version = "tideq 0.3.0",
+    version = "tideq 0.4.0",
     subcommands = {
       DevCommand.class,
       InitCommand.class,
@@ -70,6 +70,7 @@ import tools.jackson.databind.JsonNode;
       CatalogCommand.class,
       OrphanCommand.class,
       UpgradeCommand.class,
+      MigrateCommand.class,
       InspectCommand.class,
       AdoptCommand.class,
       MetricsTokenCommand.class,

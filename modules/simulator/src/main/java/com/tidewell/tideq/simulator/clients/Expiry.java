@@ -26,8 +26,7 @@ final class Expiry {
   void act() {
     var dice = client.dice();
     var letter = Letter.plain(0, dice);
-    int delaySeconds =
-        Workload.hasLongDelays(client.world()) && dice.oneIn(3) ? dice.between(1, 8) : 0;
+    int delaySeconds = Workload.hasGroups(client.world()) && dice.oneIn(3) ? dice.between(1, 8) : 0;
     int lifeSeconds = delaySeconds + retentionSeconds;
     client
         .wire()

@@ -9,7 +9,6 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.api.retry.DedupKey;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.wide.Readings;
@@ -62,7 +61,7 @@ final class Inspectors {
    * message moves.
    */
   void countOrScrape(TestQueue queue) {
-    if (++counts % 3 != 0 || !client.world().hasVersion7()) {
+    if (++counts % 3 != 0) {
       count(queue, () -> {});
       return;
     }
@@ -81,8 +80,7 @@ final class Inspectors {
           if (listed.isEmpty() || !listed.getFirst().name().equals(name))
             throw new RefusedException(Refusal.NO_SUCH_QUEUE);
           var queue = listed.getFirst();
-          if (!backend.version().atLeast(ClusterVersion.V7)
-              || queue.settings().rules().deadLetter() != null)
+          if (queue.settings().rules().deadLetter() != null)
             return client.wire().onListedRoute(backend, queue, WideCalls::count);
           return new Readings(listed)
               .take(backend.loop(), backend.queues(), SCRAPE_MILLIS)

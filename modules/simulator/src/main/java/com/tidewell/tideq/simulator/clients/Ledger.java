@@ -52,7 +52,7 @@ public final class Ledger {
     dice = world.dice;
     wire = new Wire(world);
     fifo = dice.oneIn(3);
-    delays = !fifo && Workload.hasLongDelays(world);
+    delays = !fifo && Workload.hasGroups(world);
     var tenant = new Tenant(new Client(world, dice, wire, new History(world)));
     shard = tenant.create(QUEUE, Tenant.rules(fifo, null)).shard();
   }

@@ -66,7 +66,7 @@ final class Senders {
     var letter =
         Letter.write(
             ++lastKey, dedupKey, grouped ? dice.between(1, GROUPS) : 0, delaySeconds, dice);
-    if (fifo || !Workload.hasLongDelays(client.world()) || !dice.oneIn(3)) return letter;
+    if (fifo || !Workload.hasGroups(client.world()) || !dice.oneIn(3)) return letter;
     client.world().trace.count("long delays", 1);
     return letter.asleepFor(dice.between(1, 12));
   }

@@ -80,10 +80,6 @@ public final class Workload {
     return world.simulation.seed() % 1_000_000 >= FIRST_GROUPED_SEED;
   }
 
-  static boolean hasLongDelays(World world) {
-    return hasGroups(world) && world.hasVersion7();
-  }
-
   public static boolean hasRemovals(World world) {
     return world.simulation.seed() / 1_000_000 == FIRST_REMOVING_SEED / 1_000_000;
   }
@@ -114,7 +110,7 @@ public final class Workload {
       catalogFiller.begin();
       weigh(20, catalogFiller::act);
     }
-    if (hasGroups(world) && world.hasVersion7() && dice.oneIn(3)) {
+    if (hasGroups(world) && dice.oneIn(3)) {
       quietGroups = new QuietGroups(client, tenant);
       weigh(30, quietGroups::act);
     }

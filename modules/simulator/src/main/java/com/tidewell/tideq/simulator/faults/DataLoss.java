@@ -18,16 +18,12 @@ final class DataLoss {
   /** Enough for a restarted node to greet its peers. */
   private static final long GREETING_MILLIS = 300;
 
-  /** A node's disk, and the groups' terms when it was taken. */
-  private record Backup(SimDisk.Image image, Map<Integer, Long> terms) {}
-
   private final World world;
   private final Dice dice;
   private final Partitions partitions;
   private final BitRot bitRot;
   private final Runnable mendAll;
-  private final Map<Integer, Backup> backups = new HashMap<>();
-  private final OldDisks oldDisks;
+  private final Map<Integer, SimDisk.Image> backups = new HashMap<>();
 
   DataLoss(World world, Partitions partitions, BitRot bitRot, Runnable mendAll) {
     this.bitRot = bitRot;
@@ -35,7 +31,6 @@ final class DataLoss {
     this.partitions = partitions;
     this.mendAll = mendAll;
     dice = world.dice;
-    oldDisks = new OldDisks(world);
   }
 
   void wipe(Machine victim) {
@@ -43,11 +38,11 @@ final class DataLoss {
   }
 
   void restoreBackup(Machine victim) {
-    strike(victim, false, backup -> victim.disk().copyFrom(putBack(victim, backup)));
+    strike(victim, false, backup -> victim.disk().copyFrom(backup));
   }
 
   void rollBack(Machine victim) {
-    strike(victim, true, backup -> victim.disk().rollBack(putBack(victim, backup)));
+    strike(victim, true, backup -> victim.disk().rollBack(backup));
   }
 
   void damage(Machine victim) {
@@ -68,13 +63,9 @@ final class DataLoss {
     }
   }
 
-  void emptyTheUndecidable() {
-    oldDisks.emptyTheUndecidable();
-  }
-
-  private void strike(Machine victim, boolean needsWitness, Consumer<Backup> loss) {
+  private void strike(Machine victim, boolean needsWitness, Consumer<SimDisk.Image> loss) {
     if (!becomesSound()) return;
-    var fresh = new Backup(victim.disk().image(), oldDisks.terms());
+    var fresh = victim.disk().image();
     var old = backups.put(victim.id(), fresh);
     // With a bystander left behind, commits rest on the copy that is about to be lost.
     var bystander = dice.anyOf(world.machines());
@@ -83,7 +74,6 @@ final class DataLoss {
     world.trace.say("fault", "%s loses data, with %s as the bystander", victim, bystander);
     world.trace.count("losses of data", 1);
     victim.tamper();
-    oldDisks.forget(victim);
     loss.accept(old != null && dice.oneIn(2) ? old : fresh);
     if (needsWitness) {
       victim.start();
@@ -97,11 +87,6 @@ final class DataLoss {
     }
     victim.start();
     partitions.heal();
-  }
-
-  private SimDisk.Image putBack(Machine victim, Backup backup) {
-    oldDisks.given(victim, backup.terms);
-    return backup.image();
   }
 
   private boolean becomesSound() {

@@ -88,7 +88,6 @@ public final class Nemesis {
 
   /** Does what the manual asks of an operator, and says whether the cluster is sound. */
   public boolean tend() {
-    loss.emptyTheUndecidable();
     return world.isSound();
   }
 

@@ -25,7 +25,7 @@ public final class Machine {
     var formatter = new SimProcess(world.simulation);
     NodeStorage.format(
         disk.mount(formatter),
-        id < world.shape.joiner() ? world.shape.foundingVersion() : ClusterVersion.V6);
+        id < world.shape.joiner() ? world.shape.foundingVersion() : ClusterVersion.NONE);
     formatter.kill();
     disk.stopOnFailure();
   }

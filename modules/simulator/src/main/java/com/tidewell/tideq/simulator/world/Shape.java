@@ -30,14 +30,14 @@ public record Shape(
   /** Lower seeds are left as they were, so that those which once failed keep their course. */
   public static final long FIRST_WEIGHED_SEED = 2_000_000;
 
-  /** A million seeds from here found their cluster on 0.2.0's version. */
+  /** A million seeds from here begin on version 8, or if odd with none, as after a migration. */
   public static final long FIRST_UPGRADED_SEED = 4_000_000;
 
   /** A million seeds from here have topics. */
   public static final long FIRST_TOPIC_SEED = 5_000_000;
 
-  /** A million seeds from here found their cluster on 0.3.0's version. The odd ones have topics. */
-  public static final long FIRST_SEED_OF_VERSION_7 = 7_000_000;
+  /** A million seeds from here begin on version 8 too. The odd ones have topics. */
+  public static final long FIRST_UPGRADED_TOPIC_SEED = 7_000_000;
 
   /** From here on a cluster has the nodes and shards for two cells, or has once one joins. */
   public static final long FIRST_DIVIDED_SEED = 10_000_000;
@@ -49,12 +49,13 @@ public record Shape(
   private static final Weighing TOUCHY = new Weighing(0, 1, 1, 1 << 10);
 
   public static boolean hasTopics(long seed) {
-    return isIn(FIRST_TOPIC_SEED, seed) || (isIn(FIRST_SEED_OF_VERSION_7, seed) && seed % 2 == 1);
+    return isIn(FIRST_TOPIC_SEED, seed) || (isIn(FIRST_UPGRADED_TOPIC_SEED, seed) && seed % 2 == 1);
   }
 
   private static int foundingVersion(long seed) {
-    if (isIn(FIRST_UPGRADED_SEED, seed)) return ClusterVersion.V8;
-    return isIn(FIRST_SEED_OF_VERSION_7, seed) ? ClusterVersion.V8 : ClusterVersion.CURRENT;
+    if (isIn(FIRST_UPGRADED_SEED, seed))
+      return seed % 2 == 0 ? ClusterVersion.V8 : ClusterVersion.NONE;
+    return isIn(FIRST_UPGRADED_TOPIC_SEED, seed) ? ClusterVersion.V8 : ClusterVersion.CURRENT;
   }
 
   private static boolean isIn(long firstOfMillion, long seed) {

@@ -3,7 +3,6 @@ package com.tidewell.tideq.simulator.world;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
@@ -31,7 +30,6 @@ public final class World {
   public final SimNetwork network;
   private final List<Machine> machines = new ArrayList<>();
   private final RangeSet<Long> undoneNanos = TreeRangeSet.create();
-  private boolean hasVersion7;
 
   public World(long seed, @Nullable Consumer<String> traceReader) {
     simulation = new Simulation(seed);
@@ -68,16 +66,6 @@ public final class World {
   /** Notes that every disk has just been put back as it was at that time. */
   public void restoredTo(long backupNanos) {
     undoneNanos.add(Range.closedOpen(backupNanos, nowNanos()));
-  }
-
-  /** Whether a call of this has found every node up, and on version 7 or later. */
-  public boolean hasVersion7() {
-    hasVersion7 |=
-        machines.stream()
-            .map(Machine::boot)
-            .allMatch(boot ->
-                boot.isListening() && boot.node().backend(0).version().atLeast(ClusterVersion.V7));
-    return hasVersion7;
   }
 
   /** Whether a restore has undone what the nodes that ran at that time did. */
