@@ -1,6 +1,6 @@
 # A transfer to a new target left dead letters in silence
 
-**Fixed in part.** Where dead letters can only be counted, a deleted one hides a new one.
+**Fixed.**
 
 **Found by** an independent test of clients. A target refused, and was deleted and created again. The same command then exited with 0, while 320 of 500 messages were dead letters of the source. 0.3.0 did too.
 
@@ -25,4 +25,12 @@ A first run now saves a hash of each dead letter's ID, and the last names the ot
 
 **Test** of both: `InterruptedTransferTest.aRerunNamesAWorkersLastReceiveThoughAnOldDeadLetterHasGone`.
 
-**Open.** SQS has no listing, so there it compares totals. It does the same if the listing fails, or there are over 100,000. Nothing was tried for these. `aNewDeadLetterOfAnotherServiceIsReportedThoughAnOldOneHasGone` shows it.
+## Where dead letters can only be counted
+
+SQS has no listing, so there it compared totals. It did the same if the listing failed, or there were over 100,000. One old letter that was deleted meanwhile then hid one new one, and the run exited with 0.
+
+No count can tell "nothing happened" from "one went and one came". So a run that may have lost a receive now exits with 1, once, unless that queue is empty or can be listed. Receiving the dead letters to look at them was not tried: it would hide them from their own consumer, and raise their counts.
+
+**Cost.** After any interruption, a transfer from SQS whose dead-letter queue is not empty needs one more run. `aRerunGoesOnThoughItMayNotReadTheDeadLetterQueue` expected 0 there, and now expects that warning. A worker's last receive can still hide behind a deletion, but that letter is not the transfer's doing.
+
+**Test.** `aNewDeadLetterOfAnotherServiceIsReportedThoughAnOldOneHasGone`.

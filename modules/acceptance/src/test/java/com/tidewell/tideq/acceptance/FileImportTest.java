@@ -310,4 +310,17 @@ class FileImportTest extends TransferStory {
   private static String sha256(String text) {
     return Hashing.sha256().hashString(text, UTF_8).toString();
   }
+
+  @Test
+  void messageIdsThatAreEqualOnlyAsNumbersAreRefusedUntilQuoted() throws Exception {
+    String url = tenant.createQueue("scans");
+    String lines = "{\"MessageId\": %s, \"Body\": \"in\"}\n".repeat(2);
+
+    Files.writeString(file, lines.formatted("7.1", "7.10"));
+    assertThat(tideq("import", "scans", "--from", file).fails()).contains("line 1 ", "in quotes");
+    Files.writeString(file, lines.formatted("\"7.1\"", "\"7.10\""));
+    tideq("import", "scans", "--from", file).succeeds();
+
+    assertThat(drain(url)).containsExactly("in", "in");
+  }
 }

@@ -3,7 +3,6 @@ package com.tidewell.tideq.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -186,9 +185,10 @@ class InterruptedTransferTest extends TransferStory {
     try (var other = new OtherService()) {
       hide(url, killExportAt("job 10", other), 0);
 
-      tideq(exportTo(other)).succeeds();
+      assertThat(tideq(exportTo(other)).fails()).contains("could only be counted");
 
       assertThat(other.visible).containsExactlyElementsOf(BODIES);
+      tideq(exportTo(other)).succeeds();
     }
   }
 
@@ -387,7 +387,6 @@ class InterruptedTransferTest extends TransferStory {
   }
 
   @Test
-  @KnownBug("A transfer can miss a new dead letter if an old one is deleted meanwhile")
   void aNewDeadLetterOfAnotherServiceIsReportedThoughAnOldOneHasGone() throws Exception {
     tenant.createQueue("jobs");
     try (var other = new OtherService()) {
@@ -396,6 +395,7 @@ class InterruptedTransferTest extends TransferStory {
       other.losesLastReceive = true;
 
       assertThat(tideq("import", "jobs", "--from", other.url("jobs")).fails()).contains("/dead");
+      tideq("import", "jobs", "--from", other.url("jobs")).succeeds();
     }
   }
 

@@ -285,8 +285,13 @@ public final class Drain {
     }
     UserException.require(
         gained <= 0,
-        "the source is empty, but the newest %d in %s came there during this transfer, and were not copied. A receive whose answer was lost may have been their last. Redrive them, and run this again."
+        "the source is empty, but at least the newest %d in %s came there during this transfer, and were not copied. A receive whose answer was lost may have been their last. Redrive them, and run this again."
             .formatted(gained, deadLetters.url()));
+    // A total that has not grown proves nothing, since an old letter may have been deleted.
+    UserException.require(
+        held == 0 || !mayHaveLostReceive,
+        "the source is empty, but %s could only be counted, not listed. A receive whose answer was lost may have made dead letters, which were not copied. Look there, redrive any that are new, and run this again."
+            .formatted(deadLetters.url()));
   }
 
   /**

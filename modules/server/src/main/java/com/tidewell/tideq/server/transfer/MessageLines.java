@@ -99,6 +99,8 @@ final class MessageLines implements Closeable {
       throw new UserException(
           label
               + " is not a JSON object with a Body. Each line needs one, in UTF-8, with no array, commas or comments around it.");
+    // Also of a line that seems sent: read as a number, its ID may be another line's.
+    requireText(message, "MessageId", label);
     String id = message.path("MessageId").asString("");
     if (id.isEmpty()) id = nameOf(line);
     else if (namesByContent)
