@@ -10,3 +10,10 @@
 `dev` and `init` ignored the option as well, and used `.tideq`. They now refuse it. `node`, `format`, `adopt` and `inspect` still take it without effect, since they act only on a directory that must be named.
 
 **Test.** `CommandLineTest.theClusterOptionIsObeyedOrRefused`.
+
+## The other way round
+
+Operators' commands ignored `TIDEQ_ENDPOINT`, and acted on the cluster file's cluster. To obey the variable would send calls under the admin key to whatever a shell happened to name. To refuse whenever it is set would stop an operator who also has a tenant's variables for the same cluster.
+So they go on if it is one of the file's nodes, or `publicUrl`, and otherwise refuse. An alias is refused too, until `--cluster` is given.
+
+**Test.** `CommandLineTest.anOperatorsCommandIsRefusedIfTheEndpointAndTheClusterFileDisagree`.

@@ -266,6 +266,21 @@ class CommandLineTest {
   }
 
   @Test
+  void anOperatorsCommandIsRefusedIfTheEndpointAndTheClusterFileDisagree() throws Exception {
+    try (var other = DevCluster.start(1, "--shards", "1")) {
+      var environment = new HashMap<>(tenant.commandEnvironment());
+      environment.put("TIDEQ_CLUSTER", other.clusterFile().toString());
+      var command = List.<Object>of(DevCluster.LAUNCHER, "tenant", "create", "billing");
+
+      assertThat(Program.run(environment, "", command).fails()).contains("TIDEQ_ENDPOINT");
+      assertThat(other.run("tenant", "list").succeeds()).doesNotContain("billing");
+
+      environment.put("TIDEQ_ENDPOINT", other.endpoint(1) + "/");
+      Program.run(environment, "", command).succeeds();
+    }
+  }
+
+  @Test
   void onlyANodeLogsToStandardOutput(@TempDir Path nodeDir) throws Exception {
     var debug = Map.of("TIDEQ_LOG_LEVEL", "DEBUG");
     try (var own = DevCluster.start(1, "--shards", "1")) {

@@ -24,6 +24,13 @@ public final class Endpoints {
     }
   }
 
+  /** However each is spelt: with a final slash, its scheme's own port, or capitals in its host. */
+  public static boolean areSame(URI one, URI other) {
+    return portOf(one) == portOf(other)
+        && one.getScheme().equals(other.getScheme())
+        && one.getHost().equalsIgnoreCase(other.getHost());
+  }
+
   /** The port to dial, if the endpoint can be dialled. */
   public static int portOf(URI endpoint) {
     boolean isHttps = "https".equals(endpoint.getScheme());

@@ -1,9 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.client.Endpoints;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -21,7 +19,7 @@ final class EnvCommand extends Subcommand implements Callable<Integer> {
     var key = TenantSession.key(tideq());
     var given = TenantSession.endpointFromEnvironment(tideq());
     var endpoint = given.orElseGet(() -> tideq().cluster().endpoints().getFirst());
-    var url = given.isEmpty() ? publicUrl().map(Endpoints::parse).orElse(endpoint) : endpoint;
+    var url = given.isEmpty() ? tideq().publicUrl().orElse(endpoint) : endpoint;
     var variables =
         JsonMapper.shared()
             .createObjectNode()
@@ -51,13 +49,6 @@ final class EnvCommand extends Subcommand implements Callable<Integer> {
                 .map(each -> "export " + each.getKey() + "=" + quote(each.getValue().asString()))
                 .collect(Collectors.joining("\n")));
     return 0;
-  }
-
-  private Optional<String> publicUrl() throws IOException {
-    var file = tideq().clusterFile();
-    return Files.isReadable(Founding.fileBeside(file))
-        ? Optional.ofNullable(Founding.readBeside(file).publicUrl())
-        : Optional.empty();
   }
 
   private static String quote(String text) {

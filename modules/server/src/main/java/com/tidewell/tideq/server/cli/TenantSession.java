@@ -195,7 +195,7 @@ final class TenantSession implements AutoCloseable {
         accessKey == null && secretKey == null,
         "set both TIDEQ_ACCESS_KEY and TIDEQ_SECRET_KEY, or neither.");
     return tideq
-        .cluster()
+        .clusterInFile()
         .tenant()
         .orElseThrow(() ->
             new UserException(

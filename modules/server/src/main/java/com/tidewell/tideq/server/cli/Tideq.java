@@ -15,14 +15,17 @@ import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -132,8 +135,33 @@ public final class Tideq implements ClusterSource {
         .setExecutionExceptionHandler(Tideq::report);
   }
 
+  /** Refused if {@code TIDEQ_ENDPOINT} may be of another cluster: either could be the one meant. */
   @Override
   public ClusterFile cluster() {
+    var cluster = clusterInFile();
+    var named = TenantSession.endpointFromEnvironment(this).orElse(null);
+    UserException.require(
+        named == null
+            || Stream.concat(cluster.endpoints().stream(), publicUrl().stream())
+                .anyMatch(own -> Endpoints.areSame(own, named)),
+        "this command acts on the cluster of %s, which does not list TIDEQ_ENDPOINT's %s. Unset that, or name the cluster's file with --cluster."
+            .formatted(clusterFile(), named));
+    return cluster;
+  }
+
+  /** Known only where {@code founding.yaml} lies beside the cluster file. */
+  Optional<URI> publicUrl() {
+    if (!Files.isReadable(Founding.fileBeside(clusterFile()))) return Optional.empty();
+    try {
+      return Optional.ofNullable(Founding.readBeside(clusterFile()).publicUrl())
+          .map(Endpoints::parse);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  /** Whatever {@code TIDEQ_ENDPOINT} says. */
+  ClusterFile clusterInFile() {
     UserException.require(
         Files.exists(clusterFile()),
         clusterFile()
