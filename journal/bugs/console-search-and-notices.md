@@ -21,3 +21,11 @@
 **Test.** `ConsoleTest.aSearchOrRedriveSaysWhatIsSo`, whose seven stories all failed before.
 
 **Cost.** Text cannot be searched for with a space at its edge. `tideq search` can.
+
+## Changes made elsewhere
+
+A match stayed listed after another client had purged or redriven it. The page now asks for each match every 5 s, one at a time, and drops those that are gone. Running the search again would scan the whole queue, and watching the counts would miss a purge and as many sends. It costs a read of each match's body.
+
+A last page whose queues, topics or subscriptions had been deleted said that there were none at all. Only a sole page says that now.
+
+**Tests.** The stories `matchesGoElsewhere` and `emptiedLastPage`.

@@ -116,6 +116,25 @@ const stories = {
     assert.equal(await page.locator("td button").count(), 0);
   },
 
+  async matchesGoElsewhere(page) {
+    await searchFailed(page, { Text: "load 24" });
+    await sees(page, "found 1.");
+    await call(page, "PurgeQueue", { QueueUrl: "failed" });
+    await sees(page, "found 0.");
+    assert.equal(await page.locator("section", { has: button(page, "Search") }).locator("td button").count(), 0);
+  },
+
+  async emptiedLastPage(page) {
+    await signIn(page, SECRET_KEY);
+    await sees(page, "depot-10");
+    await button(page, "Next").click();
+    await sees(page, "depot-35");
+    await call(page, "DeleteQueue", { QueueUrl: "depot-35" });
+    await sees(page, "Nothing is left on this page.");
+    await button(page, "List from the start").click();
+    await sees(page, "depot-10");
+  },
+
   async doubtOutlastsRefusal(page) {
     await beginRedriveOfLast(page);
     const mend = await intercept(page, /RedriveMessageById/, loseAnswer);

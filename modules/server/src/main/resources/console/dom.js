@@ -158,5 +158,18 @@ export function pager(load, moved, tokens = []) {
     next.disabled = !nextToken;
     return page;
   }
-  return { buttons: [previous, next], fetch, isFirst: () => tokens.length === 0, restart: () => go([]) };
+
+  const restart = () => go([]);
+
+  /** What stands in an empty page's place. Only a sole page shows that there are `none` at all. */
+  function emptiness(none) {
+    const again = h("button", { class: "link", onclick: restart }, "List from the start");
+    const words = nextToken
+      ? ["None so far. Press Next to look further."]
+      : tokens.length > 0
+        ? ["Nothing is left on this page. ", again]
+        : [none];
+    return h("p", { class: "quiet" }, ...words);
+  }
+  return { buttons: [previous, next], fetch, isFirst: () => tokens.length === 0, restart, emptiness };
 }

@@ -64,7 +64,7 @@ export function queuesView(session, signal) {
       ? "No queue's name contains that."
       : "No queues yet. Make one with: tideq queue create NAME";
     const rows = [...shown].map(queueRow);
-    update(listing, rows.length ? table(["Name", ...DEPTH_LABELS], rows) : h("p", { class: "quiet" }, none));
+    update(listing, rows.length ? table(["Name", ...DEPTH_LABELS], rows) : pages.emptiness(none));
   }
 
   async function refresh() {

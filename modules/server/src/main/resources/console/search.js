@@ -2,8 +2,10 @@
 
 import { alertBox, h, row, table, update } from "./dom.js";
 import { bytes, count } from "./format.js";
+import { live } from "./live.js";
 
 const MATCHES_AT_A_TIME = 20;
+const POLL_MILLIS = 5_000;
 const COUNTS = ["", "NotVisible", "Delayed"].map((kind) => `ApproximateNumberOfMessages${kind}`);
 
 /** `open` shows the message with an ID, and `state` words a listed one's state. */
@@ -92,9 +94,20 @@ export function searchCard(queue, signal, open, state) {
     draw();
   }
 
+  /** Anyone may delete, purge or redrive a match. One at a time, since each answer has a body. */
+  async function forgetGone() {
+    const search = current;
+    for (const { MessageId } of search?.matches ?? []) {
+      if (search !== current || signal.aborted) return;
+      if (!(await queue.call("GetMessage", { MessageId })).Message) forget(MessageId);
+    }
+  }
+
+  const reading = live(signal, POLL_MILLIS, results, forgetGone);
   const form = h("form", { class: "row", onsubmit: begin }, text, name, value, h("button", {}, "Search"));
   const heading = h("div", { class: "row" }, h("h2", {}, "Search"), form);
-  return { element: h("section", { class: "card stack" }, heading, errors.element, results), forget, clear };
+  const element = h("section", { class: "card stack" }, heading, errors.element, reading.element, results);
+  return { element, forget, clear };
 }
 
 /** What the fields still need for a search, or an empty string. */

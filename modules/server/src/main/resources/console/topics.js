@@ -27,7 +27,7 @@ function listView(signal, { title, back, headings, none, load, rowsOf }) {
     const page = await pages.fetch();
     if (!page) return;
     const rows = await rowsOf(page);
-    update(listing, rows.length ? table(headings, rows) : h("p", { class: "quiet" }, none));
+    update(listing, rows.length ? table(headings, rows) : pages.emptiness(none));
   }
   const reading = live(signal, POLL_MILLIS, listing, refresh);
   const pages = pager(load, reading.refresh);

@@ -55,6 +55,12 @@ class ConsoleTest {
   }
 
   @Test
+  void anEmptiedLastPageDoesNotSayThatThereAreNoQueues(Tenant tenant) throws Exception {
+    for (int i = 10; i <= 35; i++) tenant.createQueue("depot-" + i);
+    play("emptiedLastPage", tenant);
+  }
+
+  @Test
   void markupThatIsSentStaysTextAndAPurgeNeedsTheQueuesName(Tenant tenant) throws Exception {
     String url = tenant.createQueue("jobs.fifo", "FifoQueue", "true");
     play("sendAndPurge", tenant);
@@ -178,6 +184,7 @@ class ConsoleTest {
         "nameWithNoValue",
         "strayBlanks",
         "purgeEndsSearch",
+        "matchesGoElsewhere",
         "doubtOutlastsRefusal",
         "unsentRedrive",
         "noticeInView"
