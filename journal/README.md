@@ -51,6 +51,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [A queue's view in one object](a-queue-in-one-object.md)
 - [Operations from pools](pooled-operations.md)
 - [Frames for calls and replies](frames-for-calls.md)
+- [Claiming only what can be read](claiming-what-can-be-read.md)
 - [FIFO groups](fifo-groups.md)
 - [The sweeper](sweeper.md)
 - [Markers of deleted queues](markers-of-deleted-queues.md)

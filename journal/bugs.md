@@ -19,7 +19,6 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
 - [An import refused its file after an editor had saved it](bugs/import-refused-saved-file.md)
 - [A transfer to a new target left dead letters in silence](bugs/transfer-forgot-last-receives.md)
-- [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
@@ -38,7 +37,6 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
 - [What the harness and the simulator left out](bugs/harness-blind-spots.md)
 - [`metrics-token` waits in silence for hung nodes](bugs/metrics-token-waits.md)
-- [A receive that cannot decrypt voids the last worker's receipt](bugs/failed-receive-voided-a-receipt.md)
 - [After a loss, a resend doubles a message that had moved](bugs/resend-after-a-loss.md)
 - [A mass expiry behind a long delay holds up its queue](bugs/mass-expiry-behind-a-long-delay.md)
 - [Markers of deleted queues stay for ever](bugs/markers-stay.md)
@@ -47,7 +45,6 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [Five failures of earlier builds that were never explained](bugs/stalls-of-earlier-builds.md)
 - [A FIFO message whose delay had ended waited behind the newer backlog](bugs/ended-delay-waited-for-the-backlog.md)
 - [A FIFO move task took memory for every group that it passed](bugs/fifo-task-spent-the-memory.md)
-- [Many long delays among gone messages count as old](bugs/long-delays-among-gone-messages.md)
 - [Stalls on starved machines, and when a zone returns](bugs/starved-machines.md)
 - [A slow node goes on leading beside late peers, or if only its clients' links are slow](bugs/slow-node-leads-on.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bugs/volumes-of-an-old-release.md)
@@ -77,6 +74,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
+- [A receive that cannot decrypt voids the last worker's receipt](bugs/failed-receive-voided-a-receipt.md)
+- [Many long delays among gone messages count as old](bugs/long-delays-among-gone-messages.md)
 - [A misspelt member gave a key every right](bugs/misspelt-member.md)
 - [A retried `CreateKey` got a key of a later tenant](bugs/retried-key-of-a-later-tenant.md)
 - [Every retry of a tenant's creation got 503](bugs/retried-tenant-creation-gets-503.md)

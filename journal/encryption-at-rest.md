@@ -45,6 +45,8 @@ The main job stores about 2,300 bytes, so it should pay about 4 µs a message. T
 
 ## A receive that cannot decrypt
 
+This is how it was until version 9, which [claims only what can be read](claiming-what-can-be-read.md).
+
 The shard claims before the gateway decrypts. The gateway therefore hands the claim back, with one of two negative timeouts, and the shard lowers the count under a new claim.
 One mechanism thus covers a missing key and a changed payload. A node that lacks the key in use refuses before it claims.
 

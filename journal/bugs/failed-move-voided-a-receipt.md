@@ -10,6 +10,10 @@
 
 **Fix.** From version 8 the record keeps the claim that it interrupts, and gets it back. A redrive by ID does not: it is acknowledged as it begins.
 
-**Cost.** About 15 bytes in a moving record. The receipt is still refused while the move is under way. To make it wait would tie a sound queue's deletes to its target's shard.
+**The first fix was incomplete.** The receipt was still refused while the move was under way, so as not to tie a sound queue's deletes to its target's shard. An independent check then saw 4, 5 and 1 receipts of 16 refused, and accepted later.
+Now a delete or change with the kept claim is repeated until the move has ended. Only in a FIFO queue, where the receipt has lapsed either way, and after a purge, is it refused at once.
+An immediate 503 for that entry was the other way. But nearly every move ends within milliseconds, and no SDK retries a batch's entries.
 
-**Test.** `MoveTargetsTest.receiptOutlastsAMoveThatComesBack`, which failed before.
+**Cost.** About 15 bytes in a moving record. While the target's shard is down, a call with such a receipt gets 503 after 10 s. The other receipts of its batch take effect at once, but share that answer.
+
+**Test.** `MoveTargetsTest.receiptOutlastsAMoveThatComesBack` and `aReceiptIsJudgedOnlyOnceItsMessagesMoveHasEnded`, which both failed before.

@@ -1,6 +1,6 @@
 # A receive that cannot decrypt voids the last worker's receipt
 
-**Open.** Nothing is lost, but the job runs again.
+**Fixed,** once 0.4.0 is finalized: [the shard claims only what can be read](../claiming-what-can-be-read.md). That is the last way in the table below.
 
 **Found by** [a check of the manual against itself](../the-manual-against-itself.md), on three real nodes.
 
@@ -9,7 +9,7 @@ Without that receive, all three deletes succeeded. That breaks `REFUSAL_DID_NOTH
 
 **Cause.** The shard claims before the gateway decrypts. [Handing the claim back](../encryption-at-rest.md#a-receive-that-cannot-decrypt) restores the receive count, but the record no longer knows the earlier claim.
 
-**Test.** `UndoneReceiveTest.theLastWorkersReceiptOutlastsIt` is a `@KnownBug`.
+**Test.** `UnreadableMessageTest.aGatewayWithoutTheKeyLeavesTheLastWorkersReceiptValid`, which fails without the fix.
 
 ## The attempt, which was undone
 
@@ -19,7 +19,7 @@ The queue engine's tests passed, and the story on real nodes ended in three dele
 The simulator then failed one seed of 120, with `VALID_RECEIPT_ACCEPTED`: a receipt's delete was refused, and 2.6 s later its changes were accepted. Until a claim is back, the shard cannot tell it from one that a worker has, so it refuses the earlier receipt.
 The attempt made a refused receipt work again. From reading, a held-up attempt at that refused delete could then win too.
 
-| Way on | Why it was not built |
+| Way on | Why it was not built at first |
 |---|---|
 | The refusal writes the record, and drops the kept claim | Every slow worker's first refusal becomes a write, which races with the new worker's calls and with a replay. It is the likeliest fix, but a receipt that is used just then stays void. |
 | The refusal waits to see whether the claim comes back | Nothing bounds that wait, and every slow worker would have it. |

@@ -1,6 +1,6 @@
 # Many long delays among gone messages count as old
 
-**Fixed in part.** The figures were too high, so an alert could fire for nothing.
+**Fixed.** The figures were too high, so an alert could fire for nothing.
 
 **Found by** an independent test of metrics. With one node of three down, 2,000 long delays alternated with 2,000 dead letters. 17 s after they fell due, the oldest age was 918 s, and 976 counted as nearing retention. With 100 pairs both were right.
 
@@ -13,8 +13,11 @@ That age lets [the count near retention](long-delays-counted-as-old.md) run, whi
 
 **The same mistake elsewhere.** With no node down, that count was too high once over 1,024 long delays had ended among messages that really were old.
 
-**Cost, and what remains.** Such a count or scrape can take half a second longer. After that it answers with the high figure, so that one queue cannot fail a node's scrape.
-By arithmetic that allows a million steps at most. It was not measured on real nodes.
-`CensusTest.endedLongDelaysAreYoungHoweverLongTheyTakeToSort` is marked as a known bug. It has 500 censuses share the shard's steps, and some count 5,744 near retention where 3,000 are.
+**Cost.** Such a count or scrape can take half a second longer. By arithmetic that allows a million steps at most. It was not measured on real nodes.
+
+**A walk that is not through by then** gave the high figure at first. With 500 censuses sharing the shard's steps, some counted 5,744 near retention where 3,000 were.
+Now the figure is left out: of a count, of the node's metrics for that queue and its shard, and of the open period in its history. A tenant's scrape lacks that part, as it does any that is slow. The history's own round has no caller, and waits.
+Before version 9 a count cannot say "unknown", and is repeated. To fail the count always would have cost programs the depth, for a figure that few ask for.
+`CensusTest.endedLongDelaysAreYoungHoweverLongTheyTakeToSort` demanded the exact figure from all 500. It now takes that or none, and fails on the high one.
 
 **Tests.** `CensusTest.longDelaysAmongManyGoneMessagesAreYoungWhenTheyEnd` and `manyLongDelaysThatEndAmongOldMessagesAreNotCountedWithThem`, which both failed before.

@@ -1,6 +1,6 @@
 # A message that nobody had got became a dead letter
 
-**Open.** Its fix did more harm, and was undone.
+**Fixed,** once 0.4.0 is finalized: [the shard authenticates such a message before it claims](../claiming-what-can-be-read.md). An earlier fix did more harm, and was undone.
 
 **Found by** ourselves, while building [encryption](../encryption-at-rest.md).
 
@@ -17,4 +17,4 @@ A gate on version 8 would have ended only the first.
 
 **Rejected.** Doing so in all queues. Programs peek with a timeout of 0, and would get empty answers while another peeks. With no dead-letter queue, only the receive count of an unreadable message is at stake.
 
-**Tests.** `EncryptedQueueTest.withATimeoutOfZeroNoOtherReceiveCanMakeADeadLetterOfAChangedMessage` is expected to fail. `beforeTheUpgradeIsFinalizedATimeoutOfZeroSendsNoRelease` failed with the attempt in place.
+**Test.** `UnreadableMessageTest.anAlteredMessageNeverBecomesADeadLetter`, which fails without the fix.

@@ -24,8 +24,9 @@ export function depth(attributes) {
   const counts = ["", "NotVisible", "Delayed"].map((state) =>
     Number(attributes[`ApproximateNumberOfMessages${state}`]),
   );
+  const oldest = attributes.ApproximateAgeOfOldestMessage;
   return [
     ...counts.map(count),
-    counts.some(Boolean) ? age(Number(attributes.ApproximateAgeOfOldestMessage)) : "–",
+    counts.some(Boolean) && oldest ? age(Number(oldest)) : "–",
   ];
 }

@@ -45,6 +45,7 @@ public sealed interface Call<R extends Reply> extends Encodable {
    * @param replay whether an earlier attempt may have claimed messages, to be returned again
    * @param hurried whether it must not stay past its wait for a move or for another call
    * @param stamp an {@link AttemptStamp}. Its hash is 0 unless several calls can share the attempt.
+   * @param recipient null if the caller takes any payload
    */
   record Receive(
       int max,
@@ -54,13 +55,26 @@ public sealed interface Call<R extends Reply> extends Encodable {
       boolean replay,
       Allowance allowance,
       boolean hurried,
-      long stamp)
+      long stamp,
+      @Nullable Recipient recipient)
       implements Fetch {
     /**
      * How long past its wait a receive stays for a search or a move that it has begun, and for
      * messages that another call has reserved and may not take.
      */
     public static final long OVERTIME_MILLIS = 1000;
+
+    public Receive(
+        int max,
+        int visibilitySeconds,
+        int waitMillis,
+        long attempt,
+        boolean replay,
+        Allowance allowance,
+        boolean hurried,
+        long stamp) {
+      this(max, visibilitySeconds, waitMillis, attempt, replay, allowance, hurried, stamp, null);
+    }
 
     public Receive(
         int max,
@@ -88,7 +102,12 @@ public sealed interface Call<R extends Reply> extends Encodable {
     @Override
     public Receive within(Allowance other) {
       return new Receive(
-          max, visibilitySeconds, waitMillis, attempt, replay, other, hurried, stamp);
+          max, visibilitySeconds, waitMillis, attempt, replay, other, hurried, stamp, recipient);
+    }
+
+    public Receive to(@Nullable Recipient other) {
+      return new Receive(
+          max, visibilitySeconds, waitMillis, attempt, replay, allowance, hurried, stamp, other);
     }
 
     /** The same receive, asked once more. */
@@ -101,7 +120,8 @@ public sealed interface Call<R extends Reply> extends Encodable {
           replay || mayHaveClaimed,
           allowance,
           hurried,
-          stamp);
+          stamp,
+          recipient);
     }
   }
 

@@ -27,6 +27,8 @@ final class CallCodec {
             receive.allowance().bytes(),
             receive.allowance().takesFewer());
         if (receive.hurried()) CallHead.patchHurried(out, start);
+        if (receive.recipient() instanceof Recipient(var account, var keyIds, var isWary))
+          ReceiveFrame.nameRecipient(out, start, account, keyIds, isWary);
       }
       case Call.Delete delete -> delete(out, delete);
       case Call.ChangeVisibility change -> change(out, change);
@@ -155,16 +157,19 @@ final class CallCodec {
   static Call<?> decode(CallHead head, Decoder in) {
     return switch (head.kind()) {
       case SEND -> send(head, in);
-      case RECEIVE ->
-          new Call.Receive(
-              head.count(),
-              ReceiveFrame.visibilitySeconds(in),
-              head.waitMillis(),
-              head.attempt(),
-              head.isReplay(),
-              head.allowance(),
-              head.isHurried(),
-              head.stamp());
+      case RECEIVE -> {
+        var rest = new ReceiveFrame.Reader().read(head, in);
+        yield new Call.Receive(
+            head.count(),
+            rest.visibilitySeconds(),
+            head.waitMillis(),
+            head.attempt(),
+            head.isReplay(),
+            head.allowance(),
+            head.isHurried(),
+            head.stamp(),
+            rest.recipient());
+      }
       case DELETE ->
           new Call.Delete(changes(head, in).changes().stream().map(Call.Change::receipt).toList());
       case CHANGE_VISIBILITY -> changes(head, in);

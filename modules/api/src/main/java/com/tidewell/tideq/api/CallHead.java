@@ -29,6 +29,7 @@ public final class CallHead {
   private static final int HURRIED = 4;
   private static final int HAS_QUEUE_ID = 8;
   private static final int NAMES_OWNER = 16;
+  private static final int NAMES_RECIPIENT = 32;
 
   private final Decoder peeked = new Decoder();
   private CallKind kind = CallKind.CHECK;
@@ -204,6 +205,14 @@ public final class CallHead {
 
   static void patchHurried(Encoder out, int start) {
     out.array()[start + FLAGS_AT] |= HURRIED;
+  }
+
+  boolean namesRecipient() {
+    return (flags & NAMES_RECIPIENT) != 0;
+  }
+
+  static void patchNamesRecipient(Encoder out, int start) {
+    out.array()[start + FLAGS_AT] |= NAMES_RECIPIENT;
   }
 
   static void patchCount(Encoder out, int start, int count) {

@@ -5,7 +5,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
 
-/** The one thing that a shard learns from the gateway's payloads: how large they become. */
+/** What a shard learns from the gateway's payloads: how large they become, and under which key. */
 public final class Payloads {
   /** The first byte of a payload whose body is its length, and then an LZ4 block. */
   public static final int COMPRESSED = 2;
@@ -21,6 +21,9 @@ public final class Payloads {
    * message's serial number there come first, in eight bytes each.
    */
   public static final int NOTIFICATION = 5;
+
+  /** Where an encrypted payload has its master key's ID. */
+  public static final int KEY_ID_AT = 21;
 
   public static final int MD5_BYTES = 16;
 
@@ -68,6 +71,16 @@ public final class Payloads {
       // No gateway will expand it either.
       return length;
     }
+  }
+
+  /** Returns false if it has none. */
+  static boolean skipToKeyId(Decoder in) {
+    int wrapping = 1 + 2 * Long.BYTES;
+    if (in.remaining() > wrapping && in.array()[in.position()] == NOTIFICATION) in.skip(wrapping);
+    if (in.remaining() < KEY_ID_AT + Integer.BYTES || in.array()[in.position()] != ENCRYPTED)
+      return false;
+    in.skip(KEY_ID_AT);
+    return true;
   }
 
   /** Escapes double a text at worst, and nothing is published that they would make too long. */

@@ -29,5 +29,9 @@ public enum Refusal {
   /** To a change of a queue: the subject is another queue's, or has been dropped. */
   SUBJECT_TAKEN,
   /** The notes of its owner's recent changes take all that they may of the catalog's budget. */
-  TOO_MANY_CHANGES
+  TOO_MANY_CHANGES,
+  /** To a receive with a {@link Recipient}: that or the shard's leader lacks a message's key. */
+  KEY_MISSING,
+  /** Likewise: a message is not as it was encrypted. */
+  PAYLOAD_ALTERED
 }

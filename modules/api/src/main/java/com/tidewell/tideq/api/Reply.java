@@ -87,6 +87,7 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /** From version 9, the age may be {@link Figures#UNKNOWN}. */
   record Counts(long visible, long inFlight, long delayed, long oldestAgeMillis, long storedBytes)
       implements Reply {
     public static final Counts NONE = new Counts(0, 0, 0, 0, 0);
@@ -96,7 +97,7 @@ public sealed interface Reply extends Encodable {
           visible + other.visible,
           inFlight + other.inFlight,
           delayed + other.delayed,
-          Math.max(oldestAgeMillis, other.oldestAgeMillis),
+          Figures.older(oldestAgeMillis, other.oldestAgeMillis),
           storedBytes + other.storedBytes);
     }
   }

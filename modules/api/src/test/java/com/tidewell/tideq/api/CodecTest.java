@@ -28,6 +28,7 @@ class CodecTest {
     return List.<Call<?>>of(
         new Call.Send(List.of(new Call.Outgoing(KEY, 900, -4096, BODY))),
         new Call.Receive(10, 43_200, 20_000, -7, true),
+        new Call.Receive(1, 0, 0, 7, false).to(new Recipient(5, Bytes.utf8("key1key2"), true)),
         new Call.Delete(List.of(RECEIPT)),
         new Call.ChangeVisibility(List.of(new Call.Change(RECEIPT, 30))),
         new Call.Count(),

@@ -1,16 +1,24 @@
 package com.tidewell.tideq.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Payloads;
+import com.tidewell.tideq.api.Recipient;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.encryption.MasterKey;
 import com.tidewell.tideq.gateway.encryption.PayloadCipher;
+import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +26,9 @@ import org.junit.jupiter.api.Test;
 class EncryptedQueueTest {
   private static final String URL = "'QueueUrl':'http://node.test/111122223333/";
 
-  private TestNode node = new TestNode();
+  private final GatewaySettings settings =
+      new GatewaySettings(TestNode.SECRET, null, 64 << 20, Integer.MAX_VALUE);
+  private TestNode node = new TestNode(settings);
 
   @Test
   void aChangeOfSettingsHoldsForNewMessagesAndAllStayReadable() {
@@ -80,9 +90,8 @@ class EncryptedQueueTest {
   }
 
   @Test
-  void withATimeoutOfZeroOnlyWhatTheNodeCanReadBecomesVisibleAtOnce() {
-    var settings = new GatewaySettings(TestNode.SECRET, null, 64 << 20, Integer.MAX_VALUE);
-    node = new TestNode(settings);
+  void onVersion8ATimeoutOfZeroMakesVisibleAtOnceOnlyWhatTheNodeCanRead() {
+    node = new TestNode(new Gateway(settings, (_, _) -> false, _ -> {}), ClusterVersion.V8);
     var earlier = new MasterKey(MasterKey.DEFAULT_ALIAS, Bytes.utf8("e".repeat(32)));
     var later = new MasterKey(MasterKey.DEFAULT_ALIAS, Bytes.utf8("l".repeat(32)));
     create("jobs", "'VisibilityTimeout':'0'");
@@ -93,43 +102,78 @@ class EncryptedQueueTest {
     }
 
     assertThat(bodies(receive("jobs"))).containsExactly("b");
-    assertThat(node.shards.callsOf(Call.Receive.class).getLast().visibilitySeconds()).isPositive();
+    assertThat(lastReceive().visibilitySeconds()).isPositive();
+    assertThat(lastReceive().recipient()).isNull();
     assertThat(handedBack()).containsExactly("2: 0", "1: " + Call.Change.UNREADABLE);
     assertThat(node.shards.callsOf(Call.ChangeVisibility.class).getFirst().stamp())
         .isEqualTo(AttemptStamp.OF_ITS_RECEIVE);
   }
 
   @Test
-  @KnownBug(
-      "With a timeout of 0, a message beside one that was altered on disk can become a dead letter unseen")
-  void withATimeoutOfZeroNoOtherReceiveCanMakeADeadLetterOfAChangedMessage() {
-    create("dead", "");
-    String policy =
-        "{\\'deadLetterTargetArn\\':\\'arn:aws:sqs:x:111122223333:dead\\',\\'maxReceiveCount\\':1}";
-    assertThat(create("jobs", "'VisibilityTimeout':'0','RedrivePolicy':'" + policy + "'").status())
-        .isEqualTo(200);
+  void aReceiveNamesItsNodesKeysAndItsShardCanTellWhatThatCanRead() {
+    create("jobs", "'VisibilityTimeout':'0'");
+    use(key("e"));
     send("jobs", "a");
-    tamperWith(0);
+    send("jobs", "b");
+    tamperWith(1);
+    var withKey = settings.keyring().held().ids();
+    assertThat(List.of(flawOf(0), flawOf(1))).containsExactly("null", "PAYLOAD_ALTERED");
+    use(key("l"));
 
-    assertThat(receive("jobs").code()).isEqualTo("KMS.InvalidStateException");
+    var _ = receive("jobs");
 
-    assertThat(node.shards.callsOf(Call.Receive.class))
-        .allMatch(call -> call.visibilitySeconds() > 0);
-    assertThat(handedBack()).containsExactly("1: " + Call.Change.UNREADABLE);
+    var named = requireNonNull(lastReceive().recipient());
+    assertThat(lastReceive().visibilitySeconds()).isZero();
+    assertThat(Recipient.hasKeyFor(stored(0), named.keyIds())).isFalse();
+    assertThat(Recipient.hasKeyFor(stored(0), withKey)).isTrue();
+    assertThat(flawOf(0)).isEqualTo("KEY_MISSING");
   }
 
   @Test
-  void aWorkerThatWasToldOfUnreadableMessagesGetsThoseBehindThemNext() {
+  void aShardFindsAnotherTenantsMessageAltered() {
     create("jobs", "");
-    for (int i = 0; i < 200; i++) {
-      send("jobs", "changed-" + i);
-      tamperWith(i);
-    }
-    send("jobs", "sound");
+    send("jobs", "own");
+    replaceWithAStrangers();
+
+    assertThat(flawOf(0)).isEqualTo("PAYLOAD_ALTERED");
+    assertThat(settings.keyring().hasMetUnreadable(node.loop.wallMillis())).isTrue();
+  }
+
+  @Test
+  void aNodeThatHasMetAnUnreadableMessageHasItsShardsLookFirst() {
+    create("jobs", "");
+    send("jobs", "a");
+    tamperWith(0);
+
+    var _ = receive("jobs");
     var _ = receive("jobs");
 
-    assertThat(bodies(receive("jobs"))).containsExactly("sound");
-    assertThat(handedBack()).hasSize(200).doesNotHaveDuplicates();
+    assertThat(node.shards.callsOf(Call.Receive.class))
+        .map(call -> requireNonNull(call.recipient()).isWary())
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void aLongPollOutlastsTheAdditionOfAKeyAndThenItsRemoval() {
+    create("jobs", "");
+    node.shards.holding = true;
+    var poll =
+        node.connect()
+            .write(node.request("ReceiveMessage", "{" + URL + "jobs','WaitTimeSeconds':20}"));
+    use(key("e"));
+    node.shards.holding = false;
+    send("jobs", "a");
+    node.shards.holding = true;
+
+    node.shards.held.getFirst().completeExceptionally(new RefusedException(Refusal.KEY_MISSING));
+    node.loop.runFor(1);
+    assertThat(requireNonNull(lastReceive().recipient()).keyIds())
+        .isEqualTo(settings.keyring().held().ids());
+    use(key("l"));
+    node.shards.held.getLast().complete(new Reply.Messages(node.shards.stored()));
+    node.loop.runFor(1);
+
+    assertThat(bodies(poll.read())).containsExactly("a");
   }
 
   @Test
@@ -172,6 +216,30 @@ class EncryptedQueueTest {
     cipher.finish(out, 0, text, text);
     assertThat(out.size()).isEqualTo(stored.length());
     System.arraycopy(out.array(), 0, stored.array(), stored.offset(), out.size());
+  }
+
+  private static MasterKey key(String letter) {
+    return new MasterKey(MasterKey.DEFAULT_ALIAS, Bytes.utf8(letter.repeat(32)));
+  }
+
+  /** In place of any other that was added. */
+  private void use(MasterKey key) {
+    settings.keyring().hold(List.of(key));
+    var _ = node.tenants.useMasterKey(key.alias(), key.id(), null);
+  }
+
+  private Decoder stored(int index) {
+    return new Decoder(node.shards.stored().get(index).payload());
+  }
+
+  private String flawOf(int index) {
+    var matcher = new PayloadMatcher(settings.keyring(), TestNode.SECRET, _ -> false);
+    return String.valueOf(
+        matcher.authenticate(stored(index), 111122223333L, node.loop.wallMillis()));
+  }
+
+  private Call.Receive lastReceive() {
+    return node.shards.callsOf(Call.Receive.class).getLast();
   }
 
   private void tamperWith(int index) {

@@ -69,7 +69,7 @@ final class TestNode {
     return new TestNode(new Gateway(settings, (_, _) -> false, _ -> {}), ClusterVersion.V8);
   }
 
-  private TestNode(Gateway gateway, int version) {
+  TestNode(Gateway gateway, int version) {
     backend =
         new Backend(loop, calls, shards, catalog, tenants, catalog, new ClusterVersion(version));
     this.gateway = gateway;

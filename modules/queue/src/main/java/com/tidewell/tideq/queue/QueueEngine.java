@@ -97,7 +97,10 @@ public final class QueueEngine implements Engine {
     Operation operation =
         switch (head.kind()) {
           case SEND -> work.sends.take().read(head, call, work);
-          case RECEIVE -> work.receives.take().read(head, call, stores.loop().nowMillis());
+          case RECEIVE ->
+              work.receives
+                  .take()
+                  .read(head, work.receiveReader.read(head, call), stores.loop().nowMillis());
           case DELETE, CHANGE_VISIBILITY -> work.receipts.take().read(head, call, work);
           default -> {
             var rare = Call.decode(head, call);

@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.ReceiptsFrame;
+import com.tidewell.tideq.api.ReceiveFrame;
 import com.tidewell.tideq.api.SendFrame;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
@@ -41,9 +42,11 @@ public final class Workspace {
   public final Pool<ReceiptUse> receiptUses;
   final Pool<WaitingRooms.Room> rooms;
   public final SearchLine searches;
+  public final Matcher matcher;
 
   // Each of these is filled and read within one step, which calls no other operation.
   final CallHead head = new CallHead();
+  final ReceiveFrame.Reader receiveReader = new ReceiveFrame.Reader();
   public final SendFrame.Reader sendReader = new SendFrame.Reader();
   public final ReceiptsFrame.Reader receiptsReader = new ReceiptsFrame.Reader();
   public final MessageRecord record = new MessageRecord();
@@ -58,6 +61,7 @@ public final class Workspace {
   public long prefetched;
 
   public Workspace(long spareBytes, Matcher matcher) {
+    this.matcher = matcher;
     searches = new SearchLine(matcher);
     int spares = (int) Math.min(MAX_SPARES, spareBytes / 2 / SLOTS_BYTES);
     var bodies = new ArrayPool(spareBytes - (long) spares * SLOTS_BYTES);

@@ -3,7 +3,6 @@ package com.tidewell.tideq.queue;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
@@ -210,7 +209,7 @@ public final class SimulatedShards {
               var limits =
                   new EngineLimits(
                       sizes.receives, 50_000, 32 << 20, sizes.loadSteps, memory, sizes.caps);
-              var work = new Workspace(2 << 20, Matcher.RAW);
+              var work = new Workspace(2 << 20, new MarkedPayloads());
               return List.of(build(node, 0, limits, work), build(node, 1, limits, work));
             });
     simulation = nodes.simulation();
@@ -299,7 +298,12 @@ public final class SimulatedShards {
     var again =
         call instanceof Call.Receive first
             ? new Call.Receive(
-                first.max(), first.visibilitySeconds(), first.waitMillis(), first.attempt(), true)
+                    first.max(),
+                    first.visibilitySeconds(),
+                    first.waitMillis(),
+                    first.attempt(),
+                    true)
+                .to(first.recipient())
             : call;
     var leaders =
         nodes.ids().stream()

@@ -27,6 +27,22 @@ class StandardQueueTest {
   private final Simulation simulation = shards.simulation;
   private final TestQueue queue = shards.queue(STANDARD);
 
+  /** To replay the replaced claim would give the message a second valid receipt. */
+  @Test
+  void withATimeoutOfZeroARetryIsNotGivenAClaimThatAnotherReceiveHasReplaced() {
+    var queue = shards.queue(SimulatedShards.STANDARD);
+    queue.send("a", "b");
+    var lost = queue.call(new Call.Receive(1, 0, 0, 77, false)).messages().getFirst();
+    var taken = queue.receiveOne(600);
+    assertThat(taken.sequence()).isEqualTo(lost.sequence());
+
+    var retried = queue.call(new Call.Receive(1, 0, 0, 77, true)).messages();
+
+    assertThat(bodies(retried)).containsExactly("b");
+    assertThat(queue.delete(lost)).isEqualTo(Verdict.STALE_RECEIPT);
+    assertThat(queue.delete(taken)).isEqualTo(Verdict.OK);
+  }
+
   @Test
   void messageGoesFromVisibleThroughInFlightToGone() {
     queue.send("invoice");

@@ -26,6 +26,20 @@ public record Figures(
     long deleted,
     long storedBytes)
     implements Encodable {
+  /** In place of an age, or of the count near retention, that took too long to work out. */
+  public static final long UNKNOWN = -1;
+
+  /** The age of a queue that has two parts of those ages. */
+  public static long older(long ageMillis, long otherMillis) {
+    return ageMillis == UNKNOWN || otherMillis == UNKNOWN
+        ? UNKNOWN
+        : Math.max(ageMillis, otherMillis);
+  }
+
+  public boolean isWhole() {
+    return oldestAgeMillis != UNKNOWN && nearingRetention != UNKNOWN;
+  }
+
   /** Of a part that holds nothing, and in which its leader has seen nothing happen. */
   public static Figures idle(long subject, long sent) {
     return new Figures(subject, sent, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
@@ -39,8 +53,8 @@ public record Figures(
         visible + other.visible,
         inFlight + other.inFlight,
         delayed + other.delayed,
-        Math.max(oldestAgeMillis, other.oldestAgeMillis),
-        nearingRetention + other.nearingRetention,
+        older(oldestAgeMillis, other.oldestAgeMillis),
+        isWhole() && other.isWhole() ? nearingRetention + other.nearingRetention : UNKNOWN,
         lapsedLeases + other.lapsedLeases,
         refusedReceipts + other.refusedReceipts,
         expiredMessages + other.expiredMessages,

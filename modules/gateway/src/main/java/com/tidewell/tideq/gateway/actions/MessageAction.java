@@ -74,6 +74,11 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     return failure;
   }
 
+  /** Whether it has asked again in place of failing so. */
+  boolean recoversFrom(Throwable failure) {
+    return false;
+  }
+
   /** How long its call may wait for messages. */
   int waitMillis() {
     return 0;
@@ -265,6 +270,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   }
 
   private void stepFailed(Throwable failure) {
+    if (recoversFrom(failure)) return;
     if (step != null) {
       step.completeExceptionally(failure);
       return;

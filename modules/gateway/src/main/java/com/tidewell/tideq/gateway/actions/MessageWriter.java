@@ -9,6 +9,7 @@ import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.MessageIds;
@@ -57,7 +58,7 @@ final class MessageWriter {
    * Reads the cursor's message. It throws an SqsException if that cannot be decrypted, or cannot
    * have come to a queue of that owner.
    */
-  void open(MessagesFrame.Reader message, long owner, Exchange exchange) {
+  void open(MessagesFrame.Reader message, long owner, Keyring.Held keys, Exchange exchange) {
     long account = owner;
     var stored = message.payload();
     topicSubject = 0;
@@ -67,7 +68,7 @@ final class MessageWriter {
       topicSerial = stored.fixed64();
     }
     if (PayloadCipher.isEncrypted(stored)) {
-      account = cipher.decrypt(stored, decrypted);
+      account = cipher.decrypt(stored, decrypted, keys);
       stored = plain.borrow(decrypted);
     }
     payload.read(stored, expandedBody);

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.RejectedException;
+import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
@@ -30,6 +31,11 @@ public final class Refusals {
       case NO_SUCH_TENANT -> SqsError.NO_SUCH_TENANT.because("No tenant has that name.");
       case TENANT_EXISTS ->
           SqsError.TENANT_EXISTS.because("A tenant with that name or account ID exists already.");
+      case KEY_MISSING ->
+          SqsError.KMS_NOT_FOUND.because(
+              "A message needs a master key that this node, or its shard's leader, lacks."
+                  + " The message stays in its queue.");
+      case PAYLOAD_ALTERED -> PayloadCipher.changed();
       case MAY_BE_RETRY -> SqsError.REJECTED.because(MAY_BE_RETRY);
       case TOO_MANY_IN_FLIGHT ->
           SqsError.OVER_LIMIT.because(

@@ -2,13 +2,12 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.MessagesFrame;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.Receipt;
-import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,19 +32,23 @@ final class Unreadable {
     return this;
   }
 
-  /** Gives whether the shard has taken them all back. */
-  CompletableFuture<Boolean> handBack(Exchange exchange, QueueRoute route, long subject) {
-    var context = exchange.context();
-    var queue = route.queue();
-    if (context.keyring().noteUnreadable(exchange.wallMillis()))
+  void report(Exchange exchange, Queue queue) {
+    if (exchange.context().keyring().noteUnreadable(exchange.wallMillis()))
       LOG.warn("In queue {} of account {}: {}", queue.name(), queue.account(), reason.getMessage());
+  }
+
+  /** If that fails, the receive counts, like one whose answer is lost. */
+  void handBack(Exchange exchange, QueueRoute route, long subject) {
+    var queue = route.queue();
+    report(exchange, queue);
     var call = new Call.ChangeVisibility(returns);
-    // The answer is being written, and a call may start another request.
-    var backend = context.backend();
+    var backend = exchange.context().backend();
     var part = queue.parts().get(route.partWith(subject));
-    return CompletableFuture.allOf()
-        .thenComposeAsync(_ -> backend.queues().call(queue, part, call), backend.loop())
-        .handle((reply, _) ->
-            reply != null && reply.verdicts().stream().allMatch(Reply.Verdict.OK::equals));
+    // The answer is being written, and a call may start another request.
+    backend
+        .loop()
+        .execute(() -> {
+          var _ = backend.queues().call(queue, part, call);
+        });
   }
 }

@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.encryption;
 
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.auth.Crypto;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,13 +35,38 @@ public final class Keyring {
 
   private final MasterKey founding;
   private final AtomicLong unreadableWallMillis = new AtomicLong();
-  private volatile List<MasterKey> keys;
+  private volatile Held held;
+
+  /** The keys at one moment. */
+  public static final class Held {
+    private final List<MasterKey> keys;
+    private final Bytes ids;
+
+    private Held(List<MasterKey> keys) {
+      this.keys = List.copyOf(keys);
+      var out = new Encoder(Integer.BYTES * keys.size());
+      keys.forEach(key -> out.fixed32(key.id()));
+      ids = out.toBytes();
+    }
+
+    /** As a receive names them to its shard. */
+    public Bytes ids() {
+      return ids;
+    }
+
+    @Nullable MasterKey withId(int id) {
+      for (int i = keys.size() - 1; i >= 0; i--) {
+        if (keys.get(i).id() == id) return keys.get(i);
+      }
+      return null;
+    }
+  }
 
   public Keyring(Bytes clusterSecret) {
     founding =
         new MasterKey(
             MasterKey.DEFAULT_ALIAS, Bytes.wrap(Crypto.derive(clusterSecret, "first master key")));
-    keys = List.of(founding);
+    held = new Held(List.of(founding));
   }
 
   /** Replaces all but the first. If it throws, it has changed nothing. */
@@ -54,19 +80,19 @@ public final class Keyring {
       if (!ids.add(key.id()))
         throw new IllegalArgumentException("two keys have the ID " + MasterKey.show(key.id()));
     }
-    keys = List.copyOf(all);
+    held = new Held(all);
   }
 
   public List<MasterKey> keys() {
-    return keys;
+    return held.keys;
+  }
+
+  public Held held() {
+    return held;
   }
 
   public @Nullable MasterKey withId(int id) {
-    var held = keys;
-    for (int i = held.size() - 1; i >= 0; i--) {
-      if (held.get(i).id() == id) return held.get(i);
-    }
-    return null;
+    return held.withId(id);
   }
 
   /**
@@ -100,7 +126,7 @@ public final class Keyring {
   public Map<String, Long> vitals(Tenants catalog, long wallMillis) {
     var vitals = new TreeMap<String, Long>();
     var newest = new TreeMap<String, MasterKey>();
-    for (var key : keys) {
+    for (var key : keys()) {
       vitals.put(vitalOf(key), 1L);
       newest.put(key.alias(), key);
     }

@@ -92,11 +92,16 @@ public final class PayloadCipher {
    */
   @CanIgnoreReturnValue
   public long decrypt(Decoder in, Encoder plain) {
+    return decrypt(in, plain, keyring.held());
+  }
+
+  /** The same, with the keys that the node held at some moment. */
+  public long decrypt(Decoder in, Encoder plain, Keyring.Held keys) {
     int header = in.position();
     try {
-      in.skip(SALT + SALT_BYTES);
+      in.skip(Payloads.KEY_ID_AT);
       int id = in.fixed32();
-      var master = keyring.withId(id);
+      var master = keys.withId(id);
       if (master == null) throw missing(id);
       long account = in.number();
       takeTenantsKey(master, account);

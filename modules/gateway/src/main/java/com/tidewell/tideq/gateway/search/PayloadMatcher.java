@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.search;
 import com.google.common.base.Suppliers;
 import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Payloads;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -19,6 +20,7 @@ import com.tidewell.tideq.gateway.topic.Notification;
 import com.tidewell.tideq.gateway.topic.Readers;
 import com.tidewell.tideq.gateway.wire.JsonUnescaper;
 import com.tidewell.tideq.gateway.wire.Slice;
+import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -26,34 +28,102 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Tests stored payloads against {@link Criteria}. It takes no memory between searches. */
-public record PayloadMatcher(Keyring keyring, Bytes clusterSecret, LongPredicate mayHaveLeftOrphans)
-    implements Matcher {
+/** Tests stored payloads against {@link Criteria}, and authenticates them. */
+public final class PayloadMatcher implements Matcher {
+  private static final Logger LOG = LoggerFactory.getLogger(PayloadMatcher.class);
+
+  /** Reading leaves it untouched, so all loops can share it. */
+  private static final Compression UNUSED = new Compression();
+
+  private static final int MOST_KEPT_BYTES = 16 << 10;
+
+  private final Keyring keyring;
+  private final Bytes clusterSecret;
+  private final LongPredicate mayHaveLeftOrphans;
+  private final PayloadCipher cipher;
+
+  // Of the payload that is open.
+  private final Payload payload = new Payload(UNUSED);
+  private Encoder decrypted = new Encoder(0);
+  private Encoder expanded = new Encoder(0);
+
+  public PayloadMatcher(Keyring keyring, Bytes clusterSecret, LongPredicate mayHaveLeftOrphans) {
+    this.keyring = keyring;
+    this.clusterSecret = clusterSecret;
+    this.mayHaveLeftOrphans = mayHaveLeftOrphans;
+    cipher = new PayloadCipher(keyring);
+  }
+
   @Override
   public Function<Bytes, Result> compile(Bytes criteria) {
-    return new Test(Criteria.decode(new Decoder(criteria)), new PayloadCipher(keyring));
+    return new Test(Criteria.decode(new Decoder(criteria)));
+  }
+
+  @Override
+  public @Nullable Refusal authenticate(Decoder stored, long owner, long wallMillis) {
+    try {
+      var _ = placeOf(stored);
+      if (!PayloadCipher.isEncrypted(stored)) return null;
+      long account = decrypt(stored);
+      if (account == owner) return null;
+      payload.read(stored, expanded);
+      checkReader(owner, account);
+      return null;
+    } catch (SqsException e) {
+      return report(e, owner, wallMillis);
+    } catch (MalformedException _) {
+      return report(PayloadCipher.changed(), owner, wallMillis);
+    } finally {
+      close();
+    }
+  }
+
+  /** A receive that finds other messages to deliver says nothing of this one. */
+  private Refusal report(SqsException reason, long owner, long wallMillis) {
+    if (keyring.noteUnreadable(wallMillis))
+      LOG.warn("In a queue of account {}: {}", owner, reason.getMessage());
+    return reason.error() == SqsError.KMS_NOT_FOUND ? Refusal.KEY_MISSING : Refusal.PAYLOAD_ALTERED;
+  }
+
+  /** Reads where a notification was published. Null for any other payload. */
+  private static @Nullable Place placeOf(Decoder in) {
+    if (in.remaining() == 0 || in.array()[in.position()] != Payloads.NOTIFICATION) return null;
+    in.skip(1);
+    return new Place(in.fixed64(), in.fixed64());
+  }
+
+  /** Leaves the decoder with the plain payload, and gives the account that it was encrypted for. */
+  private long decrypt(Decoder stored) {
+    long account = cipher.decrypt(stored, decrypted);
+    stored.borrow(decrypted);
+    return account;
+  }
+
+  private void checkReader(long owner, long encryptedFor) {
+    var attributes = new Attributes().open(payload.attributes);
+    if (!Readers.mayInclude(owner, encryptedFor, attributes, mayHaveLeftOrphans))
+      throw PayloadCipher.changed();
+  }
+
+  private void close() {
+    payload.clear();
+    if (decrypted.array().length > MOST_KEPT_BYTES) decrypted = new Encoder(0);
+    if (expanded.array().length > MOST_KEPT_BYTES) expanded = new Encoder(0);
   }
 
   private final class Test implements Function<Bytes, Result> {
-    /** Reading leaves it untouched, so all loops can share it. */
-    private static final Compression UNUSED = new Compression();
-
-    private static final int MOST_KEPT_BYTES = 16 << 10;
-
     private final Map<String, String> wanted;
     private final @Nullable Needle needle;
     private final OptionalLong owner;
-    private final PayloadCipher cipher;
     private final JsonUnescaper unescaper = new JsonUnescaper();
     private final Supplier<Notification> notification =
         Suppliers.memoize(() -> new Notification(new ArrayPool(MOST_KEPT_BYTES)));
     private final Supplier<MessageIds> ids = Suppliers.memoize(() -> new MessageIds(clusterSecret));
-    private Encoder decrypted = new Encoder(0);
-    private Encoder expanded = new Encoder(0);
 
-    Test(Criteria criteria, PayloadCipher cipher) {
-      this.cipher = cipher;
+    Test(Criteria criteria) {
       owner = criteria.owner();
       wanted = criteria.attributes();
       needle = criteria.text().isEmpty() ? null : new Needle(criteria.text());
@@ -63,35 +133,16 @@ public record PayloadMatcher(Keyring keyring, Bytes clusterSecret, LongPredicate
     public Result apply(Bytes stored) {
       try {
         var in = new Decoder(stored);
-        Place published = null;
-        if (in.remaining() > 0 && in.array()[in.position()] == Payloads.NOTIFICATION) {
-          in.skip(1);
-          published = new Place(in.fixed64(), in.fixed64());
-        }
-        return matches(open(in), published) ? Result.MATCH : Result.NO_MATCH;
+        var published = placeOf(in);
+        long account = PayloadCipher.isEncrypted(in) ? decrypt(in) : owner.orElse(0);
+        payload.read(in, expanded);
+        if (account != owner.orElse(account)) checkReader(owner.getAsLong(), account);
+        return matches(payload, published) ? Result.MATCH : Result.NO_MATCH;
       } catch (SqsException | MalformedException _) {
         return Result.UNREADABLE;
       } finally {
-        if (decrypted.array().length > MOST_KEPT_BYTES) decrypted = new Encoder(0);
-        if (expanded.array().length > MOST_KEPT_BYTES) expanded = new Encoder(0);
+        close();
       }
-    }
-
-    private Payload open(Decoder stored) {
-      long account = owner.orElse(0);
-      if (PayloadCipher.isEncrypted(stored)) {
-        account = cipher.decrypt(stored, decrypted);
-        stored.borrow(decrypted);
-      }
-      var payload = new Payload(UNUSED);
-      payload.read(stored, expanded);
-      if (account != owner.orElse(account)
-          && !Readers.mayInclude(
-              owner.getAsLong(),
-              account,
-              new Attributes().open(payload.attributes),
-              mayHaveLeftOrphans)) throw PayloadCipher.changed();
-      return payload;
     }
 
     /** A topic's message is tested as it was published, and a notification also as it is shown. */

@@ -3,9 +3,11 @@ package com.tidewell.tideq.queue.lease;
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.Payloads;
+import com.tidewell.tideq.api.Recipient;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.ArrayPool;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
@@ -20,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The messages of one reply, and then that reply. It reserves them, reads their bodies, claims them
- * and answers, in that order, so that no message is hidden whose body could not be had, or for
- * which the caller has no room.
+ * and answers, in that order, so that no message is hidden whose body could not be had, or which
+ * the caller has no room or no key for.
  *
  * <pre>
  * visible ── a claim ──▶ leased ── its receipt deletes it ──▶ finished
@@ -160,7 +162,7 @@ public final class Delivery implements Encodable {
     delivered = dropThoseOutOfOrder();
     if (delivered > 0) receive().reply(this);
     else if (failure != null) receive().fail(failure);
-    else if (replay) receive().retry();
+    else if (replay && !receive().hasGivenUp()) receive().retry();
     else receive().resumeSoon();
     end();
   }
@@ -228,8 +230,43 @@ public final class Delivery implements Encodable {
       claim.included = wanted && claim.hasBody() && !isHeldBack(claim);
       if (wanted && !claim.included) setAside(claim.sequence());
     }
+    var keyIds = receive().keyIds();
+    if (wanted && keyIds != null) dropUnreadable(keyIds);
     var _ = dropThoseOutOfOrder();
     claimWhatFits();
+  }
+
+  /**
+   * A payload's key is plain to see, but only decrypting shows that it was altered. That is left to
+   * the gateway while it can hand the claims back as if they had never been made.
+   */
+  private void dropUnreadable(Bytes keyIds) {
+    var call = receive();
+    long wallMillis = shard().stores().loop().wallMillis();
+    boolean isFinal = !replay && cannotBeTakenBack();
+    for (var claim = first; claim != null; claim = claim.next) {
+      if (!claim.included) continue;
+      boolean hasKey = Recipient.hasKeyFor(claim.payload(bodies, work.payload), keyIds);
+      if (hasKey && !isFinal && !call.isWary()) continue;
+      var flaw =
+          work.matcher.authenticate(
+              claim.payload(bodies, work.payload), call.account(), wallMillis);
+      if (hasKey && (flaw == null || (flaw == Refusal.KEY_MISSING && !isFinal))) continue;
+      claim.included = false;
+      var passedOver = call.passedOver(flaw == null ? Refusal.KEY_MISSING : flaw);
+      if (replay) passedOver.giveUp();
+      else passedOver.add(shard(), view(), claim.sequence(), /* othersCanRead= */ flaw == null);
+    }
+  }
+
+  /** Whether a claim would void a receipt, or could make a dead letter before it is back. */
+  private boolean cannotBeTakenBack() {
+    var deadLetter = view().deadLetter();
+    if (deadLetter != null && deadLetter.maxReceiveCount() == 1) return true;
+    for (var claim = first; claim != null; claim = claim.next) {
+      if (claim.record.isLeased()) return true;
+    }
+    return receive().visibilitySeconds() == 0;
   }
 
   private boolean isHeldBack(Candidate candidate) {

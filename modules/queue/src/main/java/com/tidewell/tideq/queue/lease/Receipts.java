@@ -137,7 +137,7 @@ public final class Receipts extends Operation implements Encodable {
     long nowMillis = stores.stateMillis();
     for (var use = first; use != null; use = use.next) {
       if (use.verdict != null) continue;
-      if (!use.read(shard(), subject(), record)) {
+      if (!use.read(shard(), subject(), record) || use.awaitsAMove(view, record)) {
         failure = worse(failure, Proposal.Failure.UNKNOWN);
         continue;
       }

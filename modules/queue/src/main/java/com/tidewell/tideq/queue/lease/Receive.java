@@ -6,7 +6,7 @@ import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.ReceiveFrame;
 import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.queue.Workspace;
@@ -53,6 +53,14 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   private boolean waits;
   private long attempt;
   private long waitUntilMillis;
+  // Its Recipient, which it lacks if these IDs are null.
+  private @Nullable Bytes keyIds;
+  private long account;
+  private boolean isWary;
+
+  /** Null until it has met a message that its recipient could not read. */
+  private @Nullable PassedOver passedOver;
+
   private boolean searching;
   private long lastMoved;
 
@@ -68,8 +76,11 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   /** That word, which counts for one pick. */
   private @Nullable Part confirmedTarget;
 
-  public Receive read(CallHead head, Decoder call, long nowMillis) {
-    visibilitySeconds = ReceiveFrame.visibilitySeconds(call);
+  public Receive read(CallHead head, ReceiveFrame.Reader rest, long nowMillis) {
+    visibilitySeconds = rest.visibilitySeconds();
+    keyIds = rest.keyIds();
+    account = rest.account();
+    isWary = rest.isWary();
     max = head.count();
     allowanceBytes = head.allowanceBytes();
     takesFewer = head.takesFewer();
@@ -106,6 +117,27 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     return attempt;
   }
 
+  @Nullable Bytes keyIds() {
+    return keyIds;
+  }
+
+  long account() {
+    return account;
+  }
+
+  boolean isWary() {
+    return isWary;
+  }
+
+  PassedOver passedOver(Refusal reason) {
+    if (passedOver == null) passedOver = new PassedOver(reason);
+    return passedOver;
+  }
+
+  boolean hasGivenUp() {
+    return passedOver != null && passedOver.hasGivenUp();
+  }
+
   boolean isWatch() {
     return max == 0;
   }
@@ -132,7 +164,11 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   public void confirmed(QueueView view) {
     if (tryToClaim(view)) return;
     emptySinceMillis = Math.min(emptySinceMillis, nowMillis());
-    if (isPastShare(view)) {
+    if (passedOver != null) {
+      // One that has moved a dead letter has had an effect, which its router must know.
+      if (lastMoved == 0) refuse(passedOver.reason());
+      else retry();
+    } else if (isPastShare(view)) {
       refuse(Refusal.MEMORY_SHARE_SPENT);
     } else if (!tryToWait(view)) {
       boolean full = view.inFlightCount() >= view.maxInFlight();
@@ -188,6 +224,8 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   @Override
   public void recycle(Workspace work) {
     Invariant.check(room == null, "a receive has ended in its waiting room");
+    if (passedOver != null) passedOver.release();
+    passedOver = null;
     work.receives.giveBack(this);
   }
 
@@ -199,6 +237,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     view.catchUpWithTime();
     if (isWatch()) return tryToNotify(view);
     shard().offers().end(attempt);
+    if (hasGivenUp()) return false;
     var delivery = shard().workspace().deliveries.take().begin(this, view);
     if (replay) findReplays(view, delivery);
     searching = false;
@@ -372,6 +411,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   }
 
   private boolean tryToWait(QueueView view) {
+    if (passedOver != null) return false;
     long nowMillis = nowMillis();
     long leftMillis = waitUntilMillis - nowMillis;
     long dueMillis = waitUntilMillis;

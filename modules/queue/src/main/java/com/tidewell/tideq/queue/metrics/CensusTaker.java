@@ -126,7 +126,7 @@ public final class CensusTaker {
         untilMillis,
         () -> {
           if (oldest.ageMillis() <= nearMillis(view) || view.isDiscarded()) {
-            withNearing.accept(0);
+            withNearing.accept(oldest.isThrough() ? 0 : Figures.UNKNOWN);
             return;
           }
           var old = OldMessages.of(view, left, nearMillis(view));
@@ -151,7 +151,7 @@ public final class CensusTaker {
         view.inFlightCount() - left.size(),
         view.delayedCount(),
         ageMillis,
-        ageMillis > nearMillis(view) ? nearingRetention : 0,
+        view.isTopic() && ageMillis <= nearMillis(view) ? 0 : nearingRetention,
         mishaps.lapsedLeases.of(subject),
         mishaps.refusedReceipts.of(subject),
         mishaps.expiredMessages.of(subject),

@@ -33,7 +33,7 @@ final class FiguresPage {
   Consumer<@Nullable Figures> await() {
     awaited++;
     return figures -> {
-      if (figures != null) add(figures);
+      if (figures != null && figures.isWhole()) add(figures);
       if (--awaited > 0 || deadline == null) return;
       deadline.cancel();
       answer();

@@ -72,7 +72,7 @@ public final class Sampler {
     var open = openPeriod();
     var samples = new ArrayList<>(history.of(view.subject()));
     samples.removeIf(sample -> sample.period().endMillis() > open.startMillis());
-    samples.add(sample(view, open, oldest));
+    if (oldest.isThrough()) samples.add(sample(view, open, oldest));
     exchange.answer(new Reply.Samples(samples));
   }
 
@@ -93,8 +93,9 @@ public final class Sampler {
           }
           view.catchUpWithTime();
           var oldest = OldestStart.of(view, Set.of());
+          // No caller waits, and a queue that a frame lacks would pass for idle.
           oldest.finishBy(
-              closedMillis + LongWalk.PATIENCE_MILLIS,
+              Long.MAX_VALUE,
               () -> {
                 if (mine == round && !view.isDiscarded()) {
                   frame.add(view.subject(), sample(view, period, oldest));

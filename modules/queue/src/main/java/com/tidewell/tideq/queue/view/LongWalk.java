@@ -1,8 +1,10 @@
 package com.tidewell.tideq.queue.view;
 
+import com.tidewell.tideq.api.metrics.Figures;
+
 /**
  * Works out a figure that mostly takes a few steps, but many where long delays alternate with other
- * messages. Until it is through, the figure can only be too high.
+ * messages. Until it is through, the figure is {@link Figures#UNKNOWN}.
  */
 public abstract class LongWalk {
   /** How long a caller should wait. It is well within the patience of a scrape. */
@@ -16,7 +18,7 @@ public abstract class LongWalk {
     this.view = view;
   }
 
-  abstract boolean isThrough();
+  public abstract boolean isThrough();
 
   abstract void step();
 

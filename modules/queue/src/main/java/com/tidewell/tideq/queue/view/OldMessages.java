@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue.view;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.stream.Sleep;
 import java.util.Set;
 
@@ -34,11 +35,11 @@ public final class OldMessages extends LongWalk {
   }
 
   public long count() {
-    return isThrough() ? counted : counted + uncountedThrough(last);
+    return isThrough() ? counted : Figures.UNKNOWN;
   }
 
   @Override
-  boolean isThrough() {
+  public boolean isThrough() {
     return countedThrough >= last;
   }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue.view;
 
+import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.stream.Sleep;
 import java.util.Set;
@@ -12,14 +13,11 @@ public final class OldestStart extends LongWalk {
   private final Sleep sleep;
   private final Set<Long> left;
 
-  /** In the stream's time, as are the next two. */
+  /** In the stream's time, as is the next. */
   private final long nowMillis;
 
   /** Of the live messages before {@link #next}. */
   private long bestMillis = Sleep.NEVER;
-
-  /** Of all in the index, gone or not. */
-  private long leastMillis = Sleep.NEVER;
 
   private long next = Sleep.NEVER;
 
@@ -40,11 +38,11 @@ public final class OldestStart extends LongWalk {
 
   /** As of the walk's beginning. */
   public long ageMillis() {
-    return Math.max(0, nowMillis - (isThrough() ? bestMillis : leastMillis));
+    return isThrough() ? Math.max(0, nowMillis - bestMillis) : Figures.UNKNOWN;
   }
 
   @Override
-  boolean isThrough() {
+  public boolean isThrough() {
     return next == Sleep.NEVER;
   }
 
@@ -60,7 +58,7 @@ public final class OldestStart extends LongWalk {
   private void askTheIndex() {
     long first = nextLive(1);
     if (first > view.lastSequence()) return;
-    leastMillis = sleep.firstStartMillis(view.subject, first - 1);
+    long leastMillis = sleep.firstStartMillis(view.subject, first - 1);
     boolean isOfALiveOne =
         leastMillis == Sleep.NEVER
             || !sleep.isUsedBy(view.subject)

@@ -10,7 +10,6 @@ import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,18 +50,6 @@ class UndoneReceiveTest {
 
     shards.simulation.runFor(100);
     assertThat(queue.receiveOne(600).receiveCount()).isEqualTo(2);
-  }
-
-  @Test
-  @KnownBug("A receive that gets `KmsNotFound` voids the last worker's receipt")
-  void theLastWorkersReceiptOutlastsIt() {
-    var queue = shards.queue(SimulatedShards.STANDARD);
-    queue.send("a");
-    var last = queue.receiveOne(0);
-
-    queue.changeVisibility(queue.receiveOne(600), Change.UNREADABLE);
-
-    assertThat(queue.delete(last)).isEqualTo(Verdict.OK);
   }
 
   @Test

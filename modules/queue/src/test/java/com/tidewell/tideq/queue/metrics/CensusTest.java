@@ -8,7 +8,6 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.topic.CopyCounts;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -113,7 +112,6 @@ class CensusTest {
 
   /** They share the shard's steps, so each takes as long as one would in a far deeper queue. */
   @Test
-  @KnownBug("A queue's age metrics can be too high just after very many long delays end")
   void endedLongDelaysAreYoungHoweverLongTheyTakeToSort() {
     var queue = shards.queueOn(0, new Rules(false, 1_100, 10_000, null));
     queue.sendAll(
@@ -127,7 +125,8 @@ class CensusTest {
     shards.simulation.runUntil(() -> taken.size() == 500);
 
     assertThat(taken.stream().map(each -> each.queues().getFirst().nearingRetention()).distinct())
-        .containsExactly(3_000L);
+        .containsExactlyInAnyOrder(3_000L, Figures.UNKNOWN);
+    assertThat(census(shards.leader(0)).queues().getFirst().nearingRetention()).isEqualTo(3_000);
   }
 
   @Test

@@ -72,6 +72,28 @@ class MoveTargetsTest {
     assertThat(source.tally()).isEqualTo(new Tally(0, 1, 0));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aReceiptIsJudgedOnlyOnceItsMessagesMoveHasEnded(boolean deletes, boolean comesBack) {
+    var dead = shards.queueOn(1, STANDARD);
+    if (comesBack) dead.call(new Call.Drop());
+    source.deadLetterTo(dead.part, 1);
+    source.send("slow");
+    var held = source.receiveOne(0);
+    source.send("other");
+    var other = source.receiveOne(30);
+    assertThat(source.ownTally().inFlight()).as("the move is under way").isEqualTo(2);
+
+    var receipts = List.of(TestQueue.receipt(held), TestQueue.receipt(other));
+    var changes = receipts.stream().map(receipt -> new Call.Change(receipt, 60)).toList();
+    var reply =
+        source.call(deletes ? new Call.Delete(receipts) : new Call.ChangeVisibility(changes));
+
+    assertThat(reply.verdicts())
+        .containsExactly(
+            comesBack ? Reply.Verdict.OK : Reply.Verdict.STALE_RECEIPT, Reply.Verdict.OK);
+  }
+
   @Test
   void moveToNowhereComesBack() {
     source.send("poison");

@@ -176,7 +176,7 @@ final class QueueCommand extends Subcommand {
                 queue,
                 Terminal.age(seconds),
                 Terminal.counted(held(current), "message"),
-                Terminal.age(current.path(AGE).asLong())),
+                age(current)),
         queue);
   }
 
@@ -208,8 +208,12 @@ final class QueueCommand extends Subcommand {
           counts.path(VISIBLE).asString("?"),
           counts.path(IN_FLIGHT).asString("?"),
           counts.path(DELAYED).asString("?"),
-          held(counts) == 0 ? "-" : Terminal.age(counts.path(AGE).asLong()));
+          held(counts) == 0 ? "-" : age(counts));
     }
     return table;
+  }
+
+  private static String age(JsonNode attributes) {
+    return attributes.has(AGE) ? Terminal.age(attributes.path(AGE).asLong()) : "-";
   }
 }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server.monitor;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.base.ClusterVersion;
@@ -231,15 +232,18 @@ final class NodeMetrics {
         "In the shards that this node leads.",
         shards,
         each -> each.sum(Figures::delayed));
+    var whole =
+        Maps.filterValues(
+            shards, each -> each.census().queues().stream().allMatch(Figures::isWhole));
     out.gauges(
         "tideq_nearing_retention_messages",
         QueueMetrics.NEARING_HELP,
-        shards,
+        whole,
         each -> each.sum(Figures::nearingRetention));
     out.gauges(
         "tideq_oldest_message_age_seconds",
         "In the shards that this node leads.",
-        shards,
+        whole,
         each ->
             each.census().queues().stream().mapToLong(Figures::oldestAgeMillis).max().orElse(0)
                 / 1e3);

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server.monitor;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.metrics.Figures;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -56,10 +57,13 @@ final class QueueMetrics {
     out.gauges(
         "tideq_queue_oldest_message_age_seconds",
         "In any state.",
-        rows,
+        Maps.filterValues(rows, queue -> queue.oldestAgeMillis() != Figures.UNKNOWN),
         queue -> queue.oldestAgeMillis() / 1e3);
     out.gauges(
-        "tideq_queue_nearing_retention_messages", NEARING_HELP, rows, Figures::nearingRetention);
+        "tideq_queue_nearing_retention_messages",
+        NEARING_HELP,
+        Maps.filterValues(rows, Figures::isWhole),
+        Figures::nearingRetention);
     out.counters("tideq_queue_lapsed_leases", LAPSED_HELP, rows, Figures::lapsedLeases);
     out.counters("tideq_queue_refused_receipts", REFUSED_HELP, rows, Figures::refusedReceipts);
     out.counters("tideq_queue_expired_messages", EXPIRED_HELP, rows, Figures::expiredMessages);

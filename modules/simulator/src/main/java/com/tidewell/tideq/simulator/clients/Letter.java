@@ -1,6 +1,7 @@
 package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.SentTag;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Bytes;
@@ -9,12 +10,16 @@ import com.tidewell.tideq.simulator.world.Dice;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A message to send. Its body begins with the key by which the history knows it. */
+/**
+ * A message to send. Its body begins with the key by which the history knows it. Some look
+ * encrypted, by their first byte.
+ */
 record Letter(long key, int group, Call.Outgoing outgoing) {
   static Letter write(long key, DedupKey dedupKey, int group, int delaySeconds, Dice dice) {
     var body = new byte[Long.BYTES + dice.anyScale(dice.oneIn(50) ? 20_000 : 2_000)];
     dice.random().nextBytes(body);
     ByteBuffer.wrap(body).putLong(key);
+    if (key % 4 == 0) body[0] = Payloads.ENCRYPTED;
     return new Letter(
         key,
         group,
@@ -30,7 +35,7 @@ record Letter(long key, int group, Call.Outgoing outgoing) {
   }
 
   static long keyIn(Bytes body) {
-    return body.asBuffer().getLong();
+    return body.asBuffer().getLong() & (-1L >>> Byte.SIZE);
   }
 
   /** It takes the way of a long delay, which would outlast the run, for so few seconds. */

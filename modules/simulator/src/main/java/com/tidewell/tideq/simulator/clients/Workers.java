@@ -1,8 +1,10 @@
 package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Recipient;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.AttemptStamp;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.simulator.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.function.Consumer;
 /** Receives messages, and is by turns prompt, slow, forgetful and muddled about its receipts. */
 final class Workers {
   private static final int MOST_VISIBILITY_SECONDS = 4;
+  private static final Recipient WITHOUT_KEYS = new Recipient(0, Bytes.EMPTY, false);
 
   private final Client client;
   private final Dice dice;
@@ -67,11 +70,13 @@ final class Workers {
           past.addAll(jobs);
           if (!jobs.isEmpty()) handler.accept(jobs);
         };
+    boolean lacksKeys = client.wire().flaky && (attempt >>> 1) % 16 == 1;
     client
         .wire()
         .call(
             queue,
-            new Call.Receive(most, visibilitySeconds, waitMillis, attempt, false),
+            new Call.Receive(most, visibilitySeconds, waitMillis, attempt, false)
+                .to(lacksKeys ? WITHOUT_KEYS : null),
             first -> {
               if (client.wire().flaky && (attempt >>> 1) % 16 == 0 && first.ok()) {
                 handBack(queue, visibilitySeconds, first);
