@@ -80,7 +80,7 @@ install_tofu() {
 
 # The last release, from this repository's history: .tools/previous/bin/tideq
 install_previous() {
-  local release=ce2dd663
+  local release=641eee0c
   need git "the last release"
   git -C "$tools/.." cat-file -e "$release" || {
     echo "test-tools: the test of upgrades needs the commit $release. In a shallow clone, run 'git fetch --unshallow'." >&2

@@ -68,6 +68,7 @@ final class MakeOldDisks extends LostShardScenario {
     new MakeOldDisks().queuesWithoutIds();
     new MakeOldDisks().orphanWithoutId();
     new MakeOldDisks().waitingPublish();
+    new MakeOldDisks().movesToADeadShard();
   }
 
   /** Node 1 misses moves, and then the other two lose their disks. */
@@ -199,6 +200,19 @@ final class MakeOldDisks extends LostShardScenario {
     var orphan = new LostCatalog(cluster).forgotten.getFirst();
     notes.putAll(Map.of("name", orphan.name(), "subject", orphan.parts().getFirst().subject()));
     save("orphan-without-id", 6, 2);
+  }
+
+  private void movesToADeadShard() throws Exception {
+    use(TestCluster.unfinalized(1, 6, 2));
+    send(healthy, 20);
+    var part = queue(lost).parts().getFirst();
+    link(healthy, lost);
+    cluster.kill(4, 5, 6);
+    failAll(healthy);
+    send(healthy, 20);
+    call(healthy, new Call.StartRedrive(1, part, 0, 0, Redrive.Start.UNKNOWN));
+    cluster.simulation.runFor(500);
+    save("moves-to-a-dead-shard", 6, 2);
   }
 
   /** On version 7, a publish waits for a queue whose shard is down. */

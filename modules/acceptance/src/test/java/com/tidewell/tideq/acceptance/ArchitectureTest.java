@@ -60,6 +60,32 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "queue, Shard, Finishers",
+    "cluster, ShardRecovery, FormerSalvage",
+    "gateway, MoveTasks|AdminActions|Diagnosis, LegacyMoveTasks|OldWorkReport"
+  })
+  void oldWorkIsReachedOnlyThroughItsEntrance(String module, String users, String entrance) {
+    String legacy = TIDEQ + module + ".legacy";
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(legacy)
+        .and()
+        .haveNameNotMatching(".*\\.(" + users + ")")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(legacy)
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(legacy)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(legacy + "\\.(?!(" + entrance + ")$).*")
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"storage", "raft..", "stream..", "state..", "queue..", "cluster.."})
   void theCoreReadsNoClockAndDoesNoIoOfItsOwn(String core) {
     noClasses()

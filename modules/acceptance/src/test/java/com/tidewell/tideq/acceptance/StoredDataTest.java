@@ -173,7 +173,7 @@ class StoredDataTest {
     }
     sqs.createQueue(
         r -> r.queueName("pay").attributesWithStrings(Map.of("KmsMasterKeyId", "alias/pay")));
-    send(sqs, "pay", "under its own key");
+    send(sqs, "pay", "under-its-own-key");
     for (var name : List.of("sender", "revoked")) {
       var key = cluster.tideq("key", "create", "dev", "--rights", "send", "--prefix", "pay");
       notes.put(name + ".id", key.path("accessKey").asString());
@@ -185,13 +185,13 @@ class StoredDataTest {
   private static void checkKeys(DevCluster cluster, SqsClient sqs, Properties notes) {
     try (var sender = sdkOf(cluster, "sender", notes);
         var revoked = sdkOf(cluster, "revoked", notes)) {
-      send(sender, "pay", "from a limited key");
+      send(sender, "pay", "from-a-limited-key");
       assertThatThrownBy(() -> receive(sender, "pay")).hasMessageContaining("403");
       assertThatThrownBy(() -> send(revoked, "pay", "refused")).hasMessageContaining("403");
     }
     assertThat(receive(sqs, "pay"))
         .extracting(Message::body)
-        .containsExactly("under its own key", "from a limited key");
+        .containsExactly("under-its-own-key", "from-a-limited-key");
   }
 
   private static SqsClient sdkOf(DevCluster cluster, String key, Properties notes) {
@@ -204,7 +204,7 @@ class StoredDataTest {
   private static void writeFiles(DevCluster cluster, SqsClient sqs) throws Exception {
     sqs.createQueue(r -> r.queueName("saved").tags(Map.of("team", "billing")));
     send(sqs, "saved", "exported");
-    cluster.run("export", "saved", "--to", cluster.clusterFile().resolveSibling(EXPORT)).succeeds();
+    cluster.run("export", "saved", "--to", cluster.clusterFile().resolveSibling(EXPORT), "--yes").succeeds();
     cluster.run("catalog", "backup", cluster.clusterFile().resolveSibling(BACKUP)).succeeds();
     sqs.deleteQueue(r -> r.queueUrl("saved"));
   }
@@ -214,7 +214,7 @@ class StoredDataTest {
         .run("catalog", "restore", cluster.clusterFile().resolveSibling(BACKUP), "--yes")
         .succeeds();
     cluster
-        .run("import", "saved", "--from", cluster.clusterFile().resolveSibling(EXPORT))
+        .run("import", "saved", "--from", cluster.clusterFile().resolveSibling(EXPORT), "--yes")
         .succeeds();
     assertThat(sqs.listQueueTags(r -> r.queueUrl("saved")).tags()).containsEntry("team", "billing");
     assertThat(receive(sqs, "saved")).extracting(Message::body).containsExactly("exported");

@@ -9,7 +9,6 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.queue.recovery.Discarded;
-import com.tidewell.tideq.queue.recovery.FormerCopy;
 import com.tidewell.tideq.queue.recovery.Reconciler;
 import com.tidewell.tideq.queue.topic.Hold;
 import com.tidewell.tideq.queue.topic.Subscribers;
@@ -68,8 +67,8 @@ public interface Engine {
     void findDeadLetterTarget(long subject, Consumer<@Nullable Part> done);
 
     /**
-     * Whether an earlier release has closed the subject, and a {@link FormerCopy} of it or of one
-     * of its heirs is to come.
+     * Whether an earlier release has closed the subject, and a copy of it or of one of its heirs is
+     * to come.
      */
     boolean awaitsCopy(int shard, long subject);
 
@@ -154,7 +153,7 @@ public interface Engine {
   /** Null unless this replica leads a shard that has yet to recover from a loss. */
   @Nullable Reconciler reconciler();
 
-  FormerCopy formerCopy();
+  OldWork oldWork();
 
   void close();
 }

@@ -19,7 +19,6 @@ import com.tidewell.tideq.queue.move.Repeats;
 import com.tidewell.tideq.queue.move.Standings;
 import com.tidewell.tideq.queue.recovery.Discarded;
 import com.tidewell.tideq.queue.recovery.Discards;
-import com.tidewell.tideq.queue.recovery.FormerCopy;
 import com.tidewell.tideq.queue.recovery.Reconciler;
 import com.tidewell.tideq.queue.retry.LookUps;
 import com.tidewell.tideq.queue.search.Inspection;
@@ -86,7 +85,7 @@ public final class QueueEngine implements Engine {
       responder.reply(new Reply.Retry(stores.state().replica().leader()));
       return null;
     }
-    if (shard.awaitsCopy(subject) && !FormerCopy.letsThrough(head.kind())) {
+    if (shard.awaitsCopy(subject) && !needsNoView(head.kind())) {
       responder.reply(new Reply.Refused(Refusal.STALE_ROUTE));
       return null;
     }
@@ -173,8 +172,8 @@ public final class QueueEngine implements Engine {
   }
 
   @Override
-  public FormerCopy formerCopy() {
-    return new FormerCopy(shard, () -> shard.leads() && !shard.views().areSuspended());
+  public OldWork oldWork() {
+    return shard.oldWork();
   }
 
   @Override
@@ -186,7 +185,12 @@ public final class QueueEngine implements Engine {
   private boolean awaitsRecovery(CallKind kind, long subject) {
     return (shard.views().areSuspended() || shard.recall().holdsBack(kind, subject))
         && kind != CallKind.CONFIGURE
-        && !FormerCopy.letsThrough(kind);
+        && !needsNoView(kind);
+  }
+
+  /** The calls that a subject takes even while it is closed. */
+  private static boolean needsNoView(CallKind kind) {
+    return kind == CallKind.DROP || kind == CallKind.FIND_ARRIVALS;
   }
 
   private void dispatch(ShardExchange exchange, Call<?> rare) {

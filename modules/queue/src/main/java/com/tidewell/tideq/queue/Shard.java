@@ -9,6 +9,7 @@ import com.tidewell.tideq.queue.lease.BodyBudget;
 import com.tidewell.tideq.queue.lease.Deliveries;
 import com.tidewell.tideq.queue.lease.Offers;
 import com.tidewell.tideq.queue.lease.WaitingRooms;
+import com.tidewell.tideq.queue.legacy.Finishers;
 import com.tidewell.tideq.queue.metrics.Sampler;
 import com.tidewell.tideq.queue.move.DeadLetters;
 import com.tidewell.tideq.queue.move.Departed;
@@ -63,6 +64,7 @@ public final class Shard implements Views.Observer {
   private final TaskCalls tasks;
   private final Fanouts fanouts;
   private final Sampler sampler;
+  private final OldWork oldWork;
   private boolean led;
   private boolean closed;
 
@@ -95,11 +97,14 @@ public final class Shard implements Views.Observer {
             () -> recall().followedMillis());
     waker = new Waker(stores, views, this::leads);
     deadLetters = new DeadLetters(this);
+    oldWork = new Finishers(this);
     moveMemory = limits.bodyBytes().moves;
     var moveCalls = new MoveCalls(id, stores, courier, names, moveMemory);
     openBatches = moveCalls.batches();
     doorstep = new Doorstep(this);
-    mover = new Mover(stores, views, moveCalls, moveMemory, other -> recall().awaitsListOf(other));
+    mover =
+        new Mover(
+            stores, views, moveCalls, moveMemory, oldWork, other -> recall().awaitsListOf(other));
     settler = new Settler(stores, views, moveCalls, moveMemory);
     departed = new Departed(stores, mover, moveCalls);
     inboxSweeper = new InboxSweeper(this);
@@ -211,6 +216,10 @@ public final class Shard implements Views.Observer {
     return tasks;
   }
 
+  public OldWork oldWork() {
+    return oldWork;
+  }
+
   public Fanouts fanouts() {
     return fanouts;
   }
@@ -293,6 +302,7 @@ public final class Shard implements Views.Observer {
 
   @Override
   public void reloading() {
+    oldWork.restart();
     doorstep.restart();
     recall.restart();
   }
@@ -315,6 +325,7 @@ public final class Shard implements Views.Observer {
     led = !led;
     doorstep.restart();
     sampler.leaderChanged();
+    oldWork.restart();
     if (led) {
       views.promoted();
       inboxSweeper.notice();

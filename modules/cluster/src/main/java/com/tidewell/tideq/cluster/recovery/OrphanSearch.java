@@ -40,7 +40,7 @@ public final class OrphanSearch {
    * What the shards and the catalog disagree on.
    *
    * @param revived the catalog's queues that their first shard lacks, as after a lost deletion. One
-   *     with a closed part is left to {@link FormerSalvage}, which configures it again.
+   *     with a closed part is left to its salvage, which configures it again.
    */
   record Findings(List<Orphan> orphans, List<Queue> revived, List<Integer> silentShards) {}
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.recovery;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.cluster.legacy.FormerSalvage;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.queue.recovery.Reconciler;
@@ -29,7 +30,14 @@ public final class ShardRecovery {
     this.engine = engine;
     this.catalog = catalog;
     this.index = index;
-    formerSalvage = new FormerSalvage(shard, loop, engine, catalog, index);
+    formerSalvage =
+        new FormerSalvage(
+            shard,
+            loop,
+            engine.oldWork(),
+            catalog,
+            index,
+            (subject, done) -> CatalogSettings.drop(engine, subject, done));
   }
 
   public void start() {
@@ -45,7 +53,12 @@ public final class ShardRecovery {
     var pass = engine.reconciler();
     if (pass != null) syncAndRun(pass);
     else if (formerSalvage.isDue()) formerSalvage.round(this::look);
-    else start();
+    else idle();
+  }
+
+  private void idle() {
+    engine.oldWork().survey();
+    start();
   }
 
   /** The catalog has every change of a queue that the lost replicas acknowledged. */

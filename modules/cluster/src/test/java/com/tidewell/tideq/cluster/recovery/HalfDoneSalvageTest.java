@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.tidewell.tideq.api.Leftover;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.cluster.TestCluster;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -60,6 +62,23 @@ class HalfDoneSalvageTest extends LostShardScenario {
     }
 
     assertOnlyLiveAreLeft();
+  }
+
+  @Test
+  void itsLeaderSaysThatItIsLeftUntilItEnds() throws IOException {
+    startOn(Path.of("src/test/salvages/undone-copy-1.gz"));
+
+    cluster.simulation.runUntil(() -> left().contains(Leftover.SALVAGES));
+
+    assertOnlyLiveAreLeft();
+    assertThat(left()).isEmpty();
+  }
+
+  private List<Leftover> left() {
+    return cluster.running().stream()
+        .flatMap(id -> cluster.node(id).shards().stream())
+        .flatMap(local -> local.engine().oldWork().left().stream())
+        .toList();
   }
 
   private void startOn(Path salvage) throws IOException {

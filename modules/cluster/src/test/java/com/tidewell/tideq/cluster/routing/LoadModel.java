@@ -18,11 +18,11 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.CatalogSizes;
 import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.queue.OldWork;
 import com.tidewell.tideq.queue.Responder;
 import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.queue.recovery.Discarded;
-import com.tidewell.tideq.queue.recovery.FormerCopy;
 import com.tidewell.tideq.queue.recovery.Reconciler;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.ReplicaStatus;
@@ -333,7 +333,7 @@ final class LoadModel {
     }
 
     @Override
-    public FormerCopy formerCopy() {
+    public OldWork oldWork() {
       throw new UnsupportedOperationException();
     }
 

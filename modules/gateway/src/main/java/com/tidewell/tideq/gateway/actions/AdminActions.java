@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.Leftover;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.gateway.legacy.OldWorkReport;
 import com.tidewell.tideq.gateway.wire.Result;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,8 +55,16 @@ final class AdminActions {
           "busyQueues",
           "queue",
           status.busyQueues().stream().map(AdminActions::busyQueue).toList());
+      out.structure("oldWork", oldWork(new OldWorkReport(status)));
       out.texts("problems", "problem", diagnosis.problems());
       out.texts("warnings", "warning", diagnosis.warnings());
+    };
+  }
+
+  private static Result oldWork(OldWorkReport report) {
+    return out -> {
+      for (var kind : Leftover.values())
+        out.numbers(Ascii.toLowerCase(kind.name()), "shard", report.shardsWith(kind));
     };
   }
 

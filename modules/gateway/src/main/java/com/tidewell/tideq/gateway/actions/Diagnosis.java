@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
 import com.tidewell.tideq.api.ClusterStatus;
@@ -7,10 +8,12 @@ import com.tidewell.tideq.api.ClusterStatus.GroupStatus;
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.ClusterStatus.ReplicaStatus;
 import com.tidewell.tideq.api.ClusterStatus.ShardStatus;
+import com.tidewell.tideq.api.Leftover;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.encryption.Keyring;
+import com.tidewell.tideq.gateway.legacy.OldWorkReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -98,6 +101,7 @@ final class Diagnosis {
   private final Set<Integer> full;
   private final Set<Integer> stalled;
   private final long wantedVoters;
+  private final OldWorkReport oldWork;
   private final Shard catalog;
   private final List<Shard> shards = new ArrayList<>();
 
@@ -110,6 +114,7 @@ final class Diagnosis {
         Math.min(
             REPLICAS, members.stream().filter(each -> each.role() == Member.Role.ACTIVE).count());
     nodes = status.nodes();
+    oldWork = new OldWorkReport(status);
     down =
         nodes.stream().filter(node -> !node.up()).map(NodeStatus::id).collect(Collectors.toSet());
     full = Set.copyOf(nodesWith("diskFull", 1));
@@ -318,6 +323,7 @@ final class Diagnosis {
                             .formatted(zone, other)));
     return Stream.of(
             upgrade(),
+            oldWork(),
             unevenKeys(),
             unusedKey(),
             twins,
@@ -342,6 +348,17 @@ final class Diagnosis {
         ? Stream.empty()
         : Stream.of(
             "The newest master key is not in use. See 'tideq encryption status', and run 'tideq encryption use KEY_ID'.");
+  }
+
+  private Stream<String> oldWork() {
+    return Stream.of(Leftover.MOVES, Leftover.TASKS, Leftover.PUBLISHES, Leftover.SALVAGES)
+        .flatMap(kind ->
+            problem(
+                "Old %s, from before format 8, are not finished"
+                    .formatted(Ascii.toLowerCase(kind.name())),
+                "shard",
+                oldWork.shardsWith(kind),
+                "They finish by themselves. Until then, an accepted loss can lose or double their messages."));
   }
 
   private Stream<String> upgrade() {

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.actions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.Leftover;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.gateway.actions.Diagnosis.Condition;
 import java.util.List;
@@ -248,6 +249,17 @@ class DiagnosisTest {
         .singleElement()
         .asString()
         .startsWith("Zones 'b' and 'eu-west-1b' may be one");
+  }
+
+  @Test
+  void oldWorkIsAWarningThatNamesItsShards() {
+    int leader = status.at("/shards/0/state/leader").asInt();
+    status.withObject("/nodes/" + (leader - 1) + "/vitals").put(Leftover.TASKS.vital(0), 1);
+
+    assertThat(inZones().warnings())
+        .map(DiagnosisTest::headline)
+        .containsExactly("Old tasks, from before format 8, are not finished: shard 0");
+    assertThat(problems()).isEmpty();
   }
 
   @Test

@@ -32,7 +32,7 @@ public final class LossNotes {
    * When the recovery from the stream's last loss first began. A record is retired only after its
    * body's release, so one whose body is still here went before then.
    */
-  static long recoveryMillis(Stores stores) {
+  public static long recoveryMillis(Stores stores) {
     var note = new Decoder();
     long key = Spaces.lossNoteKey(stores.stream().losses());
     if (stores.state().read(Spaces.SHARD, key, note) == 0) return stores.stateMillis();

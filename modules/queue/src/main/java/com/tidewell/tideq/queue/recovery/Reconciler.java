@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue.recovery;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.queue.OldWork;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.store.Spaces;
 import com.tidewell.tideq.queue.store.Stores;
@@ -14,8 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * One pass over a shard's subjects after a loss, which makes its two stores agree again. It runs on
- * the state store's leader, while no replica has views. Each subject gets its settings, a {@link
- * FormerMoveRepair} and a {@link SubjectRepair}, and the pass ends by writing {@link Recovered}.
+ * the state store's leader, while no replica has views. Each subject gets its settings, {@link
+ * OldWork#repairMoves} and a {@link SubjectRepair}, and the pass ends by writing {@link Recovered}.
  *
  * <p>Every step follows from what the stores hold now. So a pass that is cut short, by a new leader
  * or by another loss, is simply begun again.
@@ -26,7 +27,7 @@ public final class Reconciler {
     LongSortedSet subjects();
 
     /** The newest come first. */
-    List<FormerCopy.Made> formerCopies();
+    List<OldWork.Copy> formerCopies();
 
     /** Configures the subject, drops it or leaves it alone. False means "not known". */
     void enact(long subject, Consumer<Boolean> done);
@@ -62,8 +63,10 @@ public final class Reconciler {
   /** Gives whether the shard has recovered. */
   public void run(Settings settings, Consumer<Boolean> done) {
     var visitAll = then(() -> visitAfter(0, settings, done), done);
-    var copy = new FormerCopy(shard, this::isDue);
-    var copyAll = then(() -> copy.repeat(settings.formerCopies().iterator(), visitAll), done);
+    var copyAll =
+        then(
+            () -> shard.oldWork().repeatCopies(settings.formerCopies(), this::isDue, visitAll),
+            done);
     Runnable begin =
         () -> {
           if (stores.areConsistent()) LossNotes.beginRecovery(stores, copyAll);
@@ -126,7 +129,7 @@ public final class Reconciler {
       return;
     }
     var repair = then(() -> new SubjectRepair(this, stores, subject, done).start(), done);
-    var putBack = then(() -> new FormerMoveRepair(this, shard, subject, repair).start(), done);
+    var putBack = then(() -> shard.oldWork().repairMoves(subject, this::isDue, repair), done);
     if (stores.stream().isSealed(subject) || stores.profile(subject).dropped())
       settings.drop(subject, repair);
     else settings.enact(subject, putBack);

@@ -1,8 +1,7 @@
 /**
  * Mends a shard's queues after a loss has been accepted. {@code Reconciler} makes its two stores
  * agree, and then {@code Recall} completes the moves that the loss has undone. {@code Discards}
- * deletes messages whose bodies no replica has. The {@code Former} classes deal with what began
- * before version 7.
+ * deletes messages whose bodies no replica has.
  *
  * <p>{@code cluster.recovery} gives the whole picture.
  */

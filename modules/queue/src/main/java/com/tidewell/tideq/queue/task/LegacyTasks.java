@@ -17,7 +17,7 @@ public record LegacyTasks(List<Redrive> all) {
 
   private static final int MOST = 256;
 
-  @Nullable Redrive active() {
+  public @Nullable Redrive active() {
     return !all.isEmpty() && all.getFirst().status().isActive() ? all.getFirst() : null;
   }
 
@@ -32,20 +32,20 @@ public record LegacyTasks(List<Redrive> all) {
   }
 
   /** Changes nothing if the newest task shuts it out, or if it may have been started before. */
-  LegacyTasks started(Redrive task) {
+  public LegacyTasks started(Redrive task) {
     var request = new TaskRequest(task.id(), task.start().doubtfulCall(), 0);
     boolean isKnown = taskOf(request, task.startedWallMillis()) != null;
     return isKnown || (!all.isEmpty() && all.getFirst().shutsOut(task)) ? this : adding(0, task);
   }
 
   /** Records the task as cancelled, unless it is known, so that its start does nothing here. */
-  LegacyTasks barring(long id, long wallMillis) {
+  public LegacyTasks barring(long id, long wallMillis) {
     if (all.stream().anyMatch(task -> task.id() == id)) return this;
     return adding(active() == null ? 0 : 1, Redrive.barred(id, wallMillis));
   }
 
   /** Changes that task if it is still active. A null status keeps the one that it has. */
-  LegacyTasks changing(long id, @Nullable Status status, long newlyMoved) {
+  public LegacyTasks changing(long id, @Nullable Status status, long newlyMoved) {
     var task = active();
     return task == null || task.id() != id ? this : replacing(0, task.changed(status, newlyMoved));
   }

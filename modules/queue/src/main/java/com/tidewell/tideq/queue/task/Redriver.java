@@ -49,7 +49,7 @@ public final class Redriver {
    * @param isCurrent whether the records are still as they were when the batch was asked for
    * @param counting adds a number of moves to them
    */
-  record Batch(
+  public record Batch(
       Call.MoveStep step,
       long begun,
       Predicate<Tasks> isCurrent,
@@ -114,7 +114,7 @@ public final class Redriver {
   }
 
   /** For just after a barrier on both stores, or a stream that lags passes for an empty queue. */
-  void begin(QueueView view, Batch batch, Consumer<Outcome> done) {
+  public void begin(QueueView view, Batch batch, Consumer<Outcome> done) {
     var search = searchFor(view.subject(), batch.step);
     if (search.isBusy) {
       done.accept(Outcome.HELD_UP);

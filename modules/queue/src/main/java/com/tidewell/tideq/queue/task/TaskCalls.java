@@ -26,18 +26,16 @@ public final class TaskCalls {
 
   private final Shard shard;
   private final Stores stores;
-  private final LegacyTaskRunner legacy;
   private final Map<Key, TaskDriver> drivers = new HashMap<>();
 
   public TaskCalls(Shard shard) {
     this.shard = shard;
     stores = shard.stores();
-    legacy = new LegacyTaskRunner(shard);
   }
 
   /** Takes a queue that has an active task. */
   public void notice(QueueView view) {
-    legacy.notice(view);
+    shard.oldWork().noticeTask(view);
     var task = view.profile().tasks().active();
     if (task == null) return;
     drivers
@@ -63,7 +61,7 @@ public final class TaskCalls {
   }
 
   public void startLegacy(ShardExchange exchange, Call.StartRedrive call) {
-    legacy.start(exchange, call, () -> list(exchange));
+    shard.oldWork().startTask(exchange, call, () -> list(exchange));
   }
 
   public void cancel(ShardExchange exchange, Call.CancelRedrive call) {
@@ -72,8 +70,9 @@ public final class TaskCalls {
       stores.updateProfile(
           exchange.subject(),
           profile ->
-              legacy
-                  .cancelled(profile, call)
+              shard
+                  .oldWork()
+                  .withTaskCancelled(profile, call)
                   .withTasks(tasks -> tasks.changing(call.id(), MoveTask::cancelled)),
           exchange.ifSure(() -> awaitStop(exchange, call.id(), STOP_POLLS)));
     });

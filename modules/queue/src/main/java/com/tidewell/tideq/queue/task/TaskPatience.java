@@ -4,8 +4,8 @@ import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.api.Reply.Stepped.Outcome;
 
 /** What a batch's outcome means for a task's work on one part: its end, or a pause. */
-final class TaskPatience {
-  static final long BRIEF_MILLIS = 50;
+public final class TaskPatience {
+  public static final long BRIEF_MILLIS = 50;
   static final long HELD_UP_MILLIS = 500;
 
   /** A replica that is away may come back with the bodies that could not be read. */
@@ -15,7 +15,7 @@ final class TaskPatience {
 
   private int rereads;
 
-  Status statusAfter(Outcome outcome) {
+  public Status statusAfter(Outcome outcome) {
     return switch (outcome) {
       case GOES_ON, HELD_UP -> Status.RUNNING;
       case DRAINED -> Status.COMPLETED;
@@ -26,7 +26,7 @@ final class TaskPatience {
   }
 
   /** After a batch that has moved nothing. */
-  static long pauseMillis(Outcome outcome) {
+  public static long pauseMillis(Outcome outcome) {
     return switch (outcome) {
       case HELD_UP -> HELD_UP_MILLIS;
       case UNREADABLE -> REREAD_MILLIS;

@@ -93,7 +93,7 @@ public record Tasks(
     return new Tasks(recent, requests, issued, next, legacy);
   }
 
-  Tasks withLegacy(UnaryOperator<LegacyTasks> change) {
+  public Tasks withLegacy(UnaryOperator<LegacyTasks> change) {
     return new Tasks(recent, requests, issued, lastStep, change.apply(legacy));
   }
 

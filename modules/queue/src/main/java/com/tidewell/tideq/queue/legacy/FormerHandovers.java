@@ -1,4 +1,4 @@
-package com.tidewell.tideq.queue.recovery;
+package com.tidewell.tideq.queue.legacy;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
@@ -26,7 +26,7 @@ import java.util.function.UnaryOperator;
  * store, and missing from their target's stream. The body in the source is then the only one. A
  * source notes how far its moves to each target have come, and this asks how far they arrived.
  */
-public final class FormerHandovers {
+final class FormerHandovers {
   /**
    * @param number the highest of a move that the target had taken
    * @param lastSequence the highest of such a move's message
@@ -76,7 +76,7 @@ public final class FormerHandovers {
   }
 
   /** It must follow the records of these moves, and be written together with them. */
-  public static void note(Stores stores, long source, Part target, List<Move> arrived) {
+  static void note(Stores stores, long source, Part target, List<Move> arrived) {
     var old = read(stores, source, Spaces.handoverKey(target.subject()));
     long number = Math.max(old.number, arrived.getLast().record().revision());
     long last = arrived.stream().mapToLong(Move::sequence).reduce(old.lastSequence, Math::max);

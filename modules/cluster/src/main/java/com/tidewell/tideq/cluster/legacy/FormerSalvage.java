@@ -1,4 +1,4 @@
-package com.tidewell.tideq.cluster.recovery;
+package com.tidewell.tideq.cluster.legacy;
 
 import com.google.common.collect.Streams;
 import com.tidewell.tideq.api.Part;
@@ -13,8 +13,7 @@ import com.tidewell.tideq.cluster.catalog.Salvage;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.rpc.Job;
-import com.tidewell.tideq.queue.Engine;
-import com.tidewell.tideq.queue.recovery.FormerCopy;
+import com.tidewell.tideq.queue.OldWork;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,17 +34,17 @@ import java.util.stream.Stream;
  *   <li>Drop the old subject, and remove the note.
  * </ol>
  */
-final class FormerSalvage {
+public final class FormerSalvage {
   private static final int SUBJECTS_AT_ONCE = 16;
   private static final long TURN_MILLIS = 500;
 
   private final int shard;
   private final Loop loop;
-  private final Engine engine;
+  private final BiConsumer<Long, Consumer<Boolean>> dropper;
   private final Catalog catalog;
   private final Tables tables;
   private final QueueIndex index;
-  private final FormerCopy copy;
+  private final OldWork oldWork;
 
   /** Those that could not go on, and leave their places in a round to others. */
   private final Set<Long> waiting = new HashSet<>();
@@ -53,22 +52,29 @@ final class FormerSalvage {
   /** The latest loss of which nothing is left to do. */
   private long salvagedLoss;
 
-  FormerSalvage(int shard, Loop loop, Engine engine, Catalog catalog, QueueIndex index) {
+  /** The last drops a subject, and gives whether it has. */
+  public FormerSalvage(
+      int shard,
+      Loop loop,
+      OldWork oldWork,
+      Catalog catalog,
+      QueueIndex index,
+      BiConsumer<Long, Consumer<Boolean>> dropper) {
     this.shard = shard;
     this.loop = loop;
-    this.engine = engine;
+    this.dropper = dropper;
     this.catalog = catalog;
     this.index = index;
     tables = catalog.tables();
-    copy = engine.formerCopy();
+    this.oldWork = oldWork;
   }
 
-  boolean isDue() {
+  public boolean isDue() {
     var loss = tables.losses.get(shard);
-    return loss != null && loss != salvagedLoss && copy.mayRun();
+    return loss != null && loss != salvagedLoss && oldWork.maySalvage();
   }
 
-  void round(Runnable done) {
+  public void round(Runnable done) {
     Job<Boolean> job = Job.detached(loop);
     job.whenOver(() -> loop.schedule(waiting.isEmpty() ? 10 : 100, done));
     catalog.sync(
@@ -114,7 +120,7 @@ final class FormerSalvage {
     long loss = tables.losses.sorted().getOrDefault(shard, 0L);
     Gather.<Long, Boolean>all(
         liveParts().map(Part::subject).toList(),
-        copy::amendProfile,
+        oldWork::amendProfile,
         all -> {
           if (!all.contains(false)) salvagedLoss = loss;
           job.succeed(true);
@@ -154,10 +160,10 @@ final class FormerSalvage {
           job,
           loop.nowMillis() + TURN_MILLIS,
           line,
-          (from, next) -> copy.step(from, fresh.subject(), queue.settings().rules(), next),
+          (from, next) -> oldWork.salvage(from, fresh.subject(), queue.settings().rules(), next),
           outcome -> {
-            if (outcome == FormerCopy.Outcome.WAITING) waiting.add(subject);
-            if (outcome == FormerCopy.Outcome.COMPLETE)
+            if (outcome == OldWork.Progress.WAITING) waiting.add(subject);
+            if (outcome == OldWork.Progress.COMPLETE)
               drop(job, rest(line), () -> write.accept(List.of(switchOver)));
             else done.run();
           });
@@ -178,15 +184,15 @@ final class FormerSalvage {
       Job<?> job,
       long endMillis,
       List<Long> sources,
-      BiConsumer<Long, Consumer<FormerCopy.Outcome>> step,
-      Consumer<FormerCopy.Outcome> done) {
+      BiConsumer<Long, Consumer<OldWork.Progress>> step,
+      Consumer<OldWork.Progress> done) {
     step.accept(
         sources.getFirst(),
         outcome ->
             job.resume(() -> {
-              if (outcome == FormerCopy.Outcome.COMPLETE && sources.size() > 1)
+              if (outcome == OldWork.Progress.COMPLETE && sources.size() > 1)
                 copyUntil(job, endMillis, rest(sources), step, done);
-              else if (outcome == FormerCopy.Outcome.ADVANCED && loop.nowMillis() < endMillis)
+              else if (outcome == OldWork.Progress.ADVANCED && loop.nowMillis() < endMillis)
                 copyUntil(job, endMillis, sources, step, done);
               else done.accept(outcome);
             }));
@@ -196,9 +202,8 @@ final class FormerSalvage {
   private void drop(Job<?> job, List<Long> subjects, Runnable next) {
     if (subjects.isEmpty()) {
       next.run();
-    } else if (copy.mayRun()) {
-      CatalogSettings.drop(
-          engine,
+    } else if (oldWork.maySalvage()) {
+      dropper.accept(
           subjects.getFirst(),
           dropped -> {
             if (dropped) job.resume(() -> drop(job, rest(subjects), next));

@@ -1,4 +1,4 @@
-package com.tidewell.tideq.gateway.actions;
+package com.tidewell.tideq.gateway.legacy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -18,11 +18,11 @@ import java.util.concurrent.CompletableFuture;
  * A move task that begins on version 6 or older is a copy on each part of its queue, all under one
  * ID. Listing and cancelling any other task calls no part but the first.
  */
-final class LegacyMoveTasks {
+public final class LegacyMoveTasks {
   private LegacyMoveTasks() {}
 
   /** Leaves out an ended task that some part has forgotten, since the rest cannot say its end. */
-  static CompletableFuture<List<Redrive>> list(
+  public static CompletableFuture<List<Redrive>> list(
       Queues via, Queue queue, Reply.Redrives first, int max) {
     int width = first.tasks().stream().limit(max).mapToInt(t -> t.start().width()).max().orElse(1);
     return WideCalls.onEach(via, queue, otherParts(queue, width), new Call.ListRedrives())
@@ -38,7 +38,7 @@ final class LegacyMoveTasks {
    * Gives the task, unless it is unknown. It is as cancelled if any copy is. A part that its start
    * has yet to reach will refuse that.
    */
-  static CompletableFuture<Optional<Redrive>> cancel(
+  public static CompletableFuture<Optional<Redrive>> cancel(
       Queues via, Queue queue, Reply.Redrives first, long id) {
     var task = first.find(id).orElse(null);
     if (task == null) return completedFuture(Optional.empty());

@@ -1,7 +1,8 @@
-package com.tidewell.tideq.queue.recovery;
+package com.tidewell.tideq.queue.legacy;
 
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
+import com.tidewell.tideq.queue.recovery.LossNotes;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Spaces;
 import com.tidewell.tideq.queue.store.Stores;
@@ -11,6 +12,7 @@ import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,13 +30,13 @@ import org.slf4j.LoggerFactory;
  * </ol>
  *
  * <p>Invariant: a message that stays away is always ended in at least one store, so the steps may
- * be cut short and begun again. A {@link SubjectRepair} must follow.
+ * be cut short and begun again. A {@code SubjectRepair} must follow.
  */
 final class FormerMoveRepair implements Stream.Visitor {
   private static final Logger LOG = LoggerFactory.getLogger(FormerMoveRepair.class);
   private static final int PAGE_MESSAGES = 128;
 
-  private final Reconciler pass;
+  private final BooleanSupplier isDue;
   private final Stores stores;
   private final long subject;
   private final FormerHandovers handovers;
@@ -45,8 +47,8 @@ final class FormerMoveRepair implements Stream.Visitor {
   private int visited;
   private long lastVisited;
 
-  FormerMoveRepair(Reconciler pass, Shard shard, long subject, Consumer<Boolean> done) {
-    this.pass = pass;
+  FormerMoveRepair(BooleanSupplier isDue, Shard shard, long subject, Consumer<Boolean> done) {
+    this.isDue = isDue;
     this.subject = subject;
     this.done = done;
     stores = shard.stores();
@@ -77,8 +79,8 @@ final class FormerMoveRepair implements Stream.Visitor {
     readPage(
         after,
         () -> {
-          var goOn = pass.then(() -> releaseAfter(lastVisited), done);
-          if (visited == 0) handovers.forgetTimes(subject, pass.then(() -> retireAfter(0), done));
+          var goOn = then(() -> releaseAfter(lastVisited));
+          if (visited == 0) handovers.forgetTimes(subject, then(() -> retireAfter(0)));
           else if (ended.isEmpty()) goOn.accept(true);
           else
             stores.release(
@@ -90,7 +92,7 @@ final class FormerMoveRepair implements Stream.Visitor {
     readPage(
         after,
         () -> {
-          var goOn = pass.then(() -> retireAfter(lastVisited), done);
+          var goOn = then(() -> retireAfter(lastVisited));
           if (visited == 0) reopen();
           else
             Gather.<Long, Boolean>all(
@@ -104,7 +106,7 @@ final class FormerMoveRepair implements Stream.Visitor {
     visited = 0;
     stores.stream().scan(subject, after, this);
     if (handovers.hasQuestions()) {
-      var again = pass.then(() -> readPage(after, next), done);
+      var again = then(() -> readPage(after, next));
       handovers.ask(heard -> {
         if (!heard)
           LOG.atWarn()
@@ -114,7 +116,7 @@ final class FormerMoveRepair implements Stream.Visitor {
         again.accept(heard);
       });
     } else {
-      stores.loop().inBackground(() -> pass.then(next, done).accept(true));
+      stores.loop().inBackground(() -> then(next).accept(true));
     }
   }
 
@@ -151,6 +153,13 @@ final class FormerMoveRepair implements Stream.Visitor {
     long released = Stores.position(stores.stream().replica());
     stores.state().reopen(Spaces.messages(subject), released, ifWritten(both.slot(0)));
     handovers.forgetUndone(subject, both.slot(1));
+  }
+
+  private Consumer<Boolean> then(Runnable next) {
+    return sure -> {
+      if (sure && isDue.getAsBoolean()) next.run();
+      else done.accept(false);
+    };
   }
 
   private static WriteListener ifWritten(Consumer<Boolean> sure) {

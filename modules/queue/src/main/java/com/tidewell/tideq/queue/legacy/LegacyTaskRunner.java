@@ -1,4 +1,4 @@
-package com.tidewell.tideq.queue.task;
+package com.tidewell.tideq.queue.legacy;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Redrive;
@@ -10,6 +10,10 @@ import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.call.ShardExchange;
 import com.tidewell.tideq.queue.store.Profile;
 import com.tidewell.tideq.queue.store.Stores;
+import com.tidewell.tideq.queue.task.LegacyTasks;
+import com.tidewell.tideq.queue.task.Redriver;
+import com.tidewell.tideq.queue.task.TaskPace;
+import com.tidewell.tideq.queue.task.TaskPatience;
 import com.tidewell.tideq.queue.view.QueueView;
 import java.util.BitSet;
 import java.util.HashSet;

@@ -1,4 +1,4 @@
-package com.tidewell.tideq.queue.recovery;
+package com.tidewell.tideq.queue.legacy;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;

@@ -1,11 +1,12 @@
-package com.tidewell.tideq.queue.recovery;
+package com.tidewell.tideq.queue.legacy;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.queue.OldWork.Copy;
+import com.tidewell.tideq.queue.OldWork.Progress;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.cleanup.SweepState;
 import com.tidewell.tideq.queue.store.MessageRecord;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * <p>The stream alone says how far the copy has come. Of the rest, each message is copied unless
  * its {@link FormerLineage} shows it to be gone.
  */
-public final class FormerCopy {
+final class FormerCopy {
   private static final Logger LOG = LoggerFactory.getLogger(FormerCopy.class);
   private static final int PAGE_MESSAGES = 256;
   private static final int PAGE_BYTES = 256 << 10;
@@ -42,38 +43,22 @@ public final class FormerCopy {
   /** After this long, a body that no replica could give is taken for part of the loss. */
   private static final long UNREADABLE_MILLIS = 20_000;
 
-  /** How a step has ended. */
-  public enum Outcome {
-    COMPLETE,
-    ADVANCED,
-    /** For a quorum, for room, for a body, or for the target of a move. */
-    WAITING
-  }
-
-  /** A copy that the catalog has as complete, to a subject that its queue still has. */
-  public record Made(long from, long to, Rules rules) {}
-
   private final Shard shard;
   private final Stores stores;
   private final BooleanSupplier mayRun;
 
-  public FormerCopy(Shard shard, BooleanSupplier mayRun) {
+  FormerCopy(Shard shard, BooleanSupplier mayRun) {
     this.shard = shard;
     this.mayRun = mayRun;
     stores = shard.stores();
   }
 
-  /** The calls that a closed subject still takes. */
-  public static boolean letsThrough(CallKind kind) {
-    return kind == CallKind.DROP || kind == CallKind.FIND_ARRIVALS;
-  }
-
-  public boolean mayRun() {
+  private boolean mayRun() {
     return mayRun.getAsBoolean();
   }
 
   /** The first releases did not note in a fresh subject's profile what they had copied to it. */
-  public void amendProfile(long subject, Consumer<Boolean> done) {
+  void amendProfile(long subject, Consumer<Boolean> done) {
     if (!mayRun()) done.accept(false);
     else if (stores.profile(subject).equals(Profile.NONE) || isSurelyEmpty(subject))
       done.accept(true);
@@ -81,21 +66,21 @@ public final class FormerCopy {
   }
 
   /** Makes again, in that order, what a survivor's stream has missed of those. */
-  void repeat(Iterator<Made> copies, Consumer<Boolean> done) {
+  void repeat(Iterator<Copy> copies, Consumer<Boolean> done) {
     while (copies.hasNext()) {
       var copy = copies.next();
-      if (stores.entryAfter(copy.from, 0) == null) continue;
+      if (stores.entryAfter(copy.from(), 0) == null) continue;
       finish(copy, () -> repeat(copies, done), done);
       return;
     }
     done.accept(true);
   }
 
-  private void finish(Made copy, Runnable next, Consumer<Boolean> done) {
+  private void finish(Copy copy, Runnable next, Consumer<Boolean> done) {
     step(
-        copy.from,
-        copy.to,
-        copy.rules,
+        copy.from(),
+        copy.to(),
+        copy.rules(),
         outcome -> {
           switch (outcome) {
             case COMPLETE -> next.run();
@@ -106,19 +91,19 @@ public final class FormerCopy {
   }
 
   /** Copies at most a page. */
-  public void step(long from, long to, Rules rules, Consumer<Outcome> done) {
+  void step(long from, long to, Rules rules, Consumer<Progress> done) {
     Runnable next =
         () -> {
           // It was loaded before this node had heard that it is closed.
           var view = shard.views().ifLoaded(from);
           if (view != null && !view.isDropped()) shard.views().reloaded();
-          if (!stores.areConsistent()) done.accept(Outcome.WAITING);
+          if (!stores.areConsistent()) done.accept(Progress.WAITING);
           else if (stores.stream().isSealed(from) && isReady(to))
             new Page(from, to, newHandovers(), done).copy();
           else prepare(from, to, rules, done);
         };
     if (mayRun()) stores.barriers(ifSure(next, done));
-    else done.accept(Outcome.WAITING);
+    else done.accept(Progress.WAITING);
   }
 
   private boolean isSurelyEmpty(long subject) {
@@ -130,7 +115,7 @@ public final class FormerCopy {
     return profile.equals(profile.asCopied());
   }
 
-  private void prepare(long from, long to, Rules rules, Consumer<Outcome> done) {
+  private void prepare(long from, long to, Rules rules, Consumer<Progress> done) {
     Runnable seal = () -> stores.stream().seal(from, outcome -> end(isDone(outcome), done));
     Runnable configure =
         () ->
@@ -145,15 +130,15 @@ public final class FormerCopy {
     return new FormerHandovers(stores, shard.courier(), SweepState.NEVER);
   }
 
-  private Consumer<Boolean> ifSure(Runnable next, Consumer<Outcome> done) {
+  private Consumer<Boolean> ifSure(Runnable next, Consumer<Progress> done) {
     return sure -> {
       if (sure && mayRun()) next.run();
-      else done.accept(Outcome.WAITING);
+      else done.accept(Progress.WAITING);
     };
   }
 
-  private static void end(boolean sure, Consumer<Outcome> done) {
-    done.accept(sure ? Outcome.ADVANCED : Outcome.WAITING);
+  private static void end(boolean sure, Consumer<Progress> done) {
+    done.accept(sure ? Progress.ADVANCED : Progress.WAITING);
   }
 
   private static boolean isDone(StreamOutcome outcome) {
@@ -165,7 +150,7 @@ public final class FormerCopy {
     private final long to;
     private final FormerHandovers handovers;
     private final FormerLineage lineage;
-    private final Consumer<Outcome> done;
+    private final Consumer<Progress> done;
 
     /** Each has the tag that its copy is to have. */
     private final List<Stores.Entry> entries = new ArrayList<>();
@@ -176,7 +161,7 @@ public final class FormerCopy {
     private long bytes;
     private int steps;
 
-    Page(long from, long to, FormerHandovers handovers, Consumer<Outcome> done) {
+    Page(long from, long to, FormerHandovers handovers, Consumer<Progress> done) {
       this.from = from;
       this.to = to;
       this.handovers = handovers;
@@ -187,7 +172,7 @@ public final class FormerCopy {
     void copy() {
       through = lineage.lastCopied(from);
       stores.stream().scan(from, through, this);
-      if (steps == 0 && stores.entryAfter(from, 0) == null) done.accept(Outcome.COMPLETE);
+      if (steps == 0 && stores.entryAfter(from, 0) == null) done.accept(Progress.COMPLETE);
       else if (steps == 0) release();
       else if (!moving.isEmpty())
         Gather.<Long, Boolean>all(moving, this::endMove, all -> end(!all.contains(false), done));
@@ -249,7 +234,7 @@ public final class FormerCopy {
         else mayTurnUp = !stores.stream().isLostFor(from, entry.sequence(), UNREADABLE_MILLIS);
       }
       if (mayTurnUp) {
-        done.accept(Outcome.WAITING);
+        done.accept(Progress.WAITING);
         return;
       }
       int lost = entries.size() - messages.size();
