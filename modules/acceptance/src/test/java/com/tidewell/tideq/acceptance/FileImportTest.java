@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +41,23 @@ class FileImportTest extends TransferStory {
   }
 
   @Test
-  void theProgressThatTheLastReleaseSavedAtARefusedLineIsTakenUp() throws Exception {
+  void theProgressThatTheLastReleaseSavedIsTakenUp() throws Exception {
+    String url = tenant.createQueue("jobs");
+    String queue = tenant.arn("jobs") + " " + tenant.attributes(url).get("CreatedTimestamp");
+    long checksum = Hashing.crc32c().hashString(lineOf("a") + "\n", UTF_8).padToLong();
+    Files.writeString(
+        dir.resolve("backlog.jobs.progress"),
+        "{\"queue\":\"%s\",\"run\":\"r\",\"lines\":1,\"checksum\":%d,\"later\":[],\"namesByContent\":true}"
+            .formatted(queue, checksum));
+    write(List.of("a", "b"));
+
+    tideq("import", "jobs", "--from", file).succeeds();
+
+    assertThat(drain(url)).containsExactly("b");
+  }
+
+  @Test
+  void progressInAnOlderFormIsRefusedWithARemedyAndNothingIsSent() throws Exception {
     String url = tenant.createQueue("jobs.fifo");
     String queue = tenant.arn("jobs.fifo") + " " + tenant.attributes(url).get("CreatedTimestamp");
     String sent = sha256("r 0 " + sha256(lineOf("job 10")) + " 0\njob 10");
@@ -52,9 +67,10 @@ class FileImportTest extends TransferStory {
             .formatted(queue, sent));
     write(BODIES);
 
-    tideq("import", "jobs.fifo", "--from", file).succeeds();
+    assertThat(tideq("import", "jobs.fifo", "--from", file).fails())
+        .contains("Finish it with that release");
 
-    assertThat(drain(url)).isEqualTo(BODIES.subList(1, BODIES.size()));
+    assertThat(drain(url)).isEmpty();
   }
 
   @Test
@@ -170,23 +186,6 @@ class FileImportTest extends TransferStory {
   }
 
   @Test
-  @KnownBug("An import that 0.3.0 began refuses its file after some harmless edits")
-  void aLineMayTakeThePlaceOfABlankOneThatTheLastReleasePassed() throws Exception {
-    String url = tenant.createQueue("jobs");
-    String queue = tenant.arn("jobs") + " " + tenant.attributes(url).get("CreatedTimestamp");
-    long checksum = Hashing.crc32c().hashString(lineOf("a") + "\n\n", UTF_8).padToLong();
-    Files.writeString(
-        dir.resolve("backlog.jobs.progress"),
-        "{\"queue\":\"%s\",\"run\":\"r\",\"lines\":2,\"checksum\":%d,\"later\":[]}"
-            .formatted(queue, checksum));
-    write(List.of("a", "b"));
-
-    tideq("import", "jobs", "--from", file).succeeds();
-
-    assertThat(drain(url)).containsExactly("b");
-  }
-
-  @Test
   void anEditorMaySaveAMendedFileWithAByteOrderMark() throws Exception {
     String url = tenant.createQueue("jobs.fifo");
     write(List.of("a", REFUSED));
@@ -206,22 +205,6 @@ class FileImportTest extends TransferStory {
     tideq("import", "jobs", "--from", file).succeeds();
 
     assertThat(drain(url)).containsExactly("a");
-  }
-
-  @Test
-  void aLineThatTheLastReleaseSentIsNotJudgedAgain() throws Exception {
-    String url = tenant.createQueue("jobs");
-    String queue = tenant.arn("jobs") + " " + tenant.attributes(url).get("CreatedTimestamp");
-    String line = "{\"Body\":\"a\",\"DelaySeconds\":5}";
-    Files.writeString(
-        dir.resolve("backlog.jobs.progress"),
-        "{\"queue\":\"%s\",\"run\":\"r\",\"lines\":0,\"checksum\":0,\"later\":[\"%s\"]}"
-            .formatted(queue, sha256("r 0 " + sha256(line) + " 0\na")));
-    Files.write(file, List.of(line, lineOf("b")));
-
-    tideq("import", "jobs", "--from", file).succeeds();
-
-    assertThat(drain(url)).containsExactly("b");
   }
 
   @Test

@@ -35,18 +35,12 @@ public final class FileImport {
    * The header of the progress.
    *
    * @param checksum of the first {@code lines}, which are all in the queue
-   * @param later the dedup IDs of further lines that are too, as 0.3.0 saved them in place of notes
-   * @param namesByContent false if 0.3.0 began the import: see {@link MessageLines}
+   * @param namesByContent false if a release that read lines by other rules began the import
    */
   private record Header(
-      String queue,
-      String run,
-      long lines,
-      long checksum,
-      Set<String> later,
-      boolean namesByContent) {
+      String queue, String run, long lines, long checksum, boolean namesByContent) {
     Header after(long newLines, long newChecksum) {
-      return new Header(queue, run, newLines, newChecksum, Set.of(), namesByContent);
+      return new Header(queue, run, newLines, newChecksum, namesByContent);
     }
   }
 
@@ -61,8 +55,12 @@ public final class FileImport {
     this.crew = crew;
     start =
         Objects.requireNonNullElse(
-            progress.header(Header.class, "queue", "run", "lines", "checksum", "later"),
-            new Header(queue.identity(), UUID.randomUUID().toString(), 0, 0, Set.of(), true));
+            progress.header(Header.class, "queue", "run", "lines", "checksum"),
+            new Header(queue.identity(), UUID.randomUUID().toString(), 0, 0, true));
+    UserException.require(
+        start.namesByContent,
+        progress
+            + " is of an import that an earlier release began. Finish it with that release's tideq, or delete the file to import every line anew, even those that were sent.");
     require(start.queue.equals(queue.identity()), "is of another queue");
   }
 
@@ -73,7 +71,7 @@ public final class FileImport {
   }
 
   private long send(Path file) throws IOException {
-    try (var lines = new MessageLines(file, start.run, start.namesByContent);
+    try (var lines = new MessageLines(file, start.run, /* namesByContent= */ true);
         var all = Files.lines(file, StandardCharsets.ISO_8859_1)) {
       lines.skipTo(start.lines);
       require(lines.count() == start.lines && lines.checksum() == start.checksum, OTHER_LINES);
@@ -93,17 +91,12 @@ public final class FileImport {
 
   /** Reads the chunk that was under way, and gives its notes their present line numbers. */
   private List<Parcel> resume(MessageLines lines) throws IOException {
-    var sent = new HashSet<>(start.later);
+    var sent = new HashSet<String>();
     progress.notes(note -> note.stage() != Stage.UNSENT).forEach(note -> sent.add(note.dedupId()));
     var chunk = read(lines, sent);
     var found = new ArrayList<Note>();
     for (var parcel : chunk) {
-      var note = progress.noteOf(parcel);
-      if (start.later.contains(parcel.dedupId())) {
-        found.add(note.at(Stage.STORED, 0));
-      } else if (sent.contains(parcel.dedupId())) {
-        found.add(note.named(parcel.name()));
-      }
+      if (sent.contains(parcel.dedupId())) found.add(progress.noteOf(parcel).named(parcel.name()));
     }
     require(found.size() == sent.size() && keepsSentLines(chunk, sent), OTHER_LINES);
     progress.save(start.after(start.lines, start.checksum), found);
@@ -113,7 +106,7 @@ public final class FileImport {
   private boolean keepsSentLines(List<Parcel> chunk, Set<String> sent) {
     var sentLines = new SentLines<JsonNode>(start.lines + 1);
     for (var parcel : chunk) {
-      if (sent.contains(parcel.dedupId()) && !start.later.contains(parcel.dedupId()))
+      if (sent.contains(parcel.dedupId()))
         sentLines.add(Long.parseLong(progress.noteOf(parcel).name()), parcel.message());
     }
     return sentLines.areKeptIn(Lists.transform(chunk, Parcel::message));
