@@ -56,10 +56,16 @@ final class ClusterArchive {
     return new DevCluster(DevCluster.LAUNCHER, dir, nodes.size(), port);
   }
 
-  /**
-   * The same on the archive's own version. {@code tideq dev} finalizes, so the data is put back.
-   */
+  /** The same on the archive's own version. */
   static DevCluster startUnfinalized(Path archive) throws IOException, InterruptedException {
+    var cluster = stopped(archive);
+    for (int id : cluster.ids()) cluster.restart(id);
+    for (int id : cluster.ids()) cluster.awaitReady(id);
+    return cluster;
+  }
+
+  /** With no node running. {@code tideq dev} migrates and finalizes, so the data is put back. */
+  static DevCluster stopped(Path archive) throws IOException, InterruptedException {
     var cluster = start(archive);
     cluster.ids().forEach(cluster::kill);
     for (int id : cluster.ids())
@@ -74,8 +80,6 @@ final class ClusterArchive {
             "--wildcards",
             "*/data/*")
         .succeeds();
-    for (int id : cluster.ids()) cluster.restart(id);
-    for (int id : cluster.ids()) cluster.awaitReady(id);
     return cluster;
   }
 }

@@ -181,9 +181,13 @@ final class DevCluster implements AutoCloseable {
   }
 
   void restart(int node) throws IOException {
+    restart(node, launcher);
+  }
+
+  void restart(int node, Path build) throws IOException {
     var nodeDir = nodeDir(node);
     var process =
-        command(List.of("node", "--dir", nodeDir.toString()))
+        new ProcessBuilder(build.toString(), "node", "--dir", nodeDir.toString())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(nodeDir.resolve("node.log").toFile()))
             .start();

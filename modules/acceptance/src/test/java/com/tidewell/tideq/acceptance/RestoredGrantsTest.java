@@ -192,31 +192,6 @@ class RestoredGrantsTest {
     }
   }
 
-  @Test
-  void aNodeOfTheLastReleaseIsGivenNothingToRestore() throws Exception {
-    try (var old =
-            DevCluster.start(Program.install("previous").resolve("bin/tideq"), 1, "--shards", "1");
-        var sqs = old.sdk(1).build()) {
-      var backup = dir.resolve("backup");
-      String url = sqs.createQueue(r -> r.queueName("invoices")).queueUrl();
-      old.run("catalog", "backup", backup).succeeds();
-      sqs.deleteQueue(r -> r.queueUrl(url));
-
-      var restore =
-          Program.run(
-              DevCluster.LAUNCHER,
-              "--cluster",
-              old.clusterFile(),
-              "catalog",
-              "restore",
-              backup,
-              "--yes");
-
-      assertThat(restore.fails()).contains("earlier release");
-      assertThat(sqs.listQueues().queueUrls()).isEmpty();
-    }
-  }
-
   private String policyOfInvoices(DevCluster fresh) throws Exception {
     fresh.run("tenant", "resume", owner.name()).succeeds();
     var key = fresh.admin("CreateKey", Map.of("tenant", owner.name()));

@@ -204,7 +204,9 @@ class StoredDataTest {
   private static void writeFiles(DevCluster cluster, SqsClient sqs) throws Exception {
     sqs.createQueue(r -> r.queueName("saved").tags(Map.of("team", "billing")));
     send(sqs, "saved", "exported");
-    cluster.run("export", "saved", "--to", cluster.clusterFile().resolveSibling(EXPORT), "--yes").succeeds();
+    cluster
+        .run("export", "saved", "--to", cluster.clusterFile().resolveSibling(EXPORT), "--yes")
+        .succeeds();
     cluster.run("catalog", "backup", cluster.clusterFile().resolveSibling(BACKUP)).succeeds();
     sqs.deleteQueue(r -> r.queueUrl("saved"));
   }

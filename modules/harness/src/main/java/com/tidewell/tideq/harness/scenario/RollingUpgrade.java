@@ -21,7 +21,8 @@ import java.util.Map;
 
 /**
  * A cluster of the last release is upgraded a node at a time under mixed traffic. One node is
- * killed on the way, one goes back and forward again, and the upgrade is finalized.
+ * killed on the way. All go back and forward again, while each release rebuilds an emptied disk,
+ * and the upgrade is finalized.
  */
 final class RollingUpgrade {
   private static final int LEASE_SECONDS = 3600;
@@ -73,8 +74,16 @@ final class RollingUpgrade {
     restart(third, Build.current());
     stop(second);
     expectRefusal(first, "[2] do not answer");
+    second.data().wipe();
     start(second, Build.previous());
+    restart(first, Build.previous());
+    restart(third, Build.previous());
+
+    stop(first);
+    first.data().wipe();
+    start(first, Build.current());
     restart(second, Build.current());
+    restart(third, Build.current());
 
     run.report().say("finalize");
     run.report().expect(admin.finalizeUpgrade(third.id()).isEmpty(), "finalizing was refused");

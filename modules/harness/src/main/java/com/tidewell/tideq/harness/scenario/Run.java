@@ -31,9 +31,6 @@ final class Run implements Closeable {
   private @Nullable LocalCluster cluster;
   private @Nullable Recording recording;
 
-  /** The last release writes plain bodies. */
-  private boolean encryptsAll;
-
   Run(Options options, Report report) {
     this.options = options;
     this.report = report;
@@ -76,7 +73,6 @@ final class Run implements Closeable {
   }
 
   Recording start(ClusterSpec spec) throws IOException {
-    encryptsAll = spec.build().equals(Build.current());
     cluster = new LocalCluster(spec, options.dir(), report);
     cluster.startAll();
     recording =
@@ -139,7 +135,7 @@ final class Run implements Closeable {
       plain += node.data().filesWith(Outgoing.MARK, Outgoing.TRACE).size();
     }
     report.say("%d files hold a plain body", plain);
-    report.expect(plain == 0 || !encryptsAll, "a body is on a disk in plain text");
+    report.expect(plain == 0, "a body is on a disk in plain text");
   }
 
   @Override
