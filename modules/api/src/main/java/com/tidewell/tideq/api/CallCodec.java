@@ -58,7 +58,9 @@ final class CallCodec {
         if (byName != null) out.value(byName);
         out.bool(mayBegin);
       }
-      case Call.FindSends find -> CallHead.write(out, CallKind.FIND_SENDS).list(find.keys());
+      case Call.FindSends(var keys) ->
+          CallHead.writeOfSends(out, CallKind.FIND_SENDS, keys.stream().anyMatch(DedupKey::isNamed))
+              .list(keys);
       case Call.FindPurge(var key, var byName) -> {
         if (byName == null) CallHead.write(out, CallKind.FIND_PURGE).value(key);
         else CallHead.write(out, CallKind.FIND_RECORDED_PURGE).value(key).value(byName);
@@ -250,7 +252,7 @@ final class CallCodec {
 
   private static void send(Encoder out, Call.Send send) {
     var writer = new SendFrame.Writer();
-    writer.begin(out);
+    writer.begin(out, send.messages().stream().anyMatch(message -> message.key().isNamed()));
     for (var message : send.messages()) {
       var key = message.key();
       writer.add(

@@ -13,23 +13,26 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * | kind 1 | flags 1 | count 4 | wait 4 | allowance 4 | a dated call's arrival 8 |
- * | a receive's attempt 8 | a receive's stamp |
+ * | a named call's time held 4 | a receive's attempt 8 | a receive's stamp |
  * </pre>
  *
  * <p>The search for a receive's claim has its attempt and stamp too. A call under the route of a
- * queue that has an ID ends with that.
+ * queue that has an ID ends with that. A send, or the search for one, is <i>named</i> if it has a
+ * key that is {@link com.tidewell.tideq.base.AttemptTag#NAMED}, and is then dated too.
  */
 public final class CallHead {
   private static final int FLAGS_AT = 1;
   private static final int COUNT_AT = 2;
   private static final int WAIT_AT = 6;
   private static final int ARRIVAL_AT = 14;
+  private static final int HELD_AT = 22;
   private static final int REPLAY = 1;
   private static final int TAKES_FEWER = 2;
   private static final int HURRIED = 4;
   private static final int HAS_QUEUE_ID = 8;
   private static final int NAMES_OWNER = 16;
   private static final int NAMES_RECIPIENT = 32;
+  private static final int NAMED = 128;
 
   private final Decoder peeked = new Decoder();
   private CallKind kind = CallKind.CHECK;
@@ -40,6 +43,7 @@ public final class CallHead {
   private long attempt;
   private long stamp;
   private long arrivedMillis;
+  private int heldMillis;
   private long queueId;
 
   /** Reads the head, and leaves the decoder where it was. */
@@ -58,7 +62,8 @@ public final class CallHead {
     count = call.fixed32();
     waitMillis = call.fixed32();
     allowanceBytes = call.fixed32();
-    arrivedMillis = kind.isDated() ? call.fixed64() : 0;
+    arrivedMillis = kind.isDated() || isNamed() ? call.fixed64() : 0;
+    heldMillis = isNamed() ? call.fixed32() : 0;
     boolean isOfReceive = kind == CallKind.RECEIVE || kind == CallKind.FIND_CLAIM;
     attempt = isOfReceive ? call.fixed64() : 0;
     stamp = isOfReceive ? call.signed() : 0;
@@ -106,13 +111,22 @@ public final class CallHead {
   }
 
   /**
-   * About the earliest that a dated call's request can have reached the cluster: for a purge in the
-   * stream's log time, and for the others in {@linkplain
+   * About the earliest that a dated call's request can have reached the cluster: for a purge or a
+   * named call in the stream's log time, and for the others in {@linkplain
    * com.tidewell.tideq.base.ClusterClock#shared shared time}. {@link Long#MAX_VALUE} unless a
    * router has said.
    */
   public long arrivedMillis() {
     return arrivedMillis;
+  }
+
+  public boolean isNamed() {
+    return (flags & NAMED) != 0;
+  }
+
+  /** The least time since a named call's request reached the cluster. */
+  public int heldMillis() {
+    return heldMillis;
   }
 
   /** See {@link Call.Receive#watch}. */
@@ -153,6 +167,11 @@ public final class CallHead {
     Encoder.patch64(call, start + ARRIVAL_AT, arrivedMillis);
   }
 
+  /** Sets {@link #heldMillis} in an encoded call that is named. */
+  public static void setHeld(byte[] call, int start, int heldMillis) {
+    ByteBuffer.wrap(call).putInt(start + HELD_AT, heldMillis);
+  }
+
   /** Sets {@link #queueId} in the call that the encoder ends with. */
   public static void appendQueueId(Encoder out, int start, long queueId) {
     if (queueId == Queue.NO_ID) return;
@@ -180,6 +199,14 @@ public final class CallHead {
   static Encoder write(Encoder out, CallKind kind) {
     var head = write(out, kind, 0, 0, false, 0, false);
     return kind.isDated() ? undated(head) : head;
+  }
+
+  static Encoder writeOfSends(Encoder out, CallKind kind, boolean isNamed) {
+    int start = out.size();
+    write(out, kind);
+    if (!isNamed) return out;
+    out.array()[start + FLAGS_AT] |= (byte) NAMED;
+    return undated(out).fixed32(0);
   }
 
   /** Leaves room for {@link #date}. */

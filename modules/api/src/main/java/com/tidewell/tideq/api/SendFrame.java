@@ -27,10 +27,11 @@ public final class SendFrame {
     private int start;
     private int count;
 
-    public void begin(Encoder out) {
+    /** See {@link CallHead#isNamed}. */
+    public void begin(Encoder out, boolean isNamed) {
       start = out.size();
       count = 0;
-      CallHead.write(out, CallKind.SEND);
+      CallHead.writeOfSends(out, CallKind.SEND, isNamed);
     }
 
     /** The payload encodes itself straight into the call. */

@@ -7,6 +7,7 @@ package com.tidewell.tideq.base;
  * <ul>
  *   <li>{@link #ANY}: all of them.
  *   <li>{@link #RETRY}: all of them, and for longer.
+ *   <li>{@link #NAMED}: all whose calls arrive within five minutes, and no others.
  *   <li>{@link #first}: all but a first attempt that was made in another second.
  *   <li>{@link #doubtful}: different calls may have this hash, so the tag also names one request.
  *   <li>{@link #repeatable}: a doubtful tag of a send, whose attempt may come as several requests.
@@ -17,6 +18,12 @@ public final class AttemptTag {
 
   /** Of a marked retry under a unique ID. Its call's earlier attempts may still be on their way. */
   public static final long RETRY = Integer.MAX_VALUE;
+
+  /**
+   * From version 9, of a send with a dedup ID, which its client may use again for a new message. A
+   * stream stores it as {@link #ANY}, which such a send had before.
+   */
+  public static final long NAMED = RETRY - 1;
 
   /** The number of an attempt whose hash is made with no ID of its call. */
   public static final int ANONYMOUS = 0;
@@ -142,7 +149,7 @@ public final class AttemptTag {
   }
 
   private static boolean matchesAll(long tag) {
-    return tag == ANY || tag == RETRY;
+    return tag == ANY || tag == RETRY || tag == NAMED;
   }
 
   private static int numberOfSend(long tag) {

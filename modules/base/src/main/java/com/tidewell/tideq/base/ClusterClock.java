@@ -61,6 +61,8 @@ public final class ClusterClock {
 
     /** Since when all its frames have been dropped as late, by the monotonic clock. */
     private volatile long droppedMillis = NEVER;
+
+    private final WallClocks.Peer wallClock = new WallClocks.Peer();
   }
 
   /** Without it, rounding alone would have two nodes push each other ahead. */
@@ -83,6 +85,8 @@ public final class ClusterClock {
   }
 
   private final LongSupplier monotonicMillis;
+  private final LongSupplier wallMillis;
+  private final WallClocks wallClocks = new WallClocks();
   private final TimeOfDay timeOfDay;
   private final long startMillis;
   private volatile Count count;
@@ -102,6 +106,7 @@ public final class ClusterClock {
 
   public ClusterClock(LongSupplier monotonicMillis, LongSupplier wallMillis) {
     this.monotonicMillis = monotonicMillis;
+    this.wallMillis = wallMillis;
     startMillis = wallMillis.getAsLong();
     count = new Count(startMillis, NEVER, 0);
     offsetMillis = startMillis - monotonicMillis.getAsLong();
@@ -112,6 +117,11 @@ public final class ClusterClock {
   /** Starts at the time of day, but follows no jump of that, and never falls. */
   public long nowMillis() {
     return monotonicMillis.getAsLong() + offsetMillis;
+  }
+
+  /** The monotonic clock, which never leaps, and so gives the least time that has passed. */
+  public long monotonicMillis() {
+    return monotonicMillis.getAsLong();
   }
 
   /** Whether more than that may have passed since the moment, which {@link #nowMillis} gave. */
@@ -127,6 +137,24 @@ public final class ClusterClock {
     var known = count;
     if (known.zeroMillis == NEVER) return momentMillis;
     return (known.origin << COUNT_BITS) + known.at(momentMillis - offsetMillis);
+  }
+
+  /** The time of day by the earlier or the later of the two middle {@link WallClocks}. */
+  public long middleWallMillis(boolean isLater) {
+    var known = count;
+    long at = known.at(monotonicMillis.getAsLong());
+    return at + wallClocks.middleLead(isLater, known.origin, wallMillis.getAsLong() - at, at);
+  }
+
+  /**
+   * The {@link #shared} time since which this node would have seen a sleep of all machines in their
+   * {@link WallClocks}, and has seen none.
+   */
+  public long steadySinceMillis() {
+    var known = count;
+    if (known.zeroMillis == NEVER) return nowMillis();
+    long at = known.at(monotonicMillis.getAsLong());
+    return (known.origin << COUNT_BITS) + wallClocks.steadySinceMillis(known.origin, at);
   }
 
   public boolean isBeforeGap(long momentMillis) {
@@ -206,6 +234,13 @@ public final class ClusterClock {
           new Reading(origin, millis, peersGapMillis, sendersMillis, wallMillis, missedMillis);
       if (origin != known.origin && dropsAsLate(sender, peer, own)) return false;
       learn(peer);
+    }
+    // A sender's first frame may be all that is ever known of it, and one clock must count once.
+    known = count;
+    if (sender.latestMillis != NEVER && origin == known.origin) {
+      long at = known.at(own);
+      long ownLeadMillis = this.wallMillis.getAsLong() - at;
+      wallClocks.hear(sender.wallClock, origin, wallMillis - millis, ownLeadMillis, at);
     }
     if (sendersMillis > sender.latestMillis) sender.latestMillis = sendersMillis;
     return true;

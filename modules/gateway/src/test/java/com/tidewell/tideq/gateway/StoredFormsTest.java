@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.base.AttemptTag;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -70,6 +71,9 @@ class StoredFormsTest {
 
     var recorded = Resources.readLines(Resources.getResource("stored-forms.txt"), UTF_8);
     recorded.replaceAll(line -> line.replace(" tag 7 ", " tag " + (HASH_OF_GROUP + 7) + " "));
+    // From version 9, a dedup ID's key says that it is one.
+    if (finalized)
+      recorded.replaceAll(line -> line.replace("attempt=0]", "attempt=" + AttemptTag.NAMED + "]"));
     assertThat(lines).containsExactlyElementsOf(recorded);
   }
 

@@ -101,6 +101,12 @@ public final class QueueEngine implements Engine {
                   .take()
                   .read(head, work.receiveReader.read(head, call), stores.loop().nowMillis());
           case DELETE, CHANGE_VISIBILITY -> work.receipts.take().read(head, call, work);
+          case FIND_SENDS -> {
+            var find = (Call.FindSends) Call.decode(head, call);
+            var arrival = new Stream.Arrival().set(head.arrivedMillis(), head.heldMillis());
+            yield new ShardExchange(
+                head.arrivedMillis(), exchange -> lookUps.findSends(exchange, find, arrival));
+          }
           default -> {
             var rare = Call.decode(head, call);
             yield new ShardExchange(head.arrivedMillis(), exchange -> dispatch(exchange, rare));
@@ -195,8 +201,8 @@ public final class QueueEngine implements Engine {
 
   private void dispatch(ShardExchange exchange, Call<?> rare) {
     switch (rare) {
-      case Call.Send _, Call.Receive _, Call.Delete _, Call.ChangeVisibility _ ->
-          throw Invariant.broken("a common call was read as a record");
+      case Call.Send _, Call.Receive _, Call.Delete _, Call.ChangeVisibility _, Call.FindSends _ ->
+          throw Invariant.broken("a call has missed its own way in");
       case Call.Admit call -> arrivals.admit(exchange, call);
       case Call.Move call -> arrivals.take(exchange, call);
       case Call.ConfirmMoves call -> shard.openBatches().confirm(exchange, call);
@@ -207,7 +213,6 @@ public final class QueueEngine implements Engine {
       case Call.ListTails call -> shard.fanouts().listTails(exchange, call);
       case Call.CheckLevel _ -> shard.recall().checkLevel(exchange);
       case Call.FindMoveFloor _ -> shard.inboxSweeper().findFloor(exchange);
-      case Call.FindSends call -> lookUps.findSends(exchange, call);
       case Call.FindArrivals call -> lookUps.findArrivals(exchange, call);
       case Call.FindPurge call -> lookUps.findPurge(exchange, call);
       case Call.FindClaim call -> LookUps.findClaim(exchange, call);

@@ -7,6 +7,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.stream.Stream.Draft;
 import com.tidewell.tideq.stream.Stream.Range;
+import com.tidewell.tideq.stream.retry.KeyClock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public sealed interface Command extends Encodable
         Command.WakeOne,
         Command.KeepTime,
         Command.AgreeEpoch,
+        Command.ReadClocks,
         Command.Tick {
   /** The first byte of a command. The former kinds are those of formats 1 and 2. */
   enum Kind {
@@ -65,7 +67,11 @@ public sealed interface Command extends Encodable
     /** From format 8, for a {@link KeepTime} that merges no outages. */
     PLACE_OUTAGE,
     /** From format 8. */
-    AGREE_EPOCH;
+    AGREE_EPOCH,
+    /** From format 9, as are the next two, for a key that is {@link AttemptTag#NAMED}. */
+    NAMED_APPEND,
+    NAMED_PROBE,
+    READ_CLOCKS;
 
     private static final Kind[] ALL = values();
   }
@@ -258,6 +264,14 @@ public sealed interface Command extends Encodable
     }
   }
 
+  /** See {@link KeyClock}. */
+  record ReadClocks(KeyClock.Reading reading) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.READ_CLOCKS).value(reading);
+    }
+  }
+
   /** Brings log time to a quiet stream, so that its dedup keys expire on time. */
   record Tick() implements Command {
     @Override
@@ -274,7 +288,14 @@ public sealed interface Command extends Encodable
   static Command decode(Decoder in, Append reused) {
     var kind = in.choice(Kind.ALL);
     return switch (kind) {
-      case APPEND, DOUBTFUL_APPEND, DOUBTFUL_RETRY_APPEND, PROBE, FORMER_APPEND, FORMER_PROBE ->
+      case APPEND,
+          NAMED_APPEND,
+          NAMED_PROBE,
+          DOUBTFUL_APPEND,
+          DOUBTFUL_RETRY_APPEND,
+          PROBE,
+          FORMER_APPEND,
+          FORMER_PROBE ->
           reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
       case FENCE_INBOX -> new FenceInbox();
@@ -300,6 +321,7 @@ public sealed interface Command extends Encodable
       case KEEP_TIME, PLACE_OUTAGE ->
           new KeepTime(in.number(), in.number(), kind == Kind.KEEP_TIME);
       case AGREE_EPOCH -> new AgreeEpoch(in.signed());
+      case READ_CLOCKS -> new ReadClocks(KeyClock.Reading.decode(in));
       case TICK -> new Tick();
     };
   }
@@ -308,7 +330,8 @@ public sealed interface Command extends Encodable
   static boolean decodeIfAppend(Decoder in, Append reused) {
     if (in.remaining() == 0) return false;
     var kind = in.choice(Kind.ALL);
-    if (kind != Kind.APPEND && kind != Kind.DOUBTFUL_APPEND) return false;
+    if (kind != Kind.APPEND && kind != Kind.NAMED_APPEND && kind != Kind.DOUBTFUL_APPEND)
+      return false;
     var _ = reused.readCommand(kind, in);
     return true;
   }

@@ -11,6 +11,7 @@ public enum RowKind {
   // In the replicated table.
   INBOX('A'),
   DEDUP_BOUNDS('B'),
+  CLOCK_READINGS('C'),
   DEDUP_ENTRIES('D'),
   EPOCH('E'),
   INBOX_FENCES('F'),

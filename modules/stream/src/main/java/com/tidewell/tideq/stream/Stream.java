@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.CallLimits;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * first to make them current. Deadlines and times are in this group's log time.
  */
 public interface Stream {
+  /** For how long after its message was stored a dedup ID names that message. */
+  long DEDUP_ID_MILLIS = 300_000;
+
   /** How long a dedup key is kept: five minutes, plus the time that a call can be under way. */
-  long DEDUP_WINDOW_MILLIS = 300_000 + CallLimits.UNDER_WAY_MILLIS;
+  long DEDUP_WINDOW_MILLIS = DEDUP_ID_MILLIS + CallLimits.UNDER_WAY_MILLIS;
 
   /**
    * How fast {@linkplain #serial serial numbers} skip: no subject takes a million a millisecond.
@@ -61,6 +65,25 @@ public interface Stream {
     public void encode(Encoder out) {
       out.value(key).signed(draft.tag).fixed32(BodyRef.checksumOf(draft.body));
       out.fixed32(draft.body.length()).raw(draft.body);
+    }
+  }
+
+  /** When an append's call reached the cluster. It is filled again and again. */
+  final class Arrival {
+    long earliestMillis = Long.MAX_VALUE;
+    long heldMillis;
+
+    /**
+     * Bounds the arrival from both sides.
+     *
+     * @param earliestMillis the least that log time was then, had it never stood still
+     * @param heldMillis the least that has passed since
+     */
+    @CanIgnoreReturnValue
+    public Arrival set(long earliestMillis, long heldMillis) {
+      this.earliestMillis = earliestMillis;
+      this.heldMillis = heldMillis;
+      return this;
     }
   }
 
@@ -137,6 +160,10 @@ public interface Stream {
    * Appends in order, with an outcome for each. A key that is in the window gives the original's
    * sequence number and stores nothing. A version below the subject's fence is refused.
    *
+   * <p>A {@link AttemptTag#NAMED} key gives the original only if that was surely under {@link
+   * #DEDUP_ID_MILLIS} old at the arrival, and is stored only if it was surely older. Otherwise it
+   * is {@code OVERTAKEN}.
+   *
    * @param messages borrowed. Each is {@code | key | tag, signed | CRC32C of the body, 4 bytes |
    *     length, 4 bytes | body |}.
    */
@@ -145,20 +172,39 @@ public interface Stream {
       long version,
       int count,
       Decoder messages,
+      Arrival arrival,
       long deadlineMillis,
       AppendListener listener);
 
-  /** The same, for callers that can afford objects. */
+  /** The same, for a call that has only just arrived. */
   default void append(
       long subject,
       long version,
       List<Keyed> messages,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done) {
+    append(subject, version, messages, new Arrival(), deadlineMillis, done);
+  }
+
+  /** The same, for callers that can afford objects. */
+  default void append(
+      long subject,
+      long version,
+      List<Keyed> messages,
+      Arrival arrival,
+      long deadlineMillis,
+      Consumer<List<StreamOutcome>> done) {
     var out = new Encoder(64);
     messages.forEach(out::value);
     var outcomes = new GatheredOutcomes(messages.size(), done);
-    append(subject, version, messages.size(), new Decoder().borrow(out), deadlineMillis, outcomes);
+    append(
+        subject,
+        version,
+        messages.size(),
+        new Decoder().borrow(out),
+        arrival,
+        deadlineMillis,
+        outcomes);
   }
 
   /**

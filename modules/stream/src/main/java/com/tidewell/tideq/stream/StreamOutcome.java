@@ -21,7 +21,7 @@ public sealed interface StreamOutcome {
     WINDOW_FULL,
     /** A mark that cannot be told from a retry of a recent one. */
     LOCKED_OUT,
-    /** An append that cannot be told from another attempt at a call that has been stored. */
+    /** An append that may be new, or another attempt at a call that has been stored. */
     OVERTAKEN
   }
 

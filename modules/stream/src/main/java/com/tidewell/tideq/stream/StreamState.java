@@ -11,6 +11,7 @@ import com.tidewell.tideq.stream.StreamOutcome.Done;
 import com.tidewell.tideq.stream.StreamOutcome.Refused;
 import com.tidewell.tideq.stream.retry.DedupTable;
 import com.tidewell.tideq.stream.retry.DedupWindow;
+import com.tidewell.tideq.stream.retry.KeyClock;
 import com.tidewell.tideq.stream.retry.MarkRecords;
 import com.tidewell.tideq.stream.retry.Marks;
 import com.tidewell.tideq.stream.retry.RetriedKeys;
@@ -29,6 +30,7 @@ final class StreamState {
   private final DedupTable dedup;
   private final RetriedKeys retried;
   private final SendKeys sendKeys;
+  private final KeyClock keyClock;
   private final Marks marks;
   private final MarkRecords records;
   private final InboxRows inbox;
@@ -69,6 +71,7 @@ final class StreamState {
     this.dedup = dedup;
     retried = new RetriedKeys(dedup.sibling(table, DedupWindow.RETRIED));
     sendKeys = new SendKeys(dedup, retried);
+    keyClock = new KeyClock(table, dedup);
     marks = new Marks(dedup);
     records = new MarkRecords(dedup.sibling(table, DedupWindow.MARK_RECORDS));
     inbox = new InboxRows(table);
@@ -109,6 +112,10 @@ final class StreamState {
 
   SendKeys sendKeys() {
     return sendKeys;
+  }
+
+  KeyClock keyClock() {
+    return keyClock;
   }
 
   Marks marks() {
@@ -197,6 +204,10 @@ final class StreamState {
       }
       case Command.AgreeEpoch(long base) -> {
         traces.agree(base);
+        yield new Done(0, false);
+      }
+      case Command.ReadClocks(var reading) -> {
+        keyClock.apply(reading, timeMillis);
         yield new Done(0, false);
       }
       case Command.Tick _ -> new Done(0, false);

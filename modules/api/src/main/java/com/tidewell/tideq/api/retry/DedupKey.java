@@ -11,6 +11,10 @@ import com.tidewell.tideq.base.Encoder;
  * @param attempt an {@link AttemptTag}
  */
 public record DedupKey(long high, long low, long attempt) implements Encodable {
+  public boolean isNamed() {
+    return attempt == AttemptTag.NAMED;
+  }
+
   @Override
   public void encode(Encoder out) {
     AttemptTag.encode(out.fixed64(high).fixed64(low), attempt);

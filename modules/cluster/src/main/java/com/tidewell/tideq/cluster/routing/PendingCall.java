@@ -47,11 +47,15 @@ final class PendingCall implements Calls.Ticket {
   long version;
   CallKind kind = CallKind.CHECK;
   boolean mayWrite;
+  private boolean isNamed;
 
   /** Whether the directory must have a newer route before STALE_ROUTE is passed on. */
   boolean isRouted;
 
   long startMillis;
+
+  /** The start of a named call, by the monotonic clock. */
+  private long namedStartMillis;
 
   /** It cannot have reached this node earlier. */
   long arrivedMillis;
@@ -97,11 +101,14 @@ final class PendingCall implements Calls.Ticket {
     this.slot = slot;
   }
 
-  void begin(CallContext caller, CallHead head, long nowMillis, long patienceMillis) {
+  void begin(
+      CallContext caller, CallHead head, ClusterClock clock, long nowMillis, long patienceMillis) {
     context = caller;
     account = caller.account();
     kind = head.kind();
     mayWrite = head.mayWrite();
+    isNamed = head.isNamed();
+    if (isNamed) namedStartMillis = clock.monotonicMillis();
     fullWaitMillis = head.waitMillis();
     startMillis = nowMillis;
     arrivedMillis = caller.arrivedMillis();
@@ -181,7 +188,9 @@ final class PendingCall implements Calls.Ticket {
     int waitMillis = waitLeftMillis(nowMillis);
     if (kind == CallKind.RECEIVE && (attempts > 0 || waitMillis != fullWaitMillis))
       CallHead.again(encoded, keyBytes, waitMillis, attempts > 0);
-    if (kind.isPurge())
+    if (isNamed)
+      CallHead.setHeld(encoded, keyBytes, (int) (clock.monotonicMillis() - namedStartMillis));
+    if (kind.isPurge() || isNamed)
       CallHead.date(encoded, keyBytes, lead.streamMillis + arrivedMillis - lead.heardMillis);
     else if (kind.isDated()) CallHead.date(encoded, keyBytes, clock.shared(arrivedMillis));
     attempts++;

@@ -249,7 +249,7 @@ public final class Router implements Calls {
     var pending = route.newCall();
     pending.subject = subject;
     pending.version = version;
-    pending.begin(context, head, now, patienceMillis);
+    pending.begin(context, head, clock, now, patienceMillis);
     pending.expect(scratch);
     if (route.hold(pending, scratch, callAt) && !route.ticking) {
       route.ticking = true;

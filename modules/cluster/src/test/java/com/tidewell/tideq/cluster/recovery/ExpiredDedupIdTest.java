@@ -3,9 +3,10 @@ package com.tidewell.tideq.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.stream.Stream;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,13 +28,15 @@ class ExpiredDedupIdTest extends LostShardScenario {
   }
 
   @Test
-  @KnownBug("After `accept-loss`, expired dedup IDs can drop new sends")
-  void idStaysFreeIfOnlyTheAbsentNodeSurvives() {
+  void idIsRefusedUntilItIsSurelyFreeIfOnlyTheAbsentNodeSurvives() {
     var delivered =
         deliveredOfAReusedIdAfter(() -> {
           cluster.kill(4, 5);
           cluster.start(1);
           loseTheOthersAndRecover();
+          assertThat(cluster.refusal(cluster.call(2, queue(lost), sendUnderOneId("new"))))
+              .isEqualTo(Refusal.OVERTAKEN);
+          cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS);
         });
 
     assertThat(delivered).containsExactly("new");
@@ -53,7 +56,7 @@ class ExpiredDedupIdTest extends LostShardScenario {
   }
 
   private static Call.Send sendUnderOneId(String body) {
-    var key = new DedupKey(5, 6, 0);
+    var key = new DedupKey(5, 6, AttemptTag.NAMED);
     return new Call.Send(List.of(new Call.Outgoing(key, 0, 0, Bytes.utf8(body))));
   }
 }

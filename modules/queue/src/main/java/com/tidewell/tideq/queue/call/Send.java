@@ -27,6 +27,7 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
   private @Nullable Decoder messages;
 
   private long[] sequences = new long[USUAL_COUNT];
+  private final Stream.Arrival arrival = new Stream.Arrival();
   private int count;
   private int outcomes;
   private boolean delays;
@@ -44,6 +45,7 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
     }
     work.sendReader.forget();
     messages = call;
+    arrival.set(head.arrivedMillis(), head.heldMillis());
     count = head.count();
     outcomes = 0;
     if (count > sequences.length) sequences = new long[count];
@@ -117,6 +119,6 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
     long fenceVersion = onlyLooksUp ? LookUps.BELOW_EVERY_FENCE : version();
     hold();
     shard().stores().stream()
-        .append(subject(), fenceVersion, count, in, streamDeadlineMillis(), this);
+        .append(subject(), fenceVersion, count, in, arrival, streamDeadlineMillis(), this);
   }
 }

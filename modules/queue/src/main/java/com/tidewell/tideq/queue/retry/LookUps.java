@@ -49,7 +49,7 @@ public final class LookUps {
   }
 
   /** A deleted queue answers only a caller that has no route, and so knows that it is gone. */
-  public void findSends(ShardExchange exchange, Call.FindSends call) {
+  public void findSends(ShardExchange exchange, Call.FindSends call, Stream.Arrival arrival) {
     var keys =
         call.keys().stream().map(key -> new Stream.Keyed(streamKey(key), NO_MESSAGE)).toList();
     boolean isOfFormer = exchange.version() == 0 && stream.isSealed(exchange.subject());
@@ -59,6 +59,7 @@ public final class LookUps {
                 exchange.subject(),
                 BELOW_EVERY_FENCE,
                 keys,
+                arrival,
                 deadlineMillis,
                 outcomes ->
                     answer(

@@ -11,6 +11,7 @@ import com.tidewell.tideq.stream.RowWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The dedup window's entries, numbered in the order of their arrival and so of their expiry. They
@@ -18,14 +19,8 @@ import java.util.List;
  * newest entry expires, so the rows do not depend on when they were saved.
  */
 public final class DedupRows {
-  /** A key, the answer that it got, and when. */
-  public record Entry(DedupTable.Scoped key, long sequence, long timeMillis) {}
-
-  /** Takes an entry and its number. */
-  @FunctionalInterface
-  interface Visitor {
-    void visit(long number, Entry entry);
-  }
+  /** A key with its number, the answer that it got, and when. */
+  public record Entry(long number, DedupTable.Scoped key, long sequence, long timeMillis) {}
 
   /** About what an entry takes in a row. */
   public static final int ENTRY_BYTES = 28;
@@ -62,7 +57,7 @@ public final class DedupRows {
    * Reads up to so many more rows, and shows the visitor each entry in order. Returns whether those
    * were the last.
    */
-  boolean load(int mostRows, Visitor visitor) {
+  boolean load(int mostRows, Consumer<Entry> visitor) {
     if (size() == 0) return true;
     long upTo = Math.min(end, fullRowsEnd() + (long) mostRows * ROW_ENTRIES);
     table.scan(
@@ -112,7 +107,7 @@ public final class DedupRows {
     var stored = number >= fullRowsEnd() ? openRow.toBytes() : table.get(rowKey(number));
     var in = new Decoder(Invariant.present(stored, "a row of dedup keys"));
 
-    while (in.remaining() > 0) entries.add(decode(in));
+    while (in.remaining() > 0) entries.add(decode(number++, in));
     return entries;
   }
 
@@ -157,15 +152,15 @@ public final class DedupRows {
     changed = true;
   }
 
-  private boolean loadRow(Bytes key, Bytes row, Visitor visitor) {
+  private boolean loadRow(Bytes key, Bytes row, Consumer<Entry> visitor) {
     long number = fullRowsEnd();
     Invariant.check(key.equals(rowKey(number)), "dedup keys from %d are missing", number);
     long rowEnd = Math.min(number + ROW_ENTRIES, end);
     long timeMillis = 0;
     var in = new Decoder(row);
     for (; number < rowEnd; number++) {
-      var entry = decode(in);
-      visitor.visit(number, entry);
+      var entry = decode(number, in);
+      visitor.accept(entry);
       timeMillis = entry.timeMillis;
     }
     if (rowEnd % ROW_ENTRIES == 0) rowTimes.enqueue((int) timeMillis);
@@ -173,12 +168,15 @@ public final class DedupRows {
     return true;
   }
 
-  private Entry decode(Decoder in) {
+  private Entry decode(long number, Decoder in) {
     long high = in.fixed64();
     long low = in.fixed64();
     long sequence = in.number();
     return new Entry(
-        new DedupTable.Scoped(high, low, AttemptTag.decode(in)), sequence, fullTime(in.fixed32()));
+        number,
+        new DedupTable.Scoped(high, low, AttemptTag.decode(in)),
+        sequence,
+        fullTime(in.fixed32()));
   }
 
   /** The low 32 bits of log time are enough, since no row spans more than 128 windows. */

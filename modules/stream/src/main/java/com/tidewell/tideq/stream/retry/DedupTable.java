@@ -95,7 +95,8 @@ public final class DedupTable {
   public boolean load(int mostRows) {
     return rows.load(
         mostRows,
-        (number, entry) -> {
+        entry -> {
+          long number = entry.number();
           if (isFull(number)) open(number, rows.end() - number, entry.timeMillis());
           slices.getLast().add(number, hash(entry.key().high, entry.key().low));
         });
@@ -253,6 +254,11 @@ public final class DedupTable {
     for (long row = firstRow; !isEmpty() && row <= DedupRows.rowOf(rows.end() - 1); row++)
       entries.addAll(rows.read(row));
     return entries.subList(Math.max(0, entries.size() - most), entries.size());
+  }
+
+  /** The number that the next entry will get. */
+  long end() {
+    return rows.end();
   }
 
   public long size() {

@@ -37,9 +37,11 @@ public record SendKeys(DedupTable recent, RetriedKeys retried) {
         || retried.table().mayHave(append)
         || !recent.addIfSurelyNew(append, sequence, nowMillis)) {
       var known =
-          AttemptTag.isDoubtful(append.attempt)
-              ? answerInDoubt(append, obstacle == null, nowMillis)
-              : answer(append, nowMillis);
+          append.isNamed()
+              ? answerNamed(append, nowMillis)
+              : AttemptTag.isDoubtful(append.attempt)
+                  ? answerInDoubt(append, obstacle == null, nowMillis)
+                  : answer(append, nowMillis);
       if (known != null) return known;
       if (obstacle != null) return obstacle;
       add(append, sequence, nowMillis);
@@ -67,6 +69,32 @@ public record SendKeys(DedupTable recent, RetriedKeys retried) {
       if (entry.key().attempt() == key.attempt()) return OptionalLong.of(entry.sequence());
     }
     return recent.find(key.ofRequest(), nowMillis);
+  }
+
+  /**
+   * The entry that a named key may repeat. If its ID has been used again since the call arrived,
+   * that is the older one.
+   *
+   * @param sinceMillis see {@link Append#sinceMillis}
+   */
+  public DedupRows.@Nullable Entry findNamed(
+      long subject, Stream.Key send, long sinceMillis, long nowMillis) {
+    long oldestMillis = Math.min(sinceMillis, nowMillis - Stream.DEDUP_ID_MILLIS);
+    for (var entry : entriesOf(subject, send, nowMillis).reversed()) {
+      if (entry.timeMillis() >= oldestMillis) return entry;
+    }
+    return null;
+  }
+
+  /** The entries in the window that have this key's hash, the newest first. */
+  public List<DedupRows.Entry> entriesOf(long subject, Stream.Key send, long nowMillis) {
+    return recent.withHash(Scoped.of(Use.APPEND, subject, send), nowMillis);
+  }
+
+  /** Its proposer alone decides whether that is sure enough to say, since nothing is stored. */
+  private @Nullable Done answerNamed(Append append, long nowMillis) {
+    var original = findNamed(append.subject, append.key(), append.sinceMillis, nowMillis);
+    return original == null ? null : new Done(original.sequence(), true);
   }
 
   private @Nullable Done answer(Append append, long nowMillis) {

@@ -169,9 +169,8 @@ class SharedKeyTest {
   }
 
   @Test
-  @KnownBug("A dedup ID outlasts its 5 minutes by 15 s")
   void aDedupIdCountsForTheCallsThatArriveWithinFiveMinutesHoweverLongTheyThenTake() {
-    var key = new Stream.Key(1, 2, AttemptTag.ANY);
+    var key = new Stream.Key(1, 2, AttemptTag.NAMED);
     long original = append(key);
     long sentMillis = now();
     cluster.simulation.runFor(305_000);
@@ -185,6 +184,7 @@ class SharedKeyTest {
   private StreamOutcome appendArrivedAt(Stream.Key key, long arrivedMillis) {
     var messages = List.of(new Stream.Keyed(key, SimulatedStream.message(1).draft()));
     long deadlineMillis = arrivedMillis + CallLimits.LIFE_MILLIS;
+    var arrival = new Stream.Arrival().set(arrivedMillis, now() - arrivedMillis);
     int leader = cluster.leader();
     return cluster
         .simulation
@@ -193,8 +193,8 @@ class SharedKeyTest {
                 .nodes
                 .get(leader)
                 .loop()
-                .execute(
-                    () -> cluster.on(leader).append(ORDERS, 1, messages, deadlineMillis, done)))
+                .execute(() ->
+                    cluster.on(leader).append(ORDERS, 1, messages, arrival, deadlineMillis, done)))
         .getFirst();
   }
 

@@ -1,0 +1,215 @@
+package com.tidewell.tideq.cluster.retry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.TestCluster;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A dedup ID names its message for five minutes of real time, and then a new one. */
+class ReusedDedupIdTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private TestCluster cluster = new TestCluster(1, 3, 1);
+  private Queue queue = cluster.create(1, "jobs");
+  private long tag = AttemptTag.NAMED;
+  private long sentMillis;
+
+  @Test
+  void inCalmTheDoubtLastsUnderASecond() {
+    long first = sendFirst();
+    for (int round = 0; round < 3; round++) {
+      waitUntil(299_500);
+      assertThat(send("resend")).isEqualTo(first);
+      waitUntil(300_500);
+      long next = send("next");
+      sentMillis = cluster.simulation.nowMillis();
+      assertThat(next).isEqualTo(first + 1);
+      assertThat(send("resend")).isEqualTo(next);
+      first = next;
+    }
+    assertThat(cluster.drain(1, queue)).containsExactly("first", "next", "next", "next");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "majority", "pause", "suspension"})
+  void anIdThatExpiredInAnOutageIsRefusedUntilItIsSurelyFree(String outage) {
+    sendFirst();
+    suffer(outage, 330_000);
+
+    assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
+    assertThat(cluster.refusal(cluster.call(1, queue, new Call.FindSends(List.of(key())))))
+        .isEqualTo(Refusal.OVERTAKEN);
+    cluster.simulation.runFor(300_000);
+    send("next");
+
+    assertThat(cluster.drain(1, queue)).containsExactly("first", "next");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "majority", "pause", "suspension"})
+  void aResendKeepsItsIdThroughAnOutage(String outage) {
+    long first = sendFirst();
+    suffer(outage, 200_000);
+    waitUntil(299_000);
+
+    assertThat(send("resend")).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "majority", "pause", "suspension"})
+  void anOutageDoesNotAgeTheIdsThatFollowIt(String outage) {
+    send("first", new DedupKey(9, 9, tag));
+    suffer(outage, 330_000);
+    long first = sendFirst();
+    waitUntil(299_000);
+
+    assertThat(send("resend")).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "3, 1", "1, -1", "2, -1", "3, -1"})
+  void oneWrongClockChangesNothingThoughAnotherNodeFails(int node, int hours) {
+    long first = sendFirst();
+    cluster.process(node).jumpWallClock(hours * HOUR_MILLIS);
+    cluster.simulation.runFor(5_000);
+    assertThat(send("resend")).isEqualTo(first);
+
+    cluster.kill(node == 2 ? 3 : 2);
+    cluster.simulation.runFor(20_000);
+
+    assertThat(send("resend")).isEqualTo(first);
+  }
+
+  @Test
+  void clocksThatAreSetForwardOneByOneChangeNothing() {
+    cluster.simulation.runFor(5_000);
+    long first = sendFirst();
+    for (int id = 1; id <= 3; id++) {
+      cluster.simulation.runFor(1_000);
+      cluster.process(id).jumpWallClock(HOUR_MILLIS);
+      assertThat(send("resend")).isEqualTo(first);
+    }
+    waitUntil(299_000);
+
+    assertThat(send("resend")).isEqualTo(first);
+  }
+
+  @Test
+  void clocksThatAllGoBackChangeNothing() {
+    long first = sendFirst();
+    for (int id = 1; id <= 3; id++) cluster.process(id).jumpWallClock(-HOUR_MILLIS);
+    waitUntil(299_000);
+    assertThat(send("resend")).isEqualTo(first);
+
+    waitUntil(301_000);
+    assertThat(send("next")).isEqualTo(first + 1);
+  }
+
+  @Test
+  void aResendThatArrivedInTimeKeepsItsIdHoweverLongItIsHeld() {
+    long first = sendFirst();
+    waitUntil(298_000);
+    cluster.process(2).pause();
+    cluster.process(3).pause();
+    var resend = begin("resend");
+    cluster.simulation.runFor(6_000);
+    cluster.process(2).resume();
+    cluster.process(3).resume();
+
+    assertThat(cluster.finish(resend).sequence(0)).isEqualTo(first);
+  }
+
+  @Test
+  void anInvocationIdOutlastsAnOutage() {
+    tag = AttemptTag.ANY;
+    long first = sendFirst();
+    suffer("restart", 330_000);
+
+    assertThat(send("retry")).isEqualTo(first);
+  }
+
+  @Test
+  void beforeFinalizingALateSendIsRefusedAndItsKeyCountsAfterwards() {
+    cluster = TestCluster.unfinalized(1, 3, 1);
+    queue = cluster.create(1, "jobs");
+    tag = AttemptTag.ANY;
+    long first = sendFirst();
+    waitUntil(200_000);
+    var other = new DedupKey(9, 9, AttemptTag.ANY);
+    long second = send("second", other);
+    waitUntil(299_000);
+    assertThat(send("resend")).isEqualTo(first);
+    waitUntil(301_000);
+    assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
+
+    cluster.finalizeUpgrade();
+    tag = AttemptTag.NAMED;
+
+    assertThat(send("resend", new DedupKey(9, 9, tag))).isEqualTo(second);
+    assertThat(send("next")).isEqualTo(second + 1);
+  }
+
+  private void suffer(String outage, long millis) {
+    cluster.simulation.runFor(2_000);
+    int[] ids = IntStream.rangeClosed(outage.equals("majority") ? 2 : 1, 3).toArray();
+    boolean isFrozen = outage.equals("pause") || outage.equals("suspension");
+    for (int id : ids) {
+      if (!isFrozen) cluster.kill(id);
+      else if (outage.equals("pause")) cluster.process(id).pause();
+      else cluster.process(id).suspend();
+    }
+    cluster.simulation.runFor(millis);
+    for (int id : ids) {
+      // As a machine that wakes sets its wall clock right.
+      if (outage.equals("suspension")) cluster.process(id).jumpWallClock(millis);
+      if (isFrozen) cluster.process(id).resume();
+      else cluster.start(id);
+    }
+    cluster.awaitReady();
+    cluster.simulation.runFor(5_000);
+  }
+
+  private long sendFirst() {
+    long first = send("first");
+    sentMillis = cluster.simulation.nowMillis();
+    return first;
+  }
+
+  private void waitUntil(long ageMillis) {
+    cluster.simulation.runFor(sentMillis + ageMillis - cluster.simulation.nowMillis());
+  }
+
+  private long send(String body) {
+    return send(body, key());
+  }
+
+  private long send(String body, DedupKey key) {
+    return cluster.finish(begin(body, key)).sequence(0);
+  }
+
+  private CompletableFuture<Reply.Sent> begin(String body) {
+    return begin(body, key());
+  }
+
+  private CompletableFuture<Reply.Sent> begin(String body, DedupKey key) {
+    var message = new Call.Outgoing(key, 0, 0, Bytes.utf8(body));
+    return cluster.call(1, queue, new Call.Send(List.of(message)));
+  }
+
+  private DedupKey key() {
+    return new DedupKey(5, 6, tag);
+  }
+}
