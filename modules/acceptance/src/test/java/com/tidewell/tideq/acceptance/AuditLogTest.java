@@ -42,7 +42,7 @@ class AuditLogTest {
         .containsExactly("SetQueueAttributes", "AddPermission", "RemovePermission", "CreateQueue");
     assertThat(done).allMatch(line -> line.path("from").asString().startsWith("127.0.0.1:"));
     assertThat(done.get(0).path("MessageRetentionPeriod").asString()).isEqualTo("60");
-    assertThat(done.get(0).path("forwardedFor").asString()).isEqualTo("192.0.2.7");
+    assertThat(done.get(0).toString()).doesNotContain("192.0.2.7");
     assertThat(done.get(1).path("AWSAccountIds").asString()).isEqualTo("123456789012");
     assertThat(done.get(3).path("Policy").asString()).isEqualTo(policy);
   }
@@ -65,7 +65,7 @@ class AuditLogTest {
   }
 
   /** The lines of the tenant's calls that node 1 has carried out. */
-  private static List<JsonNode> done(DevCluster cluster, Tenant tenant) {
+  static List<JsonNode> done(DevCluster cluster, Tenant tenant) {
     try {
       return Files.readAllLines(cluster.nodeDir(1).resolve("node.log")).stream()
           .filter(line -> line.contains("\"byKey\":\"" + tenant.credentials().accessKey()))
@@ -78,38 +78,14 @@ class AuditLogTest {
   }
 
   @Test
-  void paddingHidesNeitherTheQueueNorTheAddressThatAProxyAdded(DevCluster cluster, Tenant tenant)
-      throws Exception {
+  void paddingDoesNotHideTheQueue(DevCluster cluster, Tenant tenant) throws Exception {
     String url = tenant.createQueue("payroll").replace("127.0.0.1", "a".repeat(400));
 
-    tenant
-        .sqs(1)
-        .purgeQueue(r ->
-            r.queueUrl(url)
-                .overrideConfiguration(
-                    c -> c.putHeader("X-Forwarded-For", "a".repeat(400) + ", 192.0.2.7")));
+    tenant.sqs(1).purgeQueue(r -> r.queueUrl(url));
 
     DevCluster.await("the line is written", () -> !done(cluster, tenant).isEmpty());
     var line = done(cluster, tenant).getFirst();
     assertThat(line.path("QueueUrl").asString()).matches(".*/\\d{12}/payroll").hasSize(300);
-    assertThat(line.path("forwardedFor").asString()).endsWith("192.0.2.7");
-  }
-
-  @Test
-  void aClientsOwnHeaderDoesNotHideTheLineThatAProxyAdded(DevCluster cluster, Tenant tenant)
-      throws Exception {
-    String url = tenant.createQueue("payroll");
-
-    tenant
-        .sqs(1)
-        .purgeQueue(r ->
-            r.queueUrl(url)
-                .overrideConfiguration(
-                    c -> c.putHeader("X-Forwarded-For", List.of("192.0.2.1", "192.0.2.7"))));
-
-    DevCluster.await("the line is written", () -> !done(cluster, tenant).isEmpty());
-    assertThat(done(cluster, tenant).getFirst().path("forwardedFor").asString())
-        .isEqualTo("192.0.2.1, 192.0.2.7");
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.net.NetworkInterface;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -102,6 +103,49 @@ class HaproxyTest {
       } finally {
         haproxy.destroyForcibly().waitFor();
       }
+    }
+  }
+
+  /** The call names a host that the nodes' certificates lack, which 3.3 and later would check. */
+  @Test
+  void theAuditLogHasTheClientsAddressAndNeverTheOneThatItClaims() throws Exception {
+    var python = Program.install("boto3").resolve("bin/python");
+    replace("server node2", "# node2");
+    replace("server node3", "# node3");
+    int port = FreePorts.take(1);
+    try (var cluster = DevCluster.start(1, "--shards", "1", "--tls");
+        var tenant = new Tenant(cluster)) {
+      var settings = cluster.nodeDir(1).resolve("node.yaml");
+      Files.writeString(settings, "trustedProxies: [127.0.0.1]\n", StandardOpenOption.APPEND);
+      cluster.kill(1);
+      cluster.restart(1);
+      cluster.awaitReady(1);
+      var sockets = cluster.file().trust().sslContext().getSocketFactory();
+      var haproxy = startHaproxy(cluster, port);
+      try {
+        Callable<String> visit = () -> get(sockets, "127.0.0.1", port, "/health/ready");
+        DevCluster.await("it listens", () -> catchThrowable(visit::call) == null);
+        for (int entrance : List.of(port, cluster.endpoint(1).getPort())) {
+          String url = tenant.createQueue("jobs" + entrance);
+          new StockClients(tenant, dir)
+              .run(
+                  python,
+                  SCRIPTS.resolve("forged.py"),
+                  "alias.test",
+                  entrance,
+                  authority(cluster),
+                  url);
+        }
+      } finally {
+        haproxy.destroyForcibly().waitFor();
+      }
+
+      DevCluster.await("all is logged", () -> AuditLogTest.done(cluster, tenant).size() >= 2);
+      assertThat(AuditLogTest.done(cluster, tenant))
+          .extracting(line ->
+              line.path("from").asString().replaceFirst(":.*", " for ")
+                  + line.path("forwardedFor").asString("itself"))
+          .containsExactly("127.0.0.1 for 127.0.9.9", "127.0.9.9 for itself");
     }
   }
 
@@ -235,7 +279,9 @@ class HaproxyTest {
   }
 
   private Process startHaproxy(DevCluster cluster, int port) throws Exception {
-    var program = Program.install("haproxy").resolve("haproxy").toString();
+    // -Dhaproxy=PATH names another release than Debian's.
+    var program =
+        System.getProperty("haproxy", Program.install("haproxy").resolve("haproxy").toString());
     var tls = cluster.nodeDir(1).resolve("tls");
     var identity =
         Files.readString(tls.resolve("node.pem")) + Files.readString(tls.resolve("node-key.pem"));

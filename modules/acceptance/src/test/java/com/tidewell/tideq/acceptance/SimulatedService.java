@@ -19,6 +19,7 @@ import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.gateway.GatewaySettings;
 import com.tidewell.tideq.gateway.encryption.Keyring;
+import com.tidewell.tideq.gateway.http.TrustedProxies;
 import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.gateway.topic.Audience;
 import com.tidewell.tideq.queue.support.ViewCaps;
@@ -75,7 +76,8 @@ final class SimulatedService {
   private final Set<Integer> deadPorts = new HashSet<>();
   private final Gateway gateway =
       new Gateway(
-          new GatewaySettings(SECRET, keyring, null, 64 << 20, 64 << 20, 1_000),
+          new GatewaySettings(
+              SECRET, keyring, null, TrustedProxies.NONE, 64 << 20, 64 << 20, 1_000),
           (_, _) -> false,
           _ -> {});
   private final Backend backend;

@@ -66,7 +66,12 @@ final class Dispatcher implements HttpService {
     routes = new RoutePrefetcher(backend.directory(), RUN);
     context =
         Context.of(
-            backend, settings.clusterSecret(), settings.keyring(), settings.publicUrl(), budget);
+            backend,
+            settings.clusterSecret(),
+            settings.keyring(),
+            settings.publicUrl(),
+            settings.proxies(),
+            budget);
     callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
     gate = new QuotaGate(backend.loop(), callers, backend.calls());
   }

@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.encryption.Keyring;
+import com.tidewell.tideq.gateway.http.TrustedProxies;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ public record GatewaySettings(
     Bytes clusterSecret,
     Keyring keyring,
     @Nullable String publicUrl,
+    TrustedProxies proxies,
     long maxHeldBytes,
     long connectionBytes,
     int maxConnections) {
@@ -28,6 +30,7 @@ public record GatewaySettings(
         clusterSecret,
         new Keyring(clusterSecret),
         publicUrl,
+        TrustedProxies.NONE,
         maxHeldBytes,
         2 * maxHeldBytes,
         maxConnections);

@@ -9,6 +9,7 @@ import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.gateway.http.TrustedProxies;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -40,6 +41,7 @@ public record NodeConfig(
     @Nullable String publicUrl,
     boolean tlsOnLoopback,
     boolean behindTlsProxy,
+    @Nullable List<String> trustedProxies,
     @Nullable String certificateFile,
     @Nullable String keyFile,
     @Nullable String authorityFile,
@@ -129,6 +131,21 @@ public record NodeConfig(
         "publicUrl must be like https://queues.example.com, not '" + publicUrl + "'");
     var _ = address("clientListen", clientListen);
     var _ = address("peerListen", peerListen);
+    var _ = proxiesIn(trustedProxies);
+  }
+
+  TrustedProxies proxies() {
+    return proxiesIn(trustedProxies);
+  }
+
+  private static TrustedProxies proxiesIn(@Nullable List<String> ranges) {
+    try {
+      return ranges == null ? TrustedProxies.NONE : new TrustedProxies(ranges);
+    } catch (IllegalArgumentException e) {
+      throw new UserException(
+          "trustedProxies must be addresses or ranges, like [10.0.0.5, 10.0.1.0/24], not " + ranges,
+          e);
+    }
   }
 
   List<Founder> founding() {
@@ -182,6 +199,7 @@ public record NodeConfig(
         publicUrl,
         tlsOnLoopback,
         behindTlsProxy,
+        trustedProxies,
         certificateFile == null ? null : beside(file, certificateFile),
         keyFile == null ? null : beside(file, keyFile),
         beside(file, Objects.requireNonNullElse(authorityFile, NodeTls.AUTHORITY)),
@@ -224,6 +242,7 @@ public record NodeConfig(
         /* publicUrl= */ null,
         /* tlsOnLoopback= */ false,
         /* behindTlsProxy= */ false,
+        /* trustedProxies= */ null,
         /* certificateFile= */ null,
         /* keyFile= */ null,
         /* authorityFile= */ null,

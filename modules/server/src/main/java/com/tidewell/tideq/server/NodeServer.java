@@ -147,6 +147,7 @@ public final class NodeServer implements AutoCloseable {
                 config.secretBytes(),
                 keyring,
                 config.publicUrl(),
+                config.proxies(),
                 spec.memory().bytes(Share.REQUESTS),
                 spec.memory().bytes(Share.CONNECTIONS),
                 files.clientConnections()),

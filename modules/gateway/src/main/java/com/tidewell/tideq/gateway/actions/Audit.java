@@ -196,7 +196,7 @@ final class Audit {
     return quoted.append('"').toString();
   }
 
-  /** The end is kept, since a URL or an ARN names its queue there, and a proxy its client. */
+  /** The end is kept, since a URL or an ARN names its queue there. */
   private static String shorten(String text, int maxCharacters) {
     if (text.length() <= maxCharacters) return text;
     int half = maxCharacters / 2;
@@ -213,8 +213,11 @@ final class Audit {
     facts.append(",\"requestId\":").append(quote(exchange.requestId()));
     facts.append(",\"byKey\":").append(quote(caller.keyId()));
     facts.append(",\"from\":").append(quote(exchange.clientAddress()));
-    if (exchange.headers().has(Header.X_FORWARDED_FOR))
-      add(facts, "forwardedFor", quote(exchange.headers().getAll(Header.X_FORWARDED_FOR)));
+    exchange
+        .context()
+        .proxies()
+        .clientBehind(exchange.clientAddress(), exchange.headers().getAll(Header.X_FORWARDED_FOR))
+        .ifPresent(client -> add(facts, "forwardedFor", quote(client)));
     if (!caller.isAdmin()) {
       facts.append(",\"byTenant\":").append(quote(caller.tenantName()));
       facts.append(",\"path\":").append(quote(exchange.path()));

@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.http.AnswerLine;
+import com.tidewell.tideq.gateway.http.TrustedProxies;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.message.MessageIds;
 import com.tidewell.tideq.gateway.retry.DedupKeys;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Context(
     Backend backend,
     @Nullable String publicUrl,
+    TrustedProxies proxies,
     MessageIds ids,
     Handles handles,
     DedupKeys keys,
@@ -32,10 +34,12 @@ public record Context(
       Bytes clusterSecret,
       Keyring keyring,
       @Nullable String publicUrl,
+      TrustedProxies proxies,
       WidePolls.Allowance watches) {
     return new Context(
         backend,
         publicUrl == null ? null : CharMatcher.is('/').trimTrailingFrom(publicUrl),
+        proxies,
         new MessageIds(clusterSecret),
         new Handles(clusterSecret),
         new DedupKeys(clusterSecret),

@@ -35,6 +35,7 @@ record Founding(
     @Nullable String publicUrl,
     boolean tlsOnLoopback,
     boolean behindTlsProxy,
+    @Nullable List<String> trustedProxies,
     List<NodeConfig.Member> founders,
     Identity authority) {
   Founding {
@@ -55,6 +56,7 @@ record Founding(
         hosts.publicUrl(),
         tlsOnLoopback,
         hosts.behindTlsProxy(),
+        hosts.trustedProxies(),
         founders.toList(),
         Authority.create().identity());
   }
@@ -95,6 +97,7 @@ record Founding(
         publicUrl,
         tlsOnLoopback,
         behindTlsProxy,
+        trustedProxies,
         /* certificateFile= */ null,
         /* keyFile= */ null,
         /* authorityFile= */ null,
@@ -132,7 +135,15 @@ record Founding(
 
   Founding withAuthority(Identity newAuthority) {
     return new Founding(
-        secret, shards, cellSize, publicUrl, tlsOnLoopback, behindTlsProxy, founders, newAuthority);
+        secret,
+        shards,
+        cellSize,
+        publicUrl,
+        tlsOnLoopback,
+        behindTlsProxy,
+        trustedProxies,
+        founders,
+        newAuthority);
   }
 
   /** The ID of the first admin key names a cluster, even when that key has been replaced. */
@@ -151,7 +162,15 @@ record Founding(
   Founding locatedIn(Whereabouts cluster) {
     var located = founders.stream().map(cluster::locate).toList();
     return new Founding(
-        secret, shards, cellSize, publicUrl, tlsOnLoopback, behindTlsProxy, located, authority);
+        secret,
+        shards,
+        cellSize,
+        publicUrl,
+        tlsOnLoopback,
+        behindTlsProxy,
+        trustedProxies,
+        located,
+        authority);
   }
 
   /** A forgotten or misspelt zone would silently put two replicas where they fail together. */

@@ -21,6 +21,7 @@ record Hosts(
     @Nullable Integer cellSize,
     @Nullable String publicUrl,
     boolean behindTlsProxy,
+    @Nullable List<String> trustedProxies,
     List<Host> nodes) {
   static final int DEFAULT_PORT = 9324;
   static final int PEER_PORT_OFFSET = 1000;
@@ -147,6 +148,6 @@ record Hosts(
     var nodes =
         IntStream.range(0, count)
             .mapToObj(i -> new Host(LOOPBACK, firstPort + i, null, null, null, null, null, null));
-    return new Hosts(null, null, null, null, false, nodes.toList());
+    return new Hosts(null, null, null, null, false, null, nodes.toList());
   }
 }

@@ -127,6 +127,7 @@ final class ScratchCluster implements AutoCloseable {
         model.publicUrl() != null ? endpoint(0) : null,
         /* tlsOnLoopback= */ false,
         /* behindTlsProxy= */ false,
+        /* trustedProxies= */ null,
         model.usesClientTls() ? NodeTls.certificateFile(model, modelDir).toString() : null,
         model.usesClientTls() ? NodeTls.keyFile(model, modelDir).toString() : null,
         /* authorityFile= */ null,

@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.gateway.GatewaySettings;
 import com.tidewell.tideq.gateway.encryption.Keyring;
+import com.tidewell.tideq.gateway.http.TrustedProxies;
 import com.tidewell.tideq.simulator.world.Boot;
 import com.tidewell.tideq.simulator.world.World;
 import io.netty.buffer.ByteBuf;
@@ -60,7 +61,13 @@ final class Gateways {
   private Gateway equip(Boot boot) {
     var settings =
         new GatewaySettings(
-            SECRET, new Keyring(SECRET), null, BUDGET_BYTES, BUDGET_BYTES, Integer.MAX_VALUE);
+            SECRET,
+            new Keyring(SECRET),
+            null,
+            TrustedProxies.NONE,
+            BUDGET_BYTES,
+            BUDGET_BYTES,
+            Integer.MAX_VALUE);
     var gateway = new Gateway(settings, (_, _) -> false, _ -> {});
     for (int loop = 0; loop < world.shape.loops(); loop++)
       gateway.attach(boot.node().backend(loop));
