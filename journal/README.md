@@ -187,6 +187,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Rotating the cluster's own credentials](rotating-credentials.md)
 - [Shutting out keys and nodes](shutting-out.md)
 - [Rolling upgrades: a version that spreads by greeting](rolling-upgrades.md)
+- [Old data is migrated on command, to no version at all](migrating-old-data.md)
 - [Metrics that cost the data path nothing](metrics-without-cost.md)
 - [A console without sessions](a-console-without-sessions.md)
 - [Following the manual](following-the-manual.md)

@@ -12,12 +12,10 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)
-- [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)
 - [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
 - [A witness that has missed 128 elections drops what only it holds](bugs/witness-missed-128-elections.md)
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
 - [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
-- [An import refused its file after an editor had saved it](bugs/import-refused-saved-file.md)
 - [A transfer to a new target left dead letters in silence](bugs/transfer-forgot-last-receives.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
@@ -74,6 +72,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [An import refused its file after an editor had saved it](bugs/import-refused-saved-file.md)
+- [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A receive that cannot decrypt voids the last worker's receipt](bugs/failed-receive-voided-a-receipt.md)
 - [Many long delays among gone messages count as old](bugs/long-delays-among-gone-messages.md)

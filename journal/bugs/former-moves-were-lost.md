@@ -1,5 +1,7 @@
 # An accepted loss took messages that had moved before the upgrade was finalized
 
+**A limit of old data.** Since [only formats 8 and 9 are written](../migrating-old-data.md), no such move begins, and `status` says when the last has ended. The tests now start on saved disks.
+
 **Fixed.** [The guarantees](../../docs/guarantees.md#where-the-promises-end) state the rest.
 
 **How it showed.** A survivor's stream lags, 600 messages are redriven on version 6, two disks are lost, and the operator finalizes and accepts the loss. All 600 were in neither queue, though the survivor had every body.

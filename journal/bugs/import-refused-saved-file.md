@@ -1,6 +1,6 @@
 # An import refused its file after an editor had saved it
 
-**Fixed, but for imports that 0.3.0 began.**
+**Fixed.** The progress of an import that 0.3.0 began is now refused outright, with the advice to finish it with that release.
 
 **Found by** an independent test of transfers. A new line took the place of a blank last one, or an editor added a byte order mark. The import called it another file, and advised sending every line again.
 
@@ -10,5 +10,5 @@
 
 **Tests.** In `FileImportTest`, `aLineMayBeAddedInThePlaceOfABlankLastOne` and `anEditorMaySaveAMendedFileWithAByteOrderMark`.
 
-**Still open,** as an independent test of the fix found. 0.3.0's saved count and checksum include trailing blank lines and the mark, so its progress still refuses both edits. Nothing is sent, and the file is taken once the blank line or the mark is as it was.
-No fix was tried. It would have to guess which bytes the checksum had covered, and a wrong guess skips lines. `FileImportTest.aLineMayTakeThePlaceOfABlankOneThatTheLastReleasePassed` is marked as a known bug.
+**What was left,** as an independent test of the fix found. 0.3.0's saved count and checksum include trailing blank lines and the mark, so its progress still refuses both edits. Nothing is sent, and the file is taken once the blank line or the mark is as it was.
+No fix was tried. It would have to guess which bytes the checksum had covered, and a wrong guess skips lines. `FileImportTest.progressInAnOlderFormIsRefusedWithARemedyAndNothingIsSent` has the refusal.

@@ -1,5 +1,7 @@
 # A listing told of a change that was not yet in force
 
+**Of the two open cases,** the second now needs a change that was pending when its cluster left version 7: [only formats 8 and 9 are written](../migrating-old-data.md). Its test could no longer make one, and is gone.
+
 **Fixed in part:** for changes that begin on version 8. 0.3.0 has it in both listings.
 
 **Found by** an independent test of [the fix for refusals](refusal-rested-on-a-pending-change.md), on real nodes.

@@ -1,5 +1,7 @@
 # After a loss, a topic's copy that had moved on was in both queues
 
+**Left only for publishes from before format 8,** which `status` reports while they wait: [only formats 8 and 9 are written](../migrating-old-data.md) now.
+
 **Fixed,** for copies that arrive once the upgrade is finalized.
 
 **Found by** an independent test of accepted losses. The survivor had missed ten copies and their moves to a dead-letter queue on a sound shard. All ten were then in both queues. Under random moves 72 of 120 copies were doubled, and none of 320 plain sends. 0.3.0 does the same.

@@ -1,5 +1,7 @@
 # A paused witness dropped the last copy, or stopped nodes, when it woke
 
+**Fixed.** What was left below needed a cluster on version 7, and [only formats 8 and 9 are written](../migrating-old-data.md) now. Its test went with it.
+
 **Found by** an independent test of [the fix](committed-entries-dropped-silently.md). Node 2 went back to an old disk while its witness, node 1, was paused.
 
 ## It dropped what only it held

@@ -80,6 +80,21 @@ class ContainerTest {
   }
 
   @Test
+  void oldDataIsMigratedWithNothingButItsVolume() throws Exception {
+    try (var cluster = newCluster()) {
+      var archive = DevCluster.ROOT.resolve("modules/acceptance/src/test/formats/version-7.tar.gz");
+      Program.run("tar", "-xf", archive, "-C", volume(1), "--strip-components=2", "./node1/data")
+          .succeeds();
+      shareWithGroup(volume(1), "g+rwX");
+      var job = container("migrate.yaml", "Job");
+
+      var program = Program.run(environment(job), "", command(cluster, job, 1, USER));
+
+      assertThat(program.succeeds()).startsWith("Migrated");
+    }
+  }
+
+  @Test
   void emptyVolumesFoundNoCluster() throws Exception {
     try (var cluster = newCluster()) {
       for (int id = 1; id <= 3; id++) start(cluster, id, USER);

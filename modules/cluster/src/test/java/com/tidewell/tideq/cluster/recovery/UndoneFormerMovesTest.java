@@ -23,8 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * migrated in that state.
  */
 class UndoneFormerMovesTest extends LostShardScenario {
-  private static final String TOO_EARLY =
-      "A loss can lose or double messages that moved in a format older than 7, if its survivor has lagged since";
 
   private OldDisks old;
   private String source;
@@ -45,7 +43,8 @@ class UndoneFormerMovesTest extends LostShardScenario {
   }
 
   @Test
-  @KnownBug(TOO_EARLY)
+  @KnownBug(
+      "A loss can lose or double messages that moved before format 7, if its survivor has lagged since then")
   void messagesWhoseSourceHasFreedTheirBodiesAreInOneQueue() {
     recoverOn("bodies-freed");
 
@@ -53,7 +52,8 @@ class UndoneFormerMovesTest extends LostShardScenario {
   }
 
   @Test
-  @KnownBug(TOO_EARLY)
+  @KnownBug(
+      "A loss can lose or double messages that moved before format 7, if its survivor has lagged since then")
   void messagesWhoseSourceHasLostTheirMovesAreInOneQueue() {
     recoverOn("moves-lost");
 
