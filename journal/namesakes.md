@@ -27,7 +27,7 @@ Reading every call that names a tenant showed more of the kind:
 
 The witness of a change is the revision of the name's entry, which only a creation writes. That of a call which makes a key is the key's random ID. This settles the creation's own revision, and also stops a repeat from replacing a key that has been revoked or rotated since.
 
-A retry with no note has no witness. The call may have begun before the name changed hands, or after, and the requests are the same. So a removal leaves a note under the name, and a marked retry is refused while the next tenant is under 315 s old.
+A retry with no note has no witness. The call may have begun before the name changed hands, or after, and the requests are the same. So a removal leaves a note under the name, and a marked retry is refused while the next tenant is under 315 s old. That rule alone serves `RestoreOrphan`, whose success leaves no orphan for a retry to take.
 
 In the simulator an operator replaces a tenant amid faults while calls for its keys are retried. Forty seeds passed, and 39 of them failed with the check taken out.
 

@@ -184,6 +184,21 @@ class TenantAdminTest {
     }
   }
 
+  @Test
+  void aRetryGivesNoOrphanToATenantThatHasJustTakenItsName() throws Exception {
+    for (String action : List.of("CreateTenant", "RemoveTenant", "CreateTenant"))
+      cluster.admin(action, Map.of("name", name));
+    byte[] json = JsonMapper.shared().writeValueAsBytes(Map.of("id", "0-999", "tenant", name));
+    var call =
+        new Call(cluster.file().admin(), Actions.admin("RestoreOrphan"), json)
+            .withInvocation(Invocation.first());
+
+    try (var client = new Client(1, cluster.file().trust())) {
+      assertThat(answer(client, 1, call).errorMessage()).contains("no orphan");
+      assertThat(answer(client, 2, call.nextAttempt()).errorMessage()).contains("another tenant");
+    }
+  }
+
   private Call creation(Map<String, String> request) throws IOException {
     byte[] json = JsonMapper.shared().writeValueAsBytes(request);
     return new Call(cluster.file().admin(), Actions.admin("CreateTenant"), json);

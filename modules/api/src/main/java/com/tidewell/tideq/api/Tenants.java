@@ -41,6 +41,9 @@ public interface Tenants {
   /** As far as this node's copy knows. */
   @Nullable Tenant withName(String name);
 
+  /** Whether a call that is still being retried may have begun under the name's last tenant. */
+  boolean changedHandsLately(String name);
+
   /** Whether it is suspended, and a request from before that may still have a valid signature. */
   boolean wasSuspendedLately(long account);
 

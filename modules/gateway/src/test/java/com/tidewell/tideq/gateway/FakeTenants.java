@@ -108,6 +108,11 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
+  public boolean changedHandsLately(String name) {
+    return false;
+  }
+
+  @Override
   public boolean wasSuspendedLately(long account) {
     var tenant = tenants.get(account);
     return tenant != null && tenant.state() == Tenant.State.SUSPENDED;

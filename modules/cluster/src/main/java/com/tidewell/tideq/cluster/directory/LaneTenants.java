@@ -113,6 +113,11 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
+  public boolean changedHandsLately(String name) {
+    return namesakes.changedHandsLately(name);
+  }
+
+  @Override
   public boolean wasSuspendedLately(long account) {
     return catalog.wasSuspendedLately(account, loop.nowMillis());
   }

@@ -78,8 +78,12 @@ final class Namesakes {
 
   private boolean mayBeOlder(CallStamp call, Tenant tenant) {
     return (call.attempt() == AttemptTag.ANY || AttemptTag.isDoubtfulRetry(call.attempt()))
-        && recent.hasFact(removalOf(tenant.name()))
-        && catalog.ages().leastAgeMillis(creationOf(tenant.name()), loop.nowMillis())
+        && changedHandsLately(tenant.name());
+  }
+
+  boolean changedHandsLately(String name) {
+    return recent.hasFact(removalOf(name))
+        && catalog.ages().leastAgeMillis(creationOf(name), loop.nowMillis())
             <= 1000L * AttemptTag.LOCK_OUT_SECONDS;
   }
 

@@ -6,6 +6,7 @@ import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
+import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.concurrent.CompletableFuture;
 
 /** The admin actions on queues that a loss of the catalog has set aside. */
@@ -33,12 +34,18 @@ final class OrphanActions {
     String name = params.optionalText("name");
     if (name != null && !QueueName.isValid(name))
       throw Params.invalid("name", "It must be a name that CreateQueue takes.");
+    String tenant = params.optionalText("tenant");
+    if (tenant != null
+        && exchange.invocation().isRetry()
+        && exchange.backend().tenants().changedHandsLately(tenant))
+      throw SqsError.REJECTED.because(
+          "The name may have had another tenant when the call began. Make a new call.");
     return exchange
         .admin()
         .orphans()
         .restore(
             params.text("id"),
-            params.optionalText("tenant"),
+            tenant,
             name,
             chosen -> SettingsEditor.forOrphan(QueueName.isFifo(chosen)))
         .thenApply(queue ->
