@@ -32,6 +32,7 @@ abstract class TransferStory {
     environment.putAll(tenant.awsEnvironment());
     environment.putAll(tenant.commandEnvironment());
     environment.put("XDG_STATE_HOME", dir.toString());
+    environment.put("no_proxy", "*");
   }
 
   @AfterEach

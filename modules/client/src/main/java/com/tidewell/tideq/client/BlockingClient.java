@@ -42,11 +42,18 @@ public final class BlockingClient implements AutoCloseable {
   }
 
   public BlockingClient(List<URI> endpoints, Trust trust, Duration timeout) {
+    this(endpoints, trust, timeout, null);
+  }
+
+  public BlockingClient(
+      List<URI> endpoints, Trust trust, Duration timeout, @Nullable HttpProxy proxy) {
     if (endpoints.isEmpty()) {
       throw new IllegalArgumentException("no endpoint to call");
     }
     this.client = new Client(1, trust);
-    this.connections = endpoints.stream().map(client::connection).toList();
+    var loop = client.loops().getFirst();
+    this.connections =
+        endpoints.stream().map(each -> client.connection(each, loop, proxy)).toList();
     this.timeout = timeout;
   }
 

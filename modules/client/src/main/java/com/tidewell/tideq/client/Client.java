@@ -17,6 +17,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.resolver.NoopAddressResolverGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.util.LinkedHashMap;
@@ -79,19 +80,26 @@ public final class Client implements AutoCloseable {
 
   /** A connection on one of {@link #loops}. It dials at its first call. */
   public Connection connection(URI endpoint, EventLoop loop) {
+    return connection(endpoint, loop, null);
+  }
+
+  Connection connection(URI endpoint, EventLoop loop, @Nullable HttpProxy proxy) {
     boolean https = "https".equals(endpoint.getScheme());
     int port = Endpoints.portOf(endpoint);
-    var pipeline = new Pipeline(https ? trust.nettyContext() : null, endpoint.getHost(), port);
+    var pipeline =
+        new Pipeline(https ? trust.nettyContext() : null, endpoint.getHost(), port, proxy);
     var shakesHands = https && diallers != null ? diallers.next() : loop;
     var bootstrap =
         new Bootstrap()
             .group(shakesHands)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
+            // A connection looks names up itself, or leaves that to its proxy.
+            .resolver(NoopAddressResolverGroup.INSTANCE)
             .handler(pipeline);
     var dialler = dialQueues.getOrDefault(shakesHands, Runnable::run);
     return new Connection(
-        endpoint, port, loop, bootstrap, dialler, requireNonNull(signers.get(loop)));
+        endpoint, port, proxy, loop, bootstrap, dialler, requireNonNull(signers.get(loop)));
   }
 
   @Override
@@ -109,8 +117,10 @@ public final class Client implements AutoCloseable {
     private final @Nullable SslContext tls;
     private final String host;
     private final int port;
+    private final @Nullable HttpProxy proxy;
 
-    Pipeline(@Nullable SslContext tls, String host, int port) {
+    Pipeline(@Nullable SslContext tls, String host, int port, @Nullable HttpProxy proxy) {
+      this.proxy = proxy;
       this.tls = tls;
       this.host = host;
       this.port = port;
@@ -118,6 +128,7 @@ public final class Client implements AutoCloseable {
 
     @Override
     protected void initChannel(Channel channel) {
+      if (proxy != null) channel.pipeline().addLast(proxy.newHandler());
       if (tls != null) channel.pipeline().addLast(tls.newHandler(channel.alloc(), host, port));
       channel.pipeline().addLast(new HttpResponseDecoder(DECODER));
     }

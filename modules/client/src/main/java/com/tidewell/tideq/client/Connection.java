@@ -4,11 +4,14 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.handler.proxy.ProxyHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +35,7 @@ public final class Connection implements AutoCloseable {
 
   private final URI endpoint;
   private final int port;
+  private final @Nullable HttpProxy proxy;
   private final EventLoop loop;
   private final Bootstrap bootstrap;
   private final Executor dialler;
@@ -50,12 +54,14 @@ public final class Connection implements AutoCloseable {
   Connection(
       URI endpoint,
       int port,
+      @Nullable HttpProxy proxy,
       EventLoop loop,
       Bootstrap bootstrap,
       Executor dialler,
       RequestSigner signer) {
     this.endpoint = endpoint;
     this.port = port;
+    this.proxy = proxy;
     this.loop = loop;
     this.bootstrap = bootstrap;
     this.dialler = dialler;
@@ -135,7 +141,7 @@ public final class Connection implements AutoCloseable {
 
   private void dial(Call call) {
     try {
-      dial(call, List.of(InetAddress.getAllByName(endpoint.getHost())));
+      dial(call, addresses());
     } catch (UnknownHostException e) {
       dropSocket();
       var caller = waiter;
@@ -145,7 +151,17 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  private void dial(Call call, List<InetAddress> addresses) {
+  private List<InetSocketAddress> addresses() throws UnknownHostException {
+    if (proxy == null)
+      return Arrays.stream(InetAddress.getAllByName(endpoint.getHost()))
+          .map(address -> new InetSocketAddress(address, port))
+          .toList();
+    // Netty's own failure would not name the host.
+    var _ = InetAddress.getByName(proxy.host());
+    return List.of(InetSocketAddress.createUnresolved(endpoint.getHost(), port));
+  }
+
+  private void dial(Call call, List<InetSocketAddress> addresses) {
     dropSocket();
     var untried = addresses.subList(1, addresses.size());
     var caller = waiter;
@@ -158,7 +174,7 @@ public final class Connection implements AutoCloseable {
               .option(
                   ChannelOption.CONNECT_TIMEOUT_MILLIS,
                   untried.isEmpty() ? null : NEXT_ADDRESS_MILLIS)
-              .connect(addresses.getFirst(), port);
+              .connect(addresses.getFirst());
       var dialled = new Socket(connecting.channel(), untried);
       onLoop(() -> {
         if (Objects.equals(waiter, caller)) {
@@ -211,7 +227,8 @@ public final class Connection implements AutoCloseable {
 
   private void fail(String reason) {
     dropSocket();
-    finish(written ? new Outcome.Unknown(reason) : new Outcome.NeverSent(reason));
+    String whole = proxy == null ? reason : "through " + proxy + ": " + reason;
+    finish(written ? new Outcome.Unknown(whole) : new Outcome.NeverSent(whole));
   }
 
   private void dropSocket() {
@@ -247,10 +264,10 @@ public final class Connection implements AutoCloseable {
    */
   private final class Socket implements AnswerReader.Listener {
     private final Channel channel;
-    private final List<InetAddress> untried;
+    private final List<InetSocketAddress> untried;
     private boolean moving;
 
-    Socket(Channel channel, List<InetAddress> untried) {
+    Socket(Channel channel, List<InetSocketAddress> untried) {
       this.untried = untried;
       this.channel = channel;
     }
@@ -270,18 +287,30 @@ public final class Connection implements AutoCloseable {
       }
       if (channel.isActive()) {
         channel.pipeline().addLast(new AnswerReader(this));
-        var tls = channel.pipeline().get(SslHandler.class);
-        if (tls == null) {
-          begin(call);
-        } else {
-          tls.handshakeFuture().addListener(handshake -> onLoop(() -> secured(handshake, call)));
-        }
+        var tunnel = channel.pipeline().get(ProxyHandler.class);
+        if (tunnel == null) secure(call);
+        else tunnel.connectFuture().addListener(dug -> onLoop(() -> tunnelled(dug, call)));
       } else if (!untried.isEmpty()) {
         dial(call, untried);
       } else {
         fail(
             result.isSuccess() ? "connection closed" : String.valueOf(result.cause().getMessage()));
       }
+    }
+
+    /**
+     * The call waits for this, so that one that the proxy refuses is known never to have been sent.
+     */
+    private void tunnelled(Future<?> tunnel, Call call) {
+      if (!equals(socket)) return;
+      if (tunnel.isSuccess()) secure(call);
+      else fail(String.valueOf(tunnel.cause().getMessage()));
+    }
+
+    private void secure(Call call) {
+      var tls = channel.pipeline().get(SslHandler.class);
+      if (tls == null) begin(call);
+      else tls.handshakeFuture().addListener(handshake -> onLoop(() -> secured(handshake, call)));
     }
 
     /**

@@ -17,8 +17,15 @@ import java.util.regex.Pattern;
 final class OtherEndpoint {
   private static final Pattern URL =
       Pattern.compile("(https?://([A-Za-z0-9.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?)/\\S+");
+
+  /** As in {@code sqs.REGION.amazonaws.com}, and the older {@code REGION.queue.amazonaws.com}. */
   private static final Pattern REGION =
-      Pattern.compile("\\bsqs(?:-fips)?\\.([a-z]{2}(-[a-z]+)+-\\d+)\\.");
+      Pattern.compile(
+          "(?<=\\bsqs\\.|\\bsqs-fips\\.)REGION(?=\\.)|\\bREGION(?=\\.queue\\.)"
+              .replace("REGION", "[a-z]{2,4}(-[a-z]+)+-\\d+"));
+
+  /** The older form's host for us-east-1. */
+  private static final String FIRST_HOST = "://queue.amazonaws.com";
 
   private OtherEndpoint() {}
 
@@ -34,8 +41,11 @@ final class OtherEndpoint {
     var key = key(url, System.getenv());
     String authority = System.getenv("AWS_CA_BUNDLE");
     var trust = new Trust(authority == null ? null : Files.readString(Path.of(authority)));
+    var proxy = ProxyVariables.proxyFor(endpoint, System.getenv());
     return new RemoteQueue(
-        url, key, () -> new BlockingClient(List.of(endpoint), trust, TransferCommand.CALL_TIMEOUT));
+        url,
+        key,
+        () -> new BlockingClient(List.of(endpoint), trust, TransferCommand.CALL_TIMEOUT, proxy));
   }
 
   private static Credentials key(String url, Map<String, String> environment) {
@@ -48,8 +58,9 @@ final class OtherEndpoint {
   }
 
   static String region(String url, Map<String, String> environment) {
+    if (url.contains(FIRST_HOST)) return "us-east-1";
     var named = REGION.matcher(url);
     String usual = environment.getOrDefault("AWS_DEFAULT_REGION", Credentials.DEFAULT_REGION);
-    return named.find() ? named.group(1) : environment.getOrDefault("AWS_REGION", usual);
+    return named.find() ? named.group() : environment.getOrDefault("AWS_REGION", usual);
   }
 }

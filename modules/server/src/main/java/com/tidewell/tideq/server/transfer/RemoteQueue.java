@@ -5,6 +5,7 @@ import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.server.UserException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -125,6 +126,10 @@ public final class RemoteQueue implements AutoCloseable {
   }
 
   UserException explained(CallFailedException failure) {
+    // The usual words ask after the cluster, and this may be the other side.
+    if (failure.outcome() instanceof Outcome.NeverSent(String reason)
+        && !failure.mayHaveTakenEffect())
+      return new UserException(url + " could not be reached (" + reason + ").", failure);
     return new UserException(url + ": " + failure.getMessage(), failure);
   }
 

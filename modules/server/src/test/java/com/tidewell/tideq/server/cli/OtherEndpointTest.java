@@ -11,6 +11,10 @@ class OtherEndpointTest {
   @CsvSource({
     "https://sqs.eu-west-2.example.invalid/1/jobs, eu-west-2",
     "https://vpce-1.sqs.us-gov-east-1.vpce.example.invalid/1/jobs, us-gov-east-1",
+    "https://eu-west-2.queue.example.invalid/1/jobs, eu-west-2",
+    "https://queue.amazonaws.com/1/jobs, us-east-1",
+    "https://sqs.eusc-de-east-1.example.invalid/1/jobs, eusc-de-east-1",
+    "https://sqs-fips.us-east-2.example.invalid/1/jobs, us-east-2",
     "https://sqs.example.invalid/1/jobs, ap-south-1"
   })
   void aUrlsRegionComesBeforeTheEnvironments(String url, String region) {
