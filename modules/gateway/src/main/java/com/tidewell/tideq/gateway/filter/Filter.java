@@ -1,6 +1,7 @@
 package com.tidewell.tideq.gateway.filter;
 
 import com.google.common.collect.ImmutableSet;
+import com.tidewell.tideq.base.ClusterVersion;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,15 +44,40 @@ public final class Filter {
     return new Filter(policy, paths);
   }
 
-  /** Throws {@link FilterException} unless version 8 may set it. New rules go here alone. */
-  public static void check(JsonNode policy, boolean isOnBodies) {
+  /**
+   * Throws {@link FilterException} unless it may be set. New rules go here alone.
+   *
+   * @param isFinalized whether the cluster is on version 9. An earlier build cannot read a filter
+   *     of more than {@link #MAX_CONDITIONS}.
+   */
+  public static void check(JsonNode policy, boolean isOnBodies, boolean isFinalized) {
     var paths = isOnBodies ? FieldPaths.inBodies() : FieldPaths.inAttributes();
-    if (of(policy, paths).longestPath > FieldPaths.MAX_DEPTH) throw tooDeep();
+    var filter = of(policy, paths);
+    if (filter.longestPath > FieldPaths.MAX_DEPTH) throw tooDeep();
+    if (filter.conditions > MAX_CONDITIONS) {
+      String limit = "It may have at most " + MAX_CONDITIONS + " conditions";
+      if (combinations(policy) > MAX_CONDITIONS)
+        throw new FilterException(limit + ", or as many combinations of its keys' conditions.");
+      if (!isFinalized) throw new FilterException(limit + ". " + ClusterVersion.REMEDY);
+    }
     for (var pattern : policy.findValues("wildcard")) {
       if (ESCAPE.matcher(pattern.stringValueOpt().orElse("")).find())
         throw new FilterException(
             "A wildcard has no escapes, so a backslash cannot precede a star or another.");
     }
+  }
+
+  /** As SNS counts them: keys multiply, and the choices of {@code $or} add up. */
+  private static double combinations(JsonNode policy) {
+    double product = 1;
+    for (var member : policy.properties()) {
+      var value = member.getValue();
+      if (value.isObject()) product *= combinations(value);
+      else if (member.getKey().equals(OR))
+        product *= value.valueStream().mapToDouble(Filter::combinations).sum();
+      else product *= value.size();
+    }
+    return product;
   }
 
   private Filter(JsonNode policy, FieldPaths paths) {
@@ -106,8 +132,6 @@ public final class Filter {
 
   private Clause leaf(int path, JsonNode items) {
     conditions += items.size();
-    if (conditions > MAX_CONDITIONS)
-      throw new FilterException("It may have at most " + MAX_CONDITIONS + " conditions.");
     return new Clause.Leaf(
         path,
         items
