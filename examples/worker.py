@@ -2,7 +2,7 @@
 """A worker that extends its lease while it works: worker.py QUEUE [--lease-seconds 30] [--drain]
 
 A short lease brings a crashed worker's job back soon. Extending it lets a job take as long as it
-needs, up to 12 hours. It needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and
+needs, up to 12 hours. It needs AWS_ENDPOINT_URL_SQS, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and
 AWS_DEFAULT_REGION.
 """
 
@@ -101,8 +101,8 @@ def main():
     logging.basicConfig(format="%(message)s")
     log.setLevel(logging.INFO)
 
-    # Before 1.28, boto3 does not read this variable, and would call AWS.
-    endpoint = os.environ["AWS_ENDPOINT_URL"]
+    # Before 1.28, boto3 does not read these variables, and would call AWS.
+    endpoint = os.environ.get("AWS_ENDPOINT_URL_SQS") or os.environ["AWS_ENDPOINT_URL"]
     # With boto3's own 60 s, a delete on a node that hangs would outlast the lease, and the job would run again.
     sqs = boto3.client("sqs", endpoint_url=endpoint, config=Config(connect_timeout=2, read_timeout=12))
     polls = boto3.client("sqs", endpoint_url=endpoint, config=Config(connect_timeout=2, read_timeout=35))

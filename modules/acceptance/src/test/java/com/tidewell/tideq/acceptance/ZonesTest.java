@@ -27,7 +27,7 @@ class ZonesTest {
     Program.run(DevCluster.LAUNCHER, "init", "--hosts", hosts, "--dir", home).succeeds();
 
     try (var cluster = new DevCluster(DevCluster.LAUNCHER, home, 1, port)) {
-      assertThat(cluster.tideq("env").path("AWS_ENDPOINT_URL").asString())
+      assertThat(cluster.tideq("env").path("AWS_ENDPOINT_URL_SQS").asString())
           .isEqualTo("https://localhost:8443");
 
       var added = dir.resolve("node2");

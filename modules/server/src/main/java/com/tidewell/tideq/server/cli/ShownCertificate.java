@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.client.Endpoints;
+import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.server.UserException;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -19,18 +20,29 @@ final class ShownCertificate {
 
   private ShownCertificate() {}
 
-  /** Whether that authority does not vouch for it. False if the endpoint does not answer. */
-  static boolean isForeignTo(Path authority, URI endpoint) throws IOException {
-    return isRefused(trustingOnly(authority).context(), endpoint, /* checksHost= */ false);
+  enum Verdict {
+    TRUSTED,
+    REFUSED,
+    NO_ANSWER
+  }
+
+  /** Whether that authority vouches for it, for whichever host. */
+  static Verdict judgedBy(Path authority, URI endpoint) throws IOException {
+    return judge(trustingOnly(authority).context(), endpoint, /* checksHost= */ false);
+  }
+
+  /** Whether one of the system's authorities does. */
+  static Verdict judgedBySystem(URI endpoint) {
+    return judge(new Trust(null).sslContext(), endpoint, /* checksHost= */ false);
   }
 
   /** Whether it is trusted, but for other hosts. False if the endpoint does not answer. */
   static boolean lacksHost(SSLContext context, URI endpoint) {
-    return isRefused(context, endpoint, /* checksHost= */ true)
-        && !isRefused(context, endpoint, /* checksHost= */ false);
+    return judge(context, endpoint, /* checksHost= */ true) == Verdict.REFUSED
+        && judge(context, endpoint, /* checksHost= */ false) == Verdict.TRUSTED;
   }
 
-  private static boolean isRefused(SSLContext context, URI endpoint, boolean checksHost) {
+  private static Verdict judge(SSLContext context, URI endpoint, boolean checksHost) {
     int port = Endpoints.portOf(endpoint);
     try (var socket = (SSLSocket) context.getSocketFactory().createSocket()) {
       var parameters = socket.getSSLParameters();
@@ -39,9 +51,9 @@ final class ShownCertificate {
       socket.setSoTimeout(TIMEOUT_MILLIS);
       socket.connect(new InetSocketAddress(endpoint.getHost(), port), TIMEOUT_MILLIS);
       socket.startHandshake();
-      return false;
+      return Verdict.TRUSTED;
     } catch (IOException e) {
-      return e.getCause() instanceof CertificateException;
+      return e.getCause() instanceof CertificateException ? Verdict.REFUSED : Verdict.NO_ANSWER;
     }
   }
 
