@@ -281,6 +281,14 @@ class CommandLineTest {
   }
 
   @Test
+  void aCollectorThatIsNamedForOtherProgramsDoesNotStopACommand() throws Exception {
+    for (String option : List.of("-XX:+UseG1GC", "-XX:+UseZGC"))
+      Program.run(
+              Map.of("JAVA_TOOL_OPTIONS", option), "", List.of(DevCluster.LAUNCHER, "--version"))
+          .succeeds();
+  }
+
+  @Test
   void onlyANodeLogsToStandardOutput(@TempDir Path nodeDir) throws Exception {
     var debug = Map.of("TIDEQ_LOG_LEVEL", "DEBUG");
     try (var own = DevCluster.start(1, "--shards", "1")) {

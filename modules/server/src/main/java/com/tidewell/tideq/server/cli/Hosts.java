@@ -69,6 +69,11 @@ record Hosts(
             !address.isAnyLocalAddress(), "host must be where others reach it, not " + host);
         return InetAddresses.toAddrString(address);
       }
+      UserException.require(
+          !host.contains("_"),
+          "host '"
+              + host
+              + "' has an underscore, which URLs and certificates do not allow. Use another name, or its address.");
       String name = Ascii.toLowerCase(host);
       UserException.require(
           name.length() <= MAX_NAME_LENGTH && HOST_NAME.matcher(name).matches() && fitsInUrl(name),

@@ -83,6 +83,7 @@ class InitCommandTest {
           "2001:db8::7"  | 167772161            | host must be a name or an IP address
           "2001:db8::7"  | a..test              | host must be a name or an IP address
           "2001:db8::7"  | a-.test              | host must be a name or an IP address
+          "2001:db8::7"  | tideq_2              | has an underscore
           "2001:db8::7"  | a.4test              | host must be a name or an IP address
           "2001:db8::7"  | 0.0.0.0              | where others reach it
           "2001:db8::7"  | A.Example.com.       | a.example.com:9324 is used twice
