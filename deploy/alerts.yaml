@@ -68,6 +68,16 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} keeps holding elections"
           runbook: docs/operations/alerts.md#tideqleaderskeepchanging
+      # The second part spares a certificate that lasts only days, and is renewed in time.
+      - alert: TideqCertificateRunsOut
+        expr: >-
+          tideq_certificate_left_seconds < 14 * 86400
+          and tideq_certificate_left_seconds < tideq_certificate_lifetime_seconds / 4
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} for {{ $labels.use }} has {{ $value | humanizeDuration }} left"
+          runbook: docs/operations/alerts.md#tideqcertificaterunsout
       - alert: TideqCallsFail
         expr: sum(rate(tideq_call_errors_total{fault="server"}[5m])) > 0.01 * sum(rate(tideq_call_duration_seconds_count[5m]))
         for: 2m

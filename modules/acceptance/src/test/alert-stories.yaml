@@ -180,3 +180,22 @@ tests:
           - {labels: '{alertname="TideqMessagesNearRetention", queue="forgotten"}', value: 1}
           - {labels: '{alertname="TideqDeadLetters", queue="failed"}', value: 1}
           - {labels: '{alertname="TideqMessagesExpired"}', value: 1}
+
+  - name: a certificate that is overdue raises an alert, and one that is short-lived or has weeks left does not
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - *shard
+      - {series: 'tideq_certificate_left_seconds{use="clients"}', values: 1000000x60}
+      - {series: 'tideq_certificate_lifetime_seconds{use="clients"}', values: 7776000x60}
+      - {series: 'tideq_certificate_left_seconds{use="peers"}', values: 170000x60}
+      - {series: 'tideq_certificate_lifetime_seconds{use="peers"}', values: 518400x60}
+      - {series: 'tideq_certificate_left_seconds{use="authority"}', values: 1500000x60}
+      - {series: 'tideq_certificate_lifetime_seconds{use="authority"}', values: 630720000x60}
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqCertificateRunsOut"}', value: 1}

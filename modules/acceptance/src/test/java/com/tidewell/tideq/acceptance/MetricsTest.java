@@ -110,7 +110,11 @@ class MetricsTest {
             "docs/operations/alerts.md",
             "docs/operations/flow-control.md",
             "docs/reference/metrics.md")) {
-      var named = names(read(file)).filter(name -> !name.endsWith("_")).toList();
+      // This cluster has no TLS. CertificateExpiryTest looks for those.
+      var named =
+          names(read(file))
+              .filter(name -> !name.endsWith("_") && !name.startsWith("tideq_certificate_"))
+              .toList();
       assertThat(named).as(file).isNotEmpty().isSubsetOf(exported);
     }
   }

@@ -16,6 +16,7 @@ import com.tidewell.tideq.gateway.search.PayloadMatcher;
 import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.gateway.topic.Audience;
 import com.tidewell.tideq.queue.support.ViewCaps;
+import com.tidewell.tideq.server.monitor.CertificateWatch;
 import com.tidewell.tideq.server.monitor.Monitor;
 import com.tidewell.tideq.server.monitor.TenantScrapes;
 import com.tidewell.tideq.storage.FounderAddresses;
@@ -140,7 +141,8 @@ public final class NodeServer implements AutoCloseable {
             loopGroup,
             new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()),
             keyring,
-            new TenantScrapes(config.secretBytes(), config.publicUrl()));
+            new TenantScrapes(config.secretBytes(), config.publicUrl()),
+            new CertificateWatch(tls::validities));
     gateway =
         new Gateway(
             new GatewaySettings(

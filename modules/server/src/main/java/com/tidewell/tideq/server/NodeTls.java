@@ -10,9 +10,12 @@ import com.tidewell.tideq.transport.tls.ClientTls;
 import com.tidewell.tideq.transport.tls.Identity;
 import com.tidewell.tideq.transport.tls.Newcomers;
 import com.tidewell.tideq.transport.tls.PeerTls;
+import com.tidewell.tideq.transport.tls.Validity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,17 @@ public final class NodeTls {
                   tls.secure(channel, newcomers.get(lane)::workOut);
                   server.serve(channel, lane);
                 });
+  }
+
+  /** Of each file of certificates that it has loaded, by what that is used for. */
+  Map<String, Validity> validities() {
+    var all = new TreeMap<String, Validity>();
+    if (clients != null) all.put("clients", clients.validity());
+    if (peers != null) {
+      all.put("peers", peers.validity());
+      all.put("authority", peers.authorityValidity());
+    }
+    return all;
   }
 
   /** Polls, because file watches miss the symbolic links that renewal tools swap. */

@@ -14,6 +14,7 @@ import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.legacy.OldWorkReport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,8 +44,14 @@ final class Diagnosis {
       "Check the peer addresses in the nodes' settings, and the peer ports in both directions.";
   private static final String ADD_VOTERS =
       "A replica votes once it has caught up. Start each lost node with an empty data/, or drain it if other nodes can take over, or replace it: tideq join HOST --dir DIR --replaces ID";
+  private static final String RENEW =
+      "Renew it. The node's metric tideq_certificate_left_seconds says which: see TideqCertificateRunsOut in docs/operations/alerts.md.";
+
+  /** Only a node with a certificate that is overdue for renewal gives it. */
+  private static final String CERTIFICATE_VITAL = "certificateSecondsLeft";
+
   private static final String MAKE_ROOM =
-      "Drain or purge the deepest queues, or add room. Never delete files under data/.";
+      "Drain or purge the largest queues (tideq_queue_stored_bytes), or add room. Never delete files under data/.";
 
   /** The worst that can be said of a shard. The most urgent comes first. */
   enum Condition {
@@ -187,6 +194,11 @@ final class Diagnosis {
                 nodesWith(Keyring.UNREADABLE_VITAL, 1),
                 "They stay in their queues. The node's log names the queue, and any key that is missing."),
             problem(
+                "A certificate has run out, so handshakes fail",
+                "node",
+                nodesThat(node -> node.vitals().getOrDefault(CERTIFICATE_VITAL, 1L) == 0),
+                RENEW),
+            problem(
                 "Down",
                 "node",
                 nodesThat(node -> !node.up() && !hasLostAVote(node.id())),
@@ -262,7 +274,7 @@ final class Diagnosis {
                 "No node has room for a new replica",
                 "shard",
                 shardsThat(Shard::fitsNowhere),
-                "Drain or purge the deepest queues, or add a node with a larger disk."),
+                "Drain or purge the largest queues (tideq_queue_stored_bytes), or add a node with a larger disk."),
             problem(
                 "A replica is being rebuilt",
                 "shard",
@@ -324,6 +336,7 @@ final class Diagnosis {
     return Stream.of(
             upgrade(),
             oldWork(),
+            overdueCertificates(),
             unevenKeys(),
             unusedKey(),
             twins,
@@ -331,6 +344,21 @@ final class Diagnosis {
             crowded("machine", Member::machine))
         .flatMap(each -> each)
         .toList();
+  }
+
+  private Stream<String> overdueCertificates() {
+    long seconds =
+        nodes.stream()
+            .mapToLong(node -> vital(node, CERTIFICATE_VITAL))
+            .filter(left -> left > 0)
+            .min()
+            .orElse(0);
+    long days = Math.ceilDiv(seconds, Duration.ofDays(1).toSeconds());
+    return problem(
+        "A certificate runs out within " + (days == 1 ? "a day" : days + " days"),
+        "node",
+        nodesWith(CERTIFICATE_VITAL, 1),
+        RENEW);
   }
 
   private Stream<String> unevenKeys() {

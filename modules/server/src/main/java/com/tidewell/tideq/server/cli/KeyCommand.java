@@ -27,10 +27,14 @@ final class KeyCommand extends Subcommand {
               defaultValue = "",
               description = "Only on queues whose names start with this.")
           String prefix,
+      @Option(
+              names = "--env",
+              description = "Print it as this command's variables, for a shell's eval.")
+          boolean asVariables,
       @Mixin Output output) {
     output.print(
         tideq().admin("CreateKey", Map.of("tenant", tenant, "rights", rights, "prefix", prefix)),
-        KeyCommand::issued);
+        key -> asVariables ? variables(key) : issued(key));
   }
 
   @Command(description = "List a tenant's keys.")
@@ -70,6 +74,11 @@ final class KeyCommand extends Subcommand {
         _ -> "Revoked " + accessKey);
     output.note(
         "What it granted to other tenants stays. The nodes' audit lines with its byKey list that.");
+  }
+
+  private static String variables(JsonNode key) {
+    return "export TIDEQ_ACCESS_KEY='%s' TIDEQ_SECRET_KEY='%s'"
+        .formatted(key.path("accessKey").asString(), key.path("secretKey").asString());
   }
 
   static Table issued(JsonNode key) {

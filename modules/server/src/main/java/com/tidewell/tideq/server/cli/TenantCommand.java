@@ -1,5 +1,10 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.CallFailedException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -8,6 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "tenant", description = "Manage tenants.", subcommands = TopTenantsCommand.class)
 final class TenantCommand extends Subcommand {
@@ -26,21 +32,56 @@ final class TenantCommand extends Subcommand {
   }
 
   @Command(description = "List the tenants.")
-  void list(@Mixin Output output) {
-    var answer = JsonMapper.shared().createObjectNode();
-    var all = answer.putArray("tenants");
-    var table = new Table("NAME", "ACCOUNT", "STATE");
+  void list(
+      @Option(
+              names = "--by-queues",
+              description = "Count each one's queues, and put those with most first.")
+          boolean byQueues,
+      @Mixin Output output) {
+    var tenants = new ArrayList<ObjectNode>();
     String after = "";
     do {
       var page = tideq().admin("ListTenants", Map.of("after", after)).path("tenants");
       after = "";
       for (var tenant : page) {
         after = tenant.path("name").asString();
-        all.add(tenant);
-        table.row(after, tenant.path("accountId").asString(), state(tenant));
+        tenants.add(tenant.asObject());
       }
     } while (!after.isEmpty());
+    if (byQueues) rankByQueues(tenants);
+    var answer = JsonMapper.shared().createObjectNode();
+    answer.putArray("tenants").addAll(tenants);
+    var table =
+        byQueues
+            ? new Table("NAME", "ACCOUNT", "STATE", "QUEUES")
+            : new Table("NAME", "ACCOUNT", "STATE");
+    for (var tenant : tenants) {
+      var cells =
+          new ArrayList<Object>(
+              List.of(
+                  tenant.path("name").asString(),
+                  tenant.path("accountId").asString(),
+                  state(tenant)));
+      if (byQueues) cells.add(tenant.path("queueCount"));
+      table.row(cells.toArray());
+    }
     output.print(answer, _ -> table);
+  }
+
+  private void rankByQueues(List<ObjectNode> tenants) {
+    try (var client = new BlockingClient(tideq().cluster())) {
+      for (var tenant : List.copyOf(tenants)) {
+        try {
+          var details =
+              tideq().admin(client, "DescribeTenant", Map.of("name", tenant.path("name")));
+          tenant.set("queueCount", details.path("queueCount"));
+        } catch (CallFailedException e) {
+          if (!e.errorCode().equals("NoSuchTenant")) throw e;
+          tenants.remove(tenant);
+        }
+      }
+    }
+    tenants.sort(Comparator.comparingLong(tenant -> -tenant.path("queueCount").asLong()));
   }
 
   @Command(description = "Show a tenant with its quotas and keys.")

@@ -45,6 +45,7 @@ final class NodeMetrics {
   private final QueueMemory queueMemory;
   private final Supplier<Catalog.Usage> catalogUsage;
   private final Supplier<FlowControl.Stats> flow;
+  private final CertificateWatch certificates;
   private final List<Traffic> traffic;
   private final PrometheusRegistry jvm = new PrometheusRegistry();
 
@@ -59,7 +60,9 @@ final class NodeMetrics {
       QueueMemory queueMemory,
       Supplier<Catalog.Usage> catalogUsage,
       Supplier<FlowControl.Stats> flow,
+      CertificateWatch certificates,
       List<Traffic> traffic) {
+    this.certificates = certificates;
     this.flow = flow;
     this.dedup = dedup;
     this.catalogUsage = catalogUsage;
@@ -91,6 +94,7 @@ final class NodeMetrics {
         "tideq_diverged_replicas",
         "Those that keep acknowledged changes which their shard has lost.",
         divergedReplicas.getAsInt());
+    certificates.describe(out);
     latencies(out);
     errors(out);
     FlowMetrics.write(out, flow.get(), loops.loops().getFirst().load());

@@ -55,6 +55,11 @@ final class QueueMetrics {
     out.gauges("tideq_queue_in_flight_messages", "Held by a worker.", rows, Figures::inFlight);
     out.gauges("tideq_queue_delayed_messages", "Not yet due.", rows, Figures::delayed);
     out.gauges(
+        "tideq_queue_stored_bytes",
+        "As the tenant's quota counts them.",
+        rows,
+        Figures::storedBytes);
+    out.gauges(
         "tideq_queue_oldest_message_age_seconds",
         "In any state.",
         Maps.filterValues(rows, queue -> queue.oldestAgeMillis() != Figures.UNKNOWN),

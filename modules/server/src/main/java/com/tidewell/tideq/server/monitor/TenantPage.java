@@ -92,10 +92,5 @@ record TenantPage(
         "tideq_queue_received_messages", "Deliveries to workers.", rows, Figures::received);
     out.counters(
         "tideq_queue_deleted_messages", "Deleted by their receipts.", rows, Figures::deleted);
-    out.gauges(
-        "tideq_queue_stored_bytes",
-        "As the tenant's quota counts them.",
-        rows,
-        Figures::storedBytes);
   }
 }

@@ -20,9 +20,14 @@ final class Vitals {
   private Vitals() {}
 
   static SortedMap<String, Long> of(
-      Node node, NodeStorage storage, List<Traffic> traffic, Keyring keyring) {
+      Node node,
+      NodeStorage storage,
+      List<Traffic> traffic,
+      Keyring keyring,
+      CertificateWatch certificates) {
     var backend = node.backend(0);
     var vitals = new TreeMap<>(keyring.vitals(backend.tenants(), backend.loop().wallMillis()));
+    vitals.putAll(certificates.vitals());
     var disk = storage.stats();
     vitals.put("diskUsedBytes", disk.logBytes() + disk.pagesBytes());
     vitals.put("diskRoomBytes", disk.roomBytes());

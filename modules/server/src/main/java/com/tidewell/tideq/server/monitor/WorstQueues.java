@@ -49,6 +49,7 @@ final class WorstQueues {
     for (var level :
         List.<ToLongFunction<Figures>>of(
             queue -> queue.visible() + queue.inFlight() + queue.delayed(),
+            Figures::storedBytes,
             Figures::oldestAgeMillis,
             Figures::nearingRetention)) {
       worst.addAll(greatest(queues, level, comparingLong(level), most));

@@ -56,6 +56,10 @@ public final class ClientTls {
     context.refresh();
   }
 
+  public Validity validity() {
+    return context.validity();
+  }
+
   /** A failed handshake is the client's business, and must not fill our log. */
   private static final class Failures extends ChannelInboundHandlerAdapter {
     @Override

@@ -24,6 +24,7 @@ final class LiveContext {
   private final Path keyFile;
   private final Recipe recipe;
   private volatile SslContext context;
+  private volatile Validity validity;
   private Identity loaded;
   private @Nullable String lastComplaint;
 
@@ -33,10 +34,16 @@ final class LiveContext {
     this.recipe = recipe;
     loaded = Identity.read(certificateFile, keyFile);
     context = build(loaded);
+    validity = Validity.ofFirstToEnd(loaded.chain());
   }
 
   SslContext current() {
     return context;
+  }
+
+  /** Of the chain in use, which may no longer be the one in the file. */
+  Validity validity() {
+    return validity;
   }
 
   /** Reads the files again. Until they make a usable pair, the last good one stays in use. */
@@ -45,11 +52,9 @@ final class LiveContext {
       var found = Identity.read(certificateFile, keyFile);
       if (!found.equals(loaded)) {
         context = build(found);
+        validity = Validity.ofFirstToEnd(found.chain());
         loaded = found;
-        LOG.info(
-            "Loaded {}, valid until {}",
-            certificateFile,
-            found.chain().getFirst().getNotAfter().toInstant());
+        LOG.info("Loaded {}, valid until {}", certificateFile, validity.end());
       }
       lastComplaint = null;
     } catch (IOException e) {

@@ -18,9 +18,11 @@ import javax.security.auth.x500.X500Principal;
 public final class PeerTls {
   private final LiveContext dialling;
   private final LiveContext listening;
+  private final Validity authority;
 
   public PeerTls(Path authorityFile, Path certificateFile, Path keyFile) throws IOException {
     var authorities = authorities(authorityFile);
+    authority = Validity.ofFirstToEnd(authorities);
     dialling =
         new LiveContext(
             certificateFile,
@@ -66,6 +68,14 @@ public final class PeerTls {
   public void refresh() {
     dialling.refresh();
     listening.refresh();
+  }
+
+  public Validity validity() {
+    return listening.validity();
+  }
+
+  public Validity authorityValidity() {
+    return authority;
   }
 
   static X500Principal nameOf(int node) {
