@@ -190,6 +190,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Old data is migrated on command, to no version at all](migrating-old-data.md)
 - [Metrics that cost the data path nothing](metrics-without-cost.md)
 - [A console without sessions](a-console-without-sessions.md)
+- [Whose address is audited](whose-address-is-audited.md)
+- [Remedies that work as written](remedies-that-work.md)
 - [Following the manual](following-the-manual.md)
 - [The manual against itself, and against the requirements](the-manual-against-itself.md)
 - [Saying what is so, on call and in the console](saying-what-is-so.md)

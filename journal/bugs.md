@@ -16,7 +16,6 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [A witness that has missed 128 elections drops what only it holds](bugs/witness-missed-128-elections.md)
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
 - [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
-- [A transfer to a new target left dead letters in silence](bugs/transfer-forgot-last-receives.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
@@ -61,6 +60,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Sequence numbers can fall after a cold restore](bugs/numbers-after-a-restore.md)
 - [A machine that is restored with its memory can lose sends](bugs/restored-with-memory.md)
 - [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bugs/named-receive-has-no-order.md)
+- [An export's file that is removed takes its messages with it](bugs/export-file-removed.md)
 - [A receive was empty while a message waited](bugs/empty-while-a-message-waited.md)
 - [Nodes that are cut off accept a revoked key](bugs/cut-off-nodes-accept-a-revoked-key.md)
 - [A request that was held for over five minutes was taken for a new call](bugs/held-past-its-key.md), which is left for sends
@@ -144,6 +144,10 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [After a change of address, no client could call a node](bugs/certificates-lacked-new-hosts.md)
 - [`remove` said "reached no node" of a delete that it had made](bugs/cli-said-reached-no-node.md)
 - [After a cold copy was restored, no cluster file worked](bugs/cold-copy-left-no-working-cluster-file.md)
+- [A transfer to a new target left dead letters in silence](bugs/transfer-forgot-last-receives.md)
+- [An import took lines with decimal IDs for one](bugs/import-merged-decimal-ids.md)
+- [The audit log had the balancer's address, or a forged one](whose-address-is-audited.md)
+- [Three remedies and `tideq env` failed, and certificates ran out unnoticed](remedies-that-work.md)
 - [The console's search and notices misled](bugs/console-search-and-notices.md)
 - [`--cluster` was ignored, and another cluster's queue purged](bugs/cluster-option-ignored.md)
 - [One tenant's policies stalled every node](bugs/costly-policies-stalled-nodes.md)
