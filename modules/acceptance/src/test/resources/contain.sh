@@ -24,6 +24,8 @@ for path in /usr /bin /sbin /lib /lib64 /etc/alternatives /etc/ssl /etc/java* /e
   fi
 done
 for path in /dev/null /dev/random /dev/urandom; do bind $path $path rw; done
+mkdir -p "$root/dev/shm"
+mount -t tmpfs -o mode=1777,size=64m,noexec shm "$root/dev/shm"
 mkdir -p "$root/proc" "$root/sys/fs/cgroup/memory"
 mount --rbind /proc "$root/proc"
 echo $((limit_mb << 20)) | tee "$root/sys/fs/cgroup/memory.max" >"$root/sys/fs/cgroup/memory/memory.limit_in_bytes"

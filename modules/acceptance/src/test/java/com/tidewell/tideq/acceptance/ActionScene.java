@@ -276,7 +276,8 @@ final class ActionScene {
               json(must(ADMIN + "ListMasterKeys", Map.of())).findValue("keyId").asString());
       case "QueueInfo" -> Map.of("tenant", "acme", "name", "jobs");
       case "AddNode" -> Map.of("id", 4, "peer", "peer4:1", "endpoint", "http://node4");
-      case "DrainNode", "UndrainNode", "RemoveNode", "CanStopNode" -> Map.of("id", 3);
+      case "DrainNode", "UndrainNode", "RemoveNode", "CanStopNode", "VouchForDisk" ->
+          Map.of("id", 3);
       case "VerifyShard", "DeleteLostMessages", "PreviewLoss", "AcceptLoss" ->
           Map.of("shard", "" + shards.get("topic"));
       case "RestoreOrphan", "DeleteOrphan" -> Map.of("id", "1");

@@ -55,7 +55,7 @@ class ContainerTest {
       assertThat(commandLine(cluster, 1)).contains("-Dtideq.memoryMb=510");
       assertThat(Path.of("/proc/" + cluster.process(1).pid() + "/maps"))
           .content()
-          .contains("native_epoll", "tcnative", "rocksdbjni", "lz4-java");
+          .contains("native_epoll", "tcnative", "rocksdbjni", "lz4-java", "/dev/shm/tideq-node1-");
       assertThat(Files.getAttribute(volume(1).resolve("data/lock"), "unix:uid")).isEqualTo(USER);
 
       cluster.process(1).destroy();

@@ -110,6 +110,7 @@ class OversizedRequestsTest {
       Admin.DrainNode {'id':999}
       Admin.UndrainNode {'id':999}
       Admin.RemoveNode {'id':999}
+      Admin.VouchForDisk {'id':1}
       Admin.CanStopNode {'id':1}
       Admin.FinalizeUpgrade {'goneNodes':[9]}
       Admin.VerifyShard {'shard':'0'}

@@ -103,6 +103,12 @@ public interface Admin {
   /** Forgets a node that has been drained. */
   CompletableFuture<Member> removeNode(int node);
 
+  /**
+   * Takes an operator's word that the node's disk has not gone back. Nothing is discarded. Gives
+   * how many of its replicas were waiting for that; with none it does nothing.
+   */
+  CompletableFuture<Long> vouchForDisk(int node);
+
   /** Why the node cannot be stopped now, a sentence for each group at risk. Empty if it can. */
   CompletableFuture<List<String>> obstaclesToStop(int node);
 

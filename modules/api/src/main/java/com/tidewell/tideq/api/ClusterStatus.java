@@ -28,6 +28,13 @@ public record ClusterStatus(
       long cpuMillis,
       Map<String, Long> vitals) {
     public static final String SLOW = "slow";
+
+    /** How many of its shards have no leader, and wait for a proof that its disk is current. */
+    public static final String UNPROVEN = "unprovenReplicas";
+
+    /** Comes with {@link #UNPROVEN} if the machine's memory has shown that the disk is not. */
+    public static final String DISK_WENT_BACK = "diskWentBack";
+
     public static final String VERSION = "version";
     public static final String BUILD_VERSION = "buildVersion";
 

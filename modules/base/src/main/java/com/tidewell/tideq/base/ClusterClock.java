@@ -68,6 +68,9 @@ public final class ClusterClock {
   /** Without it, rounding alone would have two nodes push each other ahead. */
   private static final long TOLERANCE_MILLIS = CallLimits.SLACK_MILLIS / 10;
 
+  /** Longer than a machine stands still for a backup or a migration. */
+  private static final long LONG_LEAP_MILLIS = 10_000;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** Enough for 34 years. */
@@ -100,6 +103,7 @@ public final class ClusterClock {
   private volatile long disagreementMillis = NEVER;
 
   private final AtomicInteger breaks = new AtomicInteger();
+  private final AtomicInteger longLeaps = new AtomicInteger();
 
   /** About when the last frame came, by the monotonic clock. */
   private volatile long heardMillis;
@@ -172,6 +176,11 @@ public final class ClusterClock {
   /** How often it has turned out that this node has missed a second or more, or may have. */
   public int breaks() {
     return breaks.get();
+  }
+
+  /** How often a peer has shown that this machine had missed over ten seconds at once. */
+  public int longLeaps() {
+    return longLeaps.get();
   }
 
   /** Take it after the frame's messages were made. */
@@ -293,6 +302,7 @@ public final class ClusterClock {
     long leapMillis = behindMillis > TOLERANCE_MILLIS ? behindMillis : 0;
     offsetMillis += leapMillis;
     if (leapMillis >= CallLimits.SLACK_MILLIS) breaks.incrementAndGet();
+    if (leapMillis > LONG_LEAP_MILLIS) longLeaps.incrementAndGet();
     timeOfDay.settle(leapMillis);
     return new Count(
         known.origin, known.zeroMillis - leapMillis, Math.max(known.gapMillis, peer.gapMillis));

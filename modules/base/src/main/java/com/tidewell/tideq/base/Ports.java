@@ -17,6 +17,9 @@ public final class Ports {
   /** Node-wide service: the frames of shards' histories. */
   public static final int HISTORY = port(0, 4);
 
+  /** Node-wide service: nodes that keep watch over each other's disks. */
+  public static final int WITNESS = port(0, 5);
+
   private Ports() {}
 
   public static int raft(int group) {

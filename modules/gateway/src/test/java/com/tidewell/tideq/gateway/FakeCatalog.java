@@ -371,6 +371,11 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public CompletableFuture<Long> vouchForDisk(int node) {
+    return found(null, Refusal.UNAVAILABLE);
+  }
+
+  @Override
   public CompletableFuture<List<String>> obstaclesToStop(int node) {
     return found(null, Refusal.UNAVAILABLE);
   }

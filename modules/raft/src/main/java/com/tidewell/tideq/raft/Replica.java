@@ -134,6 +134,12 @@ public interface Replica<W extends Waiter> {
    */
   boolean hasDiverged();
 
+  /**
+   * Whether it has no leader, and would count if something showed its disk to be current. Safe for
+   * any thread.
+   */
+  boolean awaitsProof();
+
   /** As much of its past as it knows, by which divergence is judged. */
   Lineage lineage();
 

@@ -12,7 +12,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Draws faults and lets them pile up. It keeps to the fault model: a disk loses synced data only
- * while every voter is sound, and loses it undetectably only while a witness is running.
+ * while every voter is sound, and needs a running witness only for damage, or if it has been told
+ * that it cannot go back.
  */
 final class Nemesis {
   private final World world;
@@ -113,10 +114,14 @@ final class Nemesis {
     }
     var image = images.getOrDefault(node, nodes.image(node));
     leaveABystanderBehind(node);
-    switch (random.nextInt(4)) {
+    switch (random.nextInt(5)) {
       case 0 -> nodes.wipe(node);
       case 1 -> nodes.restoreCopy(node, image);
       case 2 -> beforeWitnesses(node, () -> nodes.rollBack(node, image));
+      case 3 -> {
+        nodes.putBack(node, image);
+        if (random.nextBoolean()) nodes.disk(node).reboot();
+      }
       default -> beforeWitnesses(node, () -> damage(node));
     }
     revive(node);

@@ -116,7 +116,9 @@ public final class Puppets {
     say(puppet, ack(heard(puppet, Heartbeat.class).getLast(), puppet, trust, synced));
   }
 
+  /** The replica counts at once, as if on an operator's word. */
   void powerCutAndRestart() {
+    nodes.disk(REAL).setNeverGoesBack(true);
     nodes.powerCut(REAL);
     nodes.disk(REAL).stall(0);
     nodes.restart(REAL);

@@ -165,7 +165,7 @@ public final class SimulatedNodes<T> {
     process(node).kill();
   }
 
-  /** Kills the process. Unsynced writes are lost or torn. */
+  /** Kills the process. Unsynced writes are lost or torn, and the mark is gone. */
   public void powerCut(int node) {
     disk(node).cutPower();
   }
@@ -186,10 +186,25 @@ public final class SimulatedNodes<T> {
     return new Image(disk(node).image());
   }
 
-  /** Kills the node and puts its disk back block for block, so that only a peer can tell. */
+  /**
+   * Kills the node and puts its disk back block for block. It is told that this cannot happen, so
+   * only a peer can tell.
+   */
   public void rollBack(int node, Image image) {
+    putBack(node, image);
+    disk(node).setNeverGoesBack(true);
+  }
+
+  /** The same under default settings. The machine keeps its mark. */
+  public void putBack(int node, Image image) {
     crash(node);
     disk(node).rollBack(image.disk);
+    disk(node).setNeverGoesBack(false);
+  }
+
+  /** As an operator does. */
+  public void vouch(int node) {
+    boots.get(node).raft.rollbackDetector().vouch();
   }
 
   /** Kills the node and gives it copies of the image's files, as a restore from backup does. */

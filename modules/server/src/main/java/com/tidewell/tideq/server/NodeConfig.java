@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * @param secret the cluster's permanent secret, in Base64; {@link #readFile} takes it from {@code
  *     secretFile} if that is given
  * @param cellSize 0, as in a file that has none, for a cluster without cells
+ * @param diskNeverGoesBack lets a rebooted node count at once, also while a peer is away and too
+ *     few witnesses are up. It is off because a disk that does go back can then lose acknowledged
+ *     sends. Turn it on for local disks of which no snapshot can be taken. See
+ *     journal/proving-a-disk-current.md.
  * @param movedNodes nodes that are no longer where they joined
  */
 public record NodeConfig(
@@ -51,6 +55,7 @@ public record NodeConfig(
     @Nullable Integer threads,
     @Nullable Long maxDiskMb,
     boolean bufferedWrites,
+    boolean diskNeverGoesBack,
     @Nullable Integer replaceAfterSeconds,
     @Nullable Integer warmUpSeconds,
     List<Member> founders,
@@ -209,6 +214,7 @@ public record NodeConfig(
         threads,
         maxDiskMb,
         bufferedWrites,
+        diskNeverGoesBack,
         replaceAfterSeconds,
         warmUpSeconds,
         founders,
@@ -252,6 +258,7 @@ public record NodeConfig(
         /* threads= */ 1,
         maxDiskMb,
         /* bufferedWrites= */ true,
+        /* diskNeverGoesBack= */ true,
         /* replaceAfterSeconds= */ null,
         /* warmUpSeconds= */ 0,
         List.of(new Member(1, anyPort, "http://" + anyPort, null, null)),

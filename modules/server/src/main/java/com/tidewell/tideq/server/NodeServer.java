@@ -92,10 +92,11 @@ public final class NodeServer implements AutoCloseable {
     loopGroup = new LoopGroup(config.loopCount(), onFailure);
     loops = loopGroup.loops();
     LOG.info(
-        "Node {} starts with {} loops; its data is {}",
+        "Node {} starts with {} loops; its data is {}, and its mark is {}",
         config.id(),
         loops.size(),
-        storage.condition());
+        storage.condition(),
+        storage.mark());
 
     var spec =
         new NodeSpec(
@@ -164,6 +165,7 @@ public final class NodeServer implements AutoCloseable {
         NodeConfig.dataDir(nodeDir),
         storageSettings(config),
         OpenFiles.ofThisProcess().forPages(),
+        () -> MarkFile.open(nodeDir, config),
         onFailure);
   }
 

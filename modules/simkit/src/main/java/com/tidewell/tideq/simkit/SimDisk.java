@@ -3,6 +3,7 @@ package com.tidewell.tideq.simkit;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.base.disk.Mark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A disk that outlives the processes that {@linkplain #mount mount} it. Killing the process keeps
- * its unsynced writes, as a page cache would; {@link #cutPower} loses or tears them.
+ * its unsynced writes, as a page cache would; {@link #cutPower} loses or tears them. Its machine's
+ * {@link Mark} outlasts all but that.
  */
 public final class SimDisk {
   /** All that was on a disk at one moment. */
@@ -42,6 +44,7 @@ public final class SimDisk {
   private SimDirectory directory = new SimDirectory();
   private @Nullable SimPages pages;
   private @Nullable SimProcess user;
+  private Mark mark = Mark.blank();
   private long capacityBytes = 1L << 40;
   private long foreignBytes;
   private int minMicros = 30;
@@ -94,10 +97,22 @@ public final class SimDisk {
     foreignBytes = 0;
   }
 
-  /** Kills the process, if there is one, and loses or tears what was not synced. */
+  /** Kills the process, if there is one, loses or tears what was not synced, and reboots. */
   public void cutPower() {
     if (user != null) user.kill();
     directory.cutPower(simulation.random());
+    reboot();
+  }
+
+  /** Kills the process, if there is one, and loses the mark. Unsynced writes survive. */
+  public void reboot() {
+    if (user != null) user.kill();
+    if (mark.isNeeded()) mark = Mark.blank();
+  }
+
+  /** Whether the node is told, from its next start on, that this disk never goes back. */
+  public void setNeverGoesBack(boolean isTold) {
+    if (isTold == mark.isNeeded()) mark = isTold ? Mark.needless() : Mark.blank();
   }
 
   /** Lets this many more steps change the disk, and kills the process in place of the next. */
@@ -167,7 +182,7 @@ public final class SimDisk {
     return new Image(directory.copy(f -> f.copy(f.inode())), pages == null ? null : pages.copy());
   }
 
-  /** Goes back to an image block by block, which nothing on the disk gives away. */
+  /** Goes back to an image block by block, which nothing on the disk gives away. The mark stays. */
   public void rollBack(Image image) {
     rollBackPages(image);
     directory = image.directory.copy(file -> file.copy(file.inode()));
@@ -212,6 +227,10 @@ public final class SimDisk {
   /** Damages one page, which only a scan that comes to it notices. */
   public void corruptPage(Bytes key) {
     if (pages != null) pages.corrupt(key);
+  }
+
+  Mark mark() {
+    return mark;
   }
 
   SimDirectory directory() {

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
+import com.tidewell.tideq.base.disk.Mark;
 import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import java.nio.ByteBuffer;
@@ -86,6 +87,11 @@ final class SimMount implements Disk {
   @Override
   public String fingerprint(String name) {
     return Long.toString(disk.directory().get(name).inode());
+  }
+
+  @Override
+  public Mark mark() {
+    return disk.mark();
   }
 
   @Override

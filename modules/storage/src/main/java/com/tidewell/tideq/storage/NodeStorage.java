@@ -3,6 +3,7 @@ package com.tidewell.tideq.storage;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.base.disk.Mark;
 import com.tidewell.tideq.storage.Storage.Condition;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
   /** The same, for a node whose cluster may not have that version yet. */
   public static void format(Disk disk, int version) {
     Recovery.format(disk, version, disk.newWorker("format").random());
+    disk.mark().noteFormatted();
   }
 
   /** Whether it holds no data, and so can be formatted. */
@@ -107,6 +109,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
   @Override
   public Condition condition() {
     return condition;
+  }
+
+  @Override
+  public Mark mark() {
+    return disk.mark();
   }
 
   /** The checkpoint comes first: it and its note leave any damaged stretch of the log behind. */

@@ -2,6 +2,7 @@ package com.tidewell.tideq.storage;
 
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.disk.Mark;
 import java.util.List;
 
 /** All that a node stores: one log, and the checkpoints of its groups. Safe for any thread. */
@@ -23,6 +24,9 @@ public interface Storage {
 
   /** Records that the condition has been acted on durably. The task runs on a disk worker. */
   void acknowledgeCondition(Runnable done);
+
+  /** What the machine remembers of the disk. Only the owner of group -1 may use it. */
+  Mark mark();
 
   /** What this node may write. A disk that was found empty has the previous one. */
   ClusterVersion version();

@@ -54,6 +54,9 @@ public interface Disk extends AutoCloseable {
   /** What stays the same when a file is written or renamed, and differs in any copy of it. */
   String fingerprint(String name);
 
+  /** What the machine remembers of this disk. It is not on it. */
+  Mark mark();
+
   boolean hasPages();
 
   /**

@@ -233,6 +233,16 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
+  public CompletableFuture<Long> vouchForDisk(int node) {
+    return Job.start(
+        loop,
+        job -> {
+          if (topology.member(node) == null) job.reject("There is no node %d.", node);
+          else control.survey(job, List.of(node), survey -> repairs.vouch(job, node, survey));
+        });
+  }
+
+  @Override
   public CompletableFuture<List<Integer>> finalizeUpgrade(Set<Integer> goneNodes) {
     return Job.start(loop, job -> new Finalizer(catalog, control).run(job, goneNodes));
   }

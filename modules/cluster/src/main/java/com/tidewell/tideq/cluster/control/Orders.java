@@ -70,6 +70,10 @@ public final class Orders {
   static final RpcExchange.Method<StandIn, Encodable> STAND_IN =
       new RpcExchange.Method<>(24, StandIn::decode, _ -> NOTHING);
 
+  /** Only for a node that has just said that it waits for one, which no earlier release does. */
+  static final RpcExchange.Method<Moment, Flag> VOUCH =
+      new RpcExchange.Method<>(40, Moment::decode, Flag::decode);
+
   private Orders() {}
 
   /** All stand-ins for the asked node's shards. A stale one can only cost a change of leader. */

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
@@ -178,5 +179,26 @@ final class Repairs {
 
   private long ageMillis(Job<?> job) {
     return loop.clusterClock().nowMillis() - job.startMillis();
+  }
+
+  void vouch(Job<Long> job, int node, Survey survey) {
+    long waiting = survey.vital(node, NodeStatus.UNPROVEN);
+    if (!survey.isUp(node)) {
+      job.reject("Node %d does not answer. Start it first.", node);
+    } else if (waiting == 0) {
+      job.succeed(0L);
+    } else {
+      control.order(
+          job,
+          node,
+          Orders.VOUCH,
+          survey.momentOf(node),
+          Job.PATIENCE_MILLIS / 2,
+          taken -> {
+            if (taken != null && taken.set()) job.succeed(waiting);
+            else
+              job.reject("Node %d has stopped or restarted meanwhile. See 'tideq status'.", node);
+          });
+    }
   }
 }

@@ -140,6 +140,11 @@ public final class Survey {
     return member.suspect() || member.overdue();
   }
 
+  long vital(int node, String name) {
+    var report = byNode.get(node);
+    return report == null ? 0 : report.vitals().getOrDefault(name, 0L);
+  }
+
   private boolean says(int node, String vital) {
     var report = byNode.get(node);
     return report != null && report.vitals().containsKey(vital);
@@ -263,7 +268,7 @@ public final class Survey {
 
   /** The view of the group's leader, unless some replica knows a later term. */
   public Report.@Nullable Seen leader(int group) {
-    long term = term(group);
+    long term = liveTerm(group);
     return replicas(group).stream()
         .filter(seen -> seen.leads() && seen.status().term() == term)
         .findFirst()
@@ -399,7 +404,8 @@ public final class Survey {
       }
     }
     replicas.sort(Comparator.comparingInt(ClusterStatus.ReplicaStatus::node));
-    return new ClusterStatus.GroupStatus(leader == null ? 0 : leader.node(), term(group), replicas);
+    return new ClusterStatus.GroupStatus(
+        leader == null ? 0 : leader.node(), liveTerm(group), replicas);
   }
 
   /** By the replica with the newest log. Empty if that one knows of none. */
@@ -442,8 +448,19 @@ public final class Survey {
     return replicas(group).stream().filter(seen -> seen.node() == node).findFirst().orElse(null);
   }
 
+  /** The latest of any replica, though it has diverged. */
   public long term(int group) {
-    return replicas(group).stream().mapToLong(seen -> seen.status().term()).max().orElse(0);
+    return latestTerm(replicas(group).stream());
+  }
+
+  /** A replica that has diverged takes no part, so its term deposes nobody. */
+  private long liveTerm(int group) {
+    String diverged = Report.diverged(Groups.shardOf(group));
+    return latestTerm(replicas(group).stream().filter(seen -> !says(seen.node(), diverged)));
+  }
+
+  private static long latestTerm(Stream<Report.Seen> replicas) {
+    return replicas.mapToLong(seen -> seen.status().term()).max().orElse(0);
   }
 
   /** A stalled disk shows in no lag while its shard is idle, or while its node leads. */

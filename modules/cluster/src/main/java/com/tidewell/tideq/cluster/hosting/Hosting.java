@@ -132,6 +132,15 @@ public final class Hosting {
         .toList();
   }
 
+  /** How many have no leader, and wait for a proof that this disk is current. */
+  public long shardsAwaitingProof() {
+    return replicas().entrySet().stream()
+        .filter(each -> each.getValue().awaitsProof())
+        .map(each -> Groups.shardOf(each.getKey()))
+        .distinct()
+        .count();
+  }
+
   /** Works on a replica on its own loop, and gives the result on the home loop. */
   public <R> void withReplica(
       int group, R ifAbsent, BiConsumer<Replica<?>, Consumer<R>> work, Consumer<R> done) {

@@ -137,6 +137,7 @@ class DirectoryTest {
     var queues = cluster.queueOnEachShard(1);
     cluster.simulation.runFor(500);
     cluster.kill(1, 2);
+    cluster.disk(5).setNeverGoesBack(true);
     cluster.cutPower(5);
     cluster.start(5);
 

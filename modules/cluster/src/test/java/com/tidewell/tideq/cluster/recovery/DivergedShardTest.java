@@ -35,6 +35,7 @@ class DivergedShardTest {
     long applied = cluster.node(1).replicas().get(Groups.state(0)).appliedIndex();
     cluster.kill(1, 2);
     cluster.disk(2).rollBack(image);
+    cluster.disk(2).setNeverGoesBack(true);
     cluster.start(2, 3);
     cluster.simulation.runFor(3_000);
     for (int i = 0; i < 10; i++) {

@@ -102,6 +102,7 @@ final class AdminOperations {
           admin("DrainNode", CHANGES_CATALOG, ALWAYS, NOTE, "id", NodeActions::drain),
           admin("UndrainNode", CHANGES_CATALOG, ALWAYS, NOTE, "id", NodeActions::undrain),
           admin("RemoveNode", CHANGES_CATALOG, ALWAYS, STATE, "id", NodeActions::remove),
+          admin("VouchForDisk", CHANGES_NODES, ALWAYS, STATE, "id", NodeActions::vouch),
           admin("CanStopNode", READS_COPY, NEVER, NONE, "id", NodeActions::canStop),
           admin(
               "FinalizeUpgrade",

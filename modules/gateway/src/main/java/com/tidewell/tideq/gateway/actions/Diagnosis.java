@@ -149,11 +149,27 @@ final class Diagnosis {
                 nodesWith("divergedReplicas", 1),
                 "Those take no part, and the node's log names them. Keep its data/, and before any other remedy read 'A replica has diverged' in docs/operations/recovery.md."),
             problem(
+                "Shards wait for a disk that nothing has shown to be current, as after a reboot",
+                "node",
+                nodesThat(this::mayBeVouchedFor),
+                "They serve once their other nodes are up. If those stay away, and this disk was not put back to a snapshot or a backup, run 'tideq nodes vouch ID'. It discards nothing."),
+            problem(
+                "Shards wait, since a disk has gone back to an earlier state",
+                "node",
+                nodesWith(NodeStatus.DISK_WENT_BACK, 1),
+                "Start their other nodes, which have what it lacks."),
+            problem(
                 "No leader, so calls fail",
                 "shard",
-                shardsThatAre(Condition.LEADERLESS),
+                shardsThat(
+                    shard -> condition(shard) == Condition.LEADERLESS && !awaitsProof(shard)),
                 whomToBringBack()
                     + " If their data is gone, see 'tideq shard accept-loss --help'."),
+            problem(
+                "No leader until those disks count, so calls fail",
+                "shard",
+                shardsThat(this::awaitsProof),
+                "No loss needs to be accepted for that."),
             problem(
                 "Too few replicas take writes, so calls fail",
                 "shard",
@@ -300,6 +316,30 @@ final class Diagnosis {
                 "If the lag does not fall, look at that node's disk and network, or run 'tideq nodes drain ID'."))
         .flatMap(each -> each)
         .toList();
+  }
+
+  private static boolean isUnproven(NodeStatus node) {
+    return vital(node, NodeStatus.UNPROVEN) > 0 && vital(node, NodeStatus.DISK_WENT_BACK) == 0;
+  }
+
+  private boolean mayBeVouchedFor(NodeStatus node) {
+    return isUnproven(node)
+        && shards.stream()
+            .filter(this::awaitsProof)
+            .anyMatch(shard -> shard.placed().anyMatch(id -> id == node.id()));
+  }
+
+  /** Whether it has no leader, and would have a majority if the unproven disks were current. */
+  private boolean awaitsProof(Shard shard) {
+    if (condition(shard) != Condition.LEADERLESS) return false;
+    var unproven = nodesThat(Diagnosis::isUnproven);
+    Predicate<ReplicaStatus> waits = each -> each.suspect() && unproven.contains(each.node());
+    Predicate<ReplicaStatus> counts = each -> !each.suspect() && !down.contains(each.node());
+    return shard.settled().anyMatch(waits)
+        && shard.groups.stream()
+            .map(group -> group.replicas().stream().filter(each -> !each.learner()).toList())
+            .allMatch(
+                voters -> 2 * voters.stream().filter(waits.or(counts)).count() > voters.size());
   }
 
   /** Outside a move, only an accepted loss takes a replica's vote. */

@@ -71,6 +71,13 @@ final class NodeActions {
     return exchange.admin().removeNode(id(exchange)).thenApply(node -> member(exchange, node));
   }
 
+  static CompletableFuture<Result> vouch(Exchange exchange) {
+    return exchange
+        .admin()
+        .vouchForDisk(id(exchange))
+        .thenApply(waiting -> out -> out.number("replicas", waiting));
+  }
+
   static CompletableFuture<Result> canStop(Exchange exchange) {
     return exchange
         .admin()

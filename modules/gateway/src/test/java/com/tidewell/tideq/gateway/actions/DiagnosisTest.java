@@ -210,6 +210,34 @@ class DiagnosisTest {
   }
 
   @Test
+  void aRebootBesideADeadNodeNamesTheCommandThatEndsTheWait() {
+    rebootNode1BesideADeadNode3();
+
+    assertThat(problems().getFirst()).contains(": node 1.", "'tideq nodes vouch ID'");
+    assertThat(problems().get(1)).startsWith("No leader until those disks count");
+    assertThat(problems()).noneMatch(problem -> problem.contains("shard accept-loss"));
+  }
+
+  @Test
+  void nobodyIsAdvisedToVouchForADiskThatHasGoneBackOrThatWouldNotHelp() {
+    rebootNode1BesideADeadNode3();
+    status.withObject("/nodes/0/vitals").put("diskWentBack", 1);
+    assertThat(problems().getFirst()).startsWith("Shards wait, since a disk has gone back");
+    assertThat(problems()).noneMatch(problem -> problem.contains("vouch"));
+
+    status.withObject("/nodes/0/vitals").remove("diskWentBack");
+    status.withObject("/nodes/1").put("up", false);
+    assertThat(problems()).noneMatch(problem -> problem.contains("vouch"));
+  }
+
+  private void rebootNode1BesideADeadNode3() {
+    status.withObject("/nodes/2").put("up", false);
+    status.withObject("/nodes/0/vitals").put("unprovenReplicas", 1);
+    for (var group : List.of("/shards/1/stream", "/shards/1/state"))
+      status.withObject(group).put("leader", 0).withObject("/replicas/0").put("suspect", true);
+  }
+
+  @Test
   void aFullDiskNamesItsNode() {
     status.withObject("/nodes/1/vitals").put("diskFull", 1).put("diskShort", 1);
 

@@ -124,5 +124,8 @@ public final class LocalCluster implements Closeable {
     Runtime.getRuntime().removeShutdownHook(cleanUpAtExit);
     network.close();
     ports.close();
+    for (NodeProcess node : nodes()) {
+      node.forgetMark();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.harness.rig;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import com.tidewell.tideq.harness.support.Report;
@@ -23,6 +24,8 @@ public final class NodeProcess {
 
   private static final Pattern STOPPED_BY_DAMAGE =
       Pattern.compile("(?is)stops at once.*(corrupt|damage|checksum)");
+
+  private static final Pattern MARK = Pattern.compile("/dev/shm/tideq-node\\d+-\\w+");
 
   private final int id;
   private final Path dir;
@@ -154,6 +157,23 @@ public final class NodeProcess {
       report.say("kill node %d", id);
       process = null;
       Commands.kill(running);
+    }
+  }
+
+  /** Kills the node, and takes its mark as a reboot would. Unsynced writes still survive. */
+  public synchronized void reboot() throws IOException {
+    kill();
+    report.say("reboot the machine of node %d", id);
+    forgetMark();
+  }
+
+  /** Its log names the file. */
+  void forgetMark() throws IOException {
+    if (!Files.exists(log)) {
+      return;
+    }
+    for (var mark : MARK.matcher(Files.readString(log, ISO_8859_1)).results().toList()) {
+      Files.deleteIfExists(Path.of(mark.group()));
     }
   }
 

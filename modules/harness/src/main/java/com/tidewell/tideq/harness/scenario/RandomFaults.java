@@ -18,6 +18,9 @@ final class RandomFaults {
   /** Longer than a node holds a call, and than the pause after which it drops its calls. */
   private static final int LONG_FAULT_SECONDS = 12;
 
+  /** For two nodes to start, hold their roll call, and take calls if they would. */
+  private static final int TIME_TO_ELECT_MILLIS = 15_000;
+
   private static final int REPLICAS = 3;
   private static final int BULK_BODY = 64 * 1024;
 
@@ -40,6 +43,9 @@ final class RandomFaults {
 
   /** Suspensions and pauses take turns. */
   private int stops;
+
+  private int kills;
+  private int returns;
 
   private RandomFaults(Run run) throws IOException {
     this.run = run;
@@ -67,7 +73,7 @@ final class RandomFaults {
   private void play() throws IOException {
     List<Fault> faults =
         List.of(
-            node -> lose(node, node::kill, node::start),
+            node -> lose(node, () -> killOrReboot(node), node::start),
             node -> lose(node, stops++ % 2 == 0 ? node::suspend : node::pause, node::resume),
             node -> lose(node, node::stallDisk, node::mendDisk),
             node -> cutOff(node, () -> network.isolate(node.id())),
@@ -81,7 +87,7 @@ final class RandomFaults {
                 hold(
                     () -> List.of(node, cluster.after(node)).forEach(NodeProcess::kill),
                     cluster::startAll),
-            _ -> hold(cluster::killAll, cluster::startAll),
+            _ -> hold(this::killOrRebootAll, cluster::startAll),
             this::damage,
             this::goBackInTime);
     // Bulk turns the log over, so that faults meet compaction and replicas need snapshots.
@@ -176,13 +182,42 @@ final class RandomFaults {
     node.data().backUp();
     node.start();
     recording.admin().awaitHealth();
-    hold(() -> {}, node::kill);
+    // Every second time, it returns with only a node that has missed as much.
+    boolean witnessesAreAway = returns++ % 2 == 0;
+    NodeProcess lagging = cluster.after(node);
+    if (witnessesAreAway) {
+      lagging.kill();
+    }
+    hold(() -> {}, () -> killOrReboot(node));
+    if (witnessesAreAway) {
+      cluster.killAll();
+    }
     if (random.nextBoolean()) {
       node.data().rollBack();
     } else {
       node.data().restoreCopy();
     }
     node.start();
+    if (witnessesAreAway) {
+      lagging.start();
+      Wait.millis(TIME_TO_ELECT_MILLIS);
+      cluster.startAll();
+    }
     recording.admin().awaitHealth();
+  }
+
+  private void killOrReboot(NodeProcess node) throws IOException {
+    if (kills++ % 2 == 0) {
+      node.kill();
+    } else {
+      node.reboot();
+    }
+  }
+
+  private void killOrRebootAll() throws IOException {
+    cluster.killAll();
+    for (NodeProcess node : cluster.nodes()) {
+      killOrReboot(node);
+    }
   }
 }

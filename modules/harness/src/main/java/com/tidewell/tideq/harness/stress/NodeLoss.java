@@ -100,7 +100,7 @@ abstract class NodeLoss implements Case {
     @Override
     void lose(NodeProcess victim, Fabric fabric) throws IOException {
       fabric.impair(List.of(victim.id()), Fabric.Conditions.CUT);
-      victim.kill();
+      victim.reboot();
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.tidewell.tideq.raft.recovery;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.disk.Mark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -58,6 +59,11 @@ final class BootHistory implements Encodable {
 
   long boot() {
     return runs.getLast().boot;
+  }
+
+  /** The run before this one. */
+  long previousBoot() {
+    return runs.size() < 2 ? Mark.FORMATTED : runs.get(runs.size() - 2).boot;
   }
 
   long rank() {

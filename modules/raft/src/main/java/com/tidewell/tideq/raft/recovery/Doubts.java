@@ -9,7 +9,8 @@ import com.tidewell.tideq.base.Encoder;
  * vouched for, so one synced write makes every group on the node suspect, attached or not.
  *
  * @param lossMark drawn anew whenever storage reports a loss; a count could be lost with the data
- * @param copies how often the files have been found to be copies
+ * @param copies how often nothing has shown the disk to be current: its files were copies, the
+ *     machine had no mark of it, or the machine may have been restored
  * @param soundFrom a witness has shown that the run just below this rank promised more than the
  *     disk holds. That does not concern a replica that was vouched for in a later run.
  */
@@ -25,7 +26,11 @@ public record Doubts(long lossMark, int copies, long soundFrom) implements Encod
   }
 
   Doubts afterCopy() {
-    return new Doubts(lossMark, copies + 1, soundFrom);
+    return withCopies(copies + 1);
+  }
+
+  Doubts withCopies(int count) {
+    return new Doubts(lossMark, count, soundFrom);
   }
 
   Doubts withSoundFrom(long rank) {

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A few numbered values of this node alone, each durable as soon as the log is synced. */
 public final class Notebook {
+  // Positive numbers are the peers' sightings.
+  static final int HISTORY = -1;
+  static final int DOUBTS = -2;
+  static final int GROUP_DOUBTS = -3;
+  static final int WATCH = -4;
+
   private static final int STORAGE_GROUP = -1;
 
   private final GroupStorage storage;

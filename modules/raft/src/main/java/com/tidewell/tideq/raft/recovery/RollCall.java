@@ -73,9 +73,13 @@ public final class RollCall {
   public void beginAgainAfterBreak() {
     if (clock.breaks() == clockBreaks) return;
     clockBreaks = clock.breaks();
+    ticksLeftAfterResets = group.ticks(PATIENCE_MILLIS - RESETS_MILLIS);
+    beginAgain();
+  }
+
+  void beginAgain() {
     settled.clear();
     holders.clear();
-    ticksLeftAfterResets = group.ticks(PATIENCE_MILLIS - RESETS_MILLIS);
     core.election.standDown();
     var leadership = core.leadership();
     if (leadership != null) leadership.suspendReplication();

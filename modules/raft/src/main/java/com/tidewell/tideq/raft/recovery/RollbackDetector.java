@@ -1,11 +1,18 @@
 package com.tidewell.tideq.raft.recovery;
 
+import static com.tidewell.tideq.raft.recovery.Notebook.DOUBTS;
+import static com.tidewell.tideq.raft.recovery.Notebook.GROUP_DOUBTS;
+import static com.tidewell.tideq.raft.recovery.Notebook.HISTORY;
+
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.disk.Mark;
 import com.tidewell.tideq.raft.replica.Group;
 import com.tidewell.tideq.storage.Storage;
 import java.util.List;
@@ -13,6 +20,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,16 +32,15 @@ import org.slf4j.LoggerFactory;
  * <p>A greeting is the sender's boot ID and loss mark, then its sightings of the receiver. A
  * sighting that is not in the receiver's own history proves that its disk went back in time.
  *
+ * <p>That no peer objects proves nothing, since those that know may be away. So a disk is doubted
+ * like a copy unless the machine's {@link Mark} shows it to be current.
+ *
  * <p>A machine that seems to have been suspended may have been restored with its memory. So it
- * begins a new run, and what it writes from then on cannot pass for what it has forgotten.
+ * begins a new run, and what it writes from then on cannot pass for what it has forgotten. After a
+ * long absence its mark is no evidence either.
  */
 public final class RollbackDetector implements Greeter {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
-
-  // Positive numbers in the notebook are the peers' sightings.
-  private static final int HISTORY = -1;
-  private static final int DOUBTS = -2;
-  private static final int GROUP_DOUBTS = -3;
 
   private record Greeting(long boot, long lossMark, List<Sighting> seen, List<Rebuild> rebuilds)
       implements Encodable {
@@ -55,6 +63,10 @@ public final class RollbackDetector implements Greeter {
   private final BootHistory history;
   private final long bootRecordAddress;
   private final Sightings sightings;
+  private final Witnesses witnesses;
+  private final Mark mark;
+  private final Age age;
+  private final ClusterClock clock;
 
   /**
    * The synced address as of Raft's last promise. The plain synced address would move with every
@@ -67,7 +79,14 @@ public final class RollbackDetector implements Greeter {
 
   private boolean isEnding;
 
+  /** Whether this run has heard of a forgotten one with a higher ID. It then promises no more. */
+  private boolean isOutranked;
+
   private volatile Doubts doubts;
+  private volatile Proof proof = Proof.NONE;
+
+  /** The clock's long leaps that the doubts allow for. */
+  private volatile int longLeaps;
 
   /** By group, a {@link Doubts#soundFrom} that concerns it alone. */
   private final Map<Integer, Long> groupSoundFrom = new ConcurrentHashMap<>();
@@ -92,24 +111,89 @@ public final class RollbackDetector implements Greeter {
         new BootHistory(notebook.read(HISTORY), recoveredAddress, loop.wallMillis(), loop.random());
     history.rankAtLeast(doubts.soundFrom());
     boot = history.boot();
-    breaks = loop.clusterClock().breaks();
+    clock = loop.clusterClock();
+    breaks = clock.breaks();
+    longLeaps = clock.longLeaps();
+    witnesses = new Witnesses(this, notebook, loop);
+    mark = storage.mark();
+    age = Age.of(history, mark);
+    if (age == Age.CURRENT) mark.promise(history.previousBoot(), recoveredAddress);
+    if (age == Age.UNKNOWN) mark.erase();
+    mark.begin(boot);
     var condition = storage.condition();
+    if (condition != Storage.Condition.SOUND || age == Age.OLD) witnesses.endWatch();
     if (condition != Storage.Condition.SOUND) {
       LOG.warn(
           "The data directory is {}: its replicas are suspect until peers vouch for them",
           condition);
       raise(
           condition == Storage.Condition.COPIED
-              ? doubts.afterCopy()
-              : doubts.afterLoss(Group.randomId(loop)));
+              ? Doubts::afterCopy
+              : known -> known.afterLoss(Group.randomId(loop)));
       notebook.whenSynced(() -> storage.acknowledgeCondition(() -> {}));
+    } else if (age == Age.OLD) {
+      LOG.warn(
+          "This disk has gone back: it lacks what this node wrote since the machine booted. Its"
+              + " replicas count only once all their peers are up");
+      raise(Doubts::afterCopy);
+    } else if (age == Age.UNKNOWN) {
+      LOG.info(
+          "This machine has no mark of the disk, as after a reboot. Its replicas count once other"
+              + " nodes have shown that it is current");
+      raise(Doubts::afterCopy);
     }
     bootRecordAddress = notebook.write(HISTORY, history).address();
   }
 
+  /** Call it on the housekeeping loop. It is given the nodes that are to watch this one. */
+  public void startWitnesses(Peers peers, Supplier<List<Integer>> choice) {
+    witnesses.start(peers, storage.version(), choice);
+  }
+
+  /** Takes an operator's word that the disk is current. What is known to be lost stays so. */
+  public void vouch() {
+    LOG.warn("An operator has vouched for this node's disk");
+    accept(new Proof(0, doubts().copies()));
+  }
+
+  /** Whether the mark showed at this start that the disk lacks something. */
+  public boolean hasGoneBack() {
+    return age == Age.OLD;
+  }
+
+  synchronized void accept(Proof given) {
+    if (given.toCopies() != proof.toCopies() || given.fromCopies() < proof.fromCopies())
+      proof = given;
+  }
+
+  Proof proof() {
+    return proof;
+  }
+
+  /** The clock hears of a leap before any message is handled, so no loop may wait to be told. */
+  Doubts doubts() {
+    if (clock.longLeaps() != longLeaps) doubtAfterLeap();
+    return doubts;
+  }
+
+  private synchronized void doubtAfterLeap() {
+    int leaps = clock.longLeaps();
+    if (leaps == longLeaps) return;
+    if (mark.isNeeded()) {
+      LOG.warn(
+          "This machine was suspended, or restored with its memory. Its replicas count once other"
+              + " nodes have shown that its disk is current");
+      // Should the process die before the doubt is saved, its next start has the same.
+      mark.erase();
+      doubts = doubts.afterCopy();
+      loop.execute(() -> raise(known -> known));
+    }
+    longLeaps = leaps;
+  }
+
   Doubts doubts(int group) {
     Long rank = groupSoundFrom.isEmpty() ? null : groupSoundFrom.get(group);
-    return rank == null ? doubts : doubts.withSoundFrom(rank);
+    return rank == null ? doubts() : doubts().withSoundFrom(rank);
   }
 
   /** Called by a group in which that member is trusted, or can be vouched for. */
@@ -140,17 +224,23 @@ public final class RollbackDetector implements Greeter {
 
   private synchronized void promise(long address) {
     if (isEnding) return;
-    if (loop.clusterClock().breaks() == breaks) {
-      promisedAddress.accumulateAndGet(address, Math::max);
+    if (clock.breaks() == breaks && !isOutranked) {
+      mark.promise(boot, promisedAddress.accumulateAndGet(address, Math::max));
     } else {
       isEnding = true;
       loop.execute(this::endRun);
     }
   }
 
-  private void endRun() {
+  private synchronized void endRun() {
+    breaks = clock.breaks();
+    isOutranked = false;
+    doubtAfterLeap();
+    // The new run leaves a mark again, so the doubts must be on the disk before it.
+    raise(known -> known);
     long end = Math.max(promisedAddress.get(), forgottenAddress);
     history.beginRun(end, loop.wallMillis(), loop.random());
+    mark.begin(history.boot());
     notebook.write(HISTORY, history);
     notebook.whenSynced(this::beginRun);
   }
@@ -158,7 +248,6 @@ public final class RollbackDetector implements Greeter {
   /** Meetings of the old run turn stale before the stamp rises. */
   private synchronized void beginRun() {
     boot = history.boot();
-    breaks = loop.clusterClock().breaks();
     isEnding = false;
     promise();
   }
@@ -228,7 +317,7 @@ public final class RollbackDetector implements Greeter {
   private void doubtAll(int peer, long rank) {
     LOG.warn("Node {} has seen more on this node's disk than it holds", peer);
     outrank(rank);
-    raise(doubts.withSoundFrom(rank + 1));
+    raise(known -> known.withSoundFrom(rank + 1));
   }
 
   /** The forgotten run had another disk, such as the bare mount point of this one. */
@@ -243,12 +332,17 @@ public final class RollbackDetector implements Greeter {
     groupSoundFrom.putAll(raised);
   }
 
-  private void outrank(long rank) {
+  /**
+   * Peers remember only IDs, so a later disk learns this rank only from the ID of a further run.
+   */
+  private synchronized void outrank(long rank) {
+    isOutranked |= history.boot() < rank;
     history.rankAtLeast(rank + 1);
     notebook.write(HISTORY, history);
   }
 
-  private void raise(Doubts raised) {
+  private synchronized void raise(UnaryOperator<Doubts> change) {
+    var raised = change.apply(doubts);
     record(DOUBTS, raised);
     doubts = raised;
   }

@@ -7,7 +7,10 @@ import com.tidewell.tideq.raft.replica.Group;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Whether this replica may have forgotten a vote or an entry. {@link Vouching} ends that. */
+/**
+ * Whether this replica may have forgotten a vote or an entry. {@link Vouching} ends that, as may a
+ * {@link Proof}.
+ */
 public final class Suspicion {
   private static final Logger LOG = LoggerFactory.getLogger(Suspicion.class);
 
@@ -15,6 +18,7 @@ public final class Suspicion {
   private final Group group;
   private Doubts doubts;
   private long incarnation;
+  private volatile boolean awaitsProof;
 
   /** What it was before a clearing that is not yet synced. */
   private Trust untilSynced = Trust.TRUSTED;
@@ -26,14 +30,37 @@ public final class Suspicion {
     incarnation = Group.randomId(group.loop);
   }
 
-  /** Takes up a doubt that the node has raised since. It runs before any message is handled. */
+  /** Takes up what the node has found out since. It runs before any message is handled. */
   public void refresh() {
     var current = group.rollbackDetector.doubts(group.id);
-    if (current.equals(doubts)) return;
-    doubts = current;
+    if (!current.equals(doubts)) takeUp(current);
+    if (core.hardStateLog.cleared().copies() < doubts.copies()) acceptProof();
+  }
+
+  public void tick() {
+    awaitsProof = core.leader() == 0 && trust() == Trust.COPIED;
+  }
+
+  /** See {@code Replica.awaitsProof}. As of the last tick, and safe for any thread. */
+  public boolean awaitsProof() {
+    return awaitsProof && !core.divergence.hasDiverged();
+  }
+
+  private void takeUp(Doubts raised) {
+    doubts = raised;
     if (!isSuspect()) return;
     incarnation = Group.randomId(group.loop);
     core.withdraw();
+  }
+
+  /** The replica goes on as after a crash. A peer that has seen more can still object. */
+  private void acceptProof() {
+    var cleared = core.hardStateLog.cleared();
+    if (!group.rollbackDetector.proof().covers(cleared, doubts)) return;
+    core.hardStateLog.clear(cleared.withCopies(doubts.copies()), core.hardStateLog.state().vote());
+    if (isSuspect()) return;
+    core.rollCall.beginAgain();
+    core.election.hurry();
   }
 
   public Trust trust() {
@@ -58,11 +85,14 @@ public final class Suspicion {
   public void onVouch(int leader, Vouch vouch) {
     if (vouch.incarnation() != incarnation || core.following.syncedIndex() < vouch.index()) return;
     if (untilSynced != Trust.TRUSTED) return;
-    // Were it to look sound now, a power cut could make it suspect again just as a peer is
-    // replaced.
+    // Were it to look sound now, a power cut could make it lost again just as a peer is replaced.
     untilSynced = trust();
     clear(leader);
-    group.whenSynced(() -> untilSynced = Trust.TRUSTED);
+    group.whenSynced(() -> {
+      if (untilSynced == Trust.TRUSTED) return;
+      untilSynced = Trust.TRUSTED;
+      core.following.acknowledge();
+    });
   }
 
   public void clear(int leader) {

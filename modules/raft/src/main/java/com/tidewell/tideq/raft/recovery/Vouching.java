@@ -33,6 +33,17 @@ public final class Vouching {
     }
   }
 
+  /** For a leader that can commit nothing yet, as after a reboot of all, and whose clock runs. */
+  public void hurry(Progress answering) {
+    if (answering.doubtRound == 0) {
+      answering.doubtRound = rounds.next();
+      rounds.begin();
+    }
+    for (var follower : followers.all()) {
+      if (follower.trust != Trust.TRUSTED && follower.doubtRound != 0) advance(follower);
+    }
+  }
+
   private void advance(Progress suspect) {
     if (suspect.doubtRound == 0) suspect.doubtRound = rounds.next();
     if (suspect.vouchIndex == 0 && isConfirmed(suspect)) suspect.vouchIndex = core.log.lastIndex();

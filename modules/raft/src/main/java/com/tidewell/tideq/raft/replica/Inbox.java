@@ -85,6 +85,7 @@ final class Inbox {
     }
     core.suspicion.refresh();
     core.rollCall.beginAgainAfterBreak();
+    core.suspicion.tick();
     core.rollCall.tick();
     core.proposals.tick();
     core.barriers.tick();

@@ -229,6 +229,11 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public boolean awaitsProof() {
+    return core.suspicion.awaitsProof();
+  }
+
+  @Override
   public boolean isSpare(List<Integer> hosts) {
     if (core.divergence.isSpare(hosts)) return true;
     if (!hasDiverged()) hosts.forEach(core.rollCall::askForAncestry);

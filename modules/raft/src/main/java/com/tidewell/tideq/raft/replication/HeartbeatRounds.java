@@ -65,7 +65,7 @@ public final class HeartbeatRounds {
     if (needsRound()) beginSoon.run();
   }
 
-  void begin() {
+  public void begin() {
     beat(true);
   }
 

@@ -19,6 +19,7 @@ import com.tidewell.tideq.raft.message.Message.Refusal;
 import com.tidewell.tideq.raft.message.Message.Reject;
 import com.tidewell.tideq.raft.message.Message.Submit;
 import com.tidewell.tideq.raft.message.Message.ToLeader;
+import com.tidewell.tideq.raft.recovery.Trust;
 import com.tidewell.tideq.raft.recovery.Vouching;
 import com.tidewell.tideq.raft.replica.Core;
 import com.tidewell.tideq.raft.replica.Group;
@@ -196,6 +197,7 @@ public final class Leadership {
         ack.agreed,
         log.lastIndex());
     if (follower.take(ack) && follower.mode == Mode.PROBING) replication.probe(follower);
+    if (follower.trust != Trust.TRUSTED && !isEstablished()) vouching.hurry(follower);
     advance();
   }
 

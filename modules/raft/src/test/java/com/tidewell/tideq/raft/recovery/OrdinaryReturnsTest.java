@@ -3,11 +3,12 @@ package com.tidewell.tideq.raft.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.raft.Trio;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** No rule against old disks may keep a group closed once two sound replicas are back. */
+/** No rule against old disks may keep a group closed once two disks are shown to be current. */
 class OrdinaryReturnsTest {
   private static final long NEVER_MILLIS = 120_000;
 
@@ -19,7 +20,11 @@ class OrdinaryReturnsTest {
     ONE_RESTARTS_BESIDE_A_SILENT_NODE,
     ONE_WAKES_BESIDE_A_DEAD_NODE,
     LEADER_DIES_WHILE_ONE_IS_DOWN,
-    TWO_OF_THREE_RETURN_FROM_A_POWER_CUT
+    TWO_OF_THREE_RESTART,
+    ONE_REBOOTS,
+    ALL_REBOOT,
+    TWO_OF_THREE_REBOOT_ON_DISKS_THAT_NEVER_GO_BACK,
+    TWO_OF_THREE_REBOOT_AND_ARE_VOUCHED_FOR
   }
 
   @ParameterizedTest
@@ -75,10 +80,29 @@ class OrdinaryReturnsTest {
         nodes.crash(leader);
         restartSlowly(trio, follower);
       }
-      case TWO_OF_THREE_RETURN_FROM_A_POWER_CUT -> {
+      case TWO_OF_THREE_RESTART -> {
+        nodes.crash(third);
+        restartSlowly(trio, leader, follower);
+      }
+      case ONE_REBOOTS -> {
+        nodes.powerCut(leader);
+        restartSlowly(trio, leader);
+        trio.read(leader);
+        nodes.crash(trio.leader());
+      }
+      case ALL_REBOOT -> {
         Trio.FOUNDERS.forEach(nodes::powerCut);
-        nodes.restart(leader);
-        nodes.restart(follower);
+        restartSlowly(trio, leader, follower, third);
+      }
+      case TWO_OF_THREE_REBOOT_ON_DISKS_THAT_NEVER_GO_BACK -> {
+        Trio.FOUNDERS.forEach(node -> nodes.disk(node).setNeverGoesBack(true));
+        Trio.FOUNDERS.forEach(nodes::powerCut);
+        List.of(leader, follower).forEach(nodes::restart);
+      }
+      case TWO_OF_THREE_REBOOT_AND_ARE_VOUCHED_FOR -> {
+        Trio.FOUNDERS.forEach(nodes::powerCut);
+        List.of(leader, follower).forEach(nodes::restart);
+        List.of(leader, follower).forEach(nodes::vouch);
       }
     }
   }

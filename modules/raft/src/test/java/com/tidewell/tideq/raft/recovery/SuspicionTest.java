@@ -104,6 +104,42 @@ class SuspicionTest {
     assertThat(trio.read(b)).isEqualTo(numbers(1, 20));
   }
 
+  /** The last wipe is told only of the run after the first, whose own clock was right. */
+  @Story
+  void lateWitnessOfARunWithAFastClockRaisesNoSuspicionTwoWipesLater(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults(), 1);
+    trio.reach(new MembershipGoal(Trio.FOUNDERS, List.of(4)));
+    trio.replica(trio.leader()).transferLeadership(1);
+    trio.simulation.runFor(1_000);
+    trio.nodes.process(1).jumpWallClock(86_400_000);
+    // A break begins a run, which takes its ID from that clock.
+    trio.nodes.isolate(1);
+    trio.nodes.process(1).suspend();
+    trio.simulation.runFor(3_000);
+    trio.nodes.heal();
+    trio.nodes.resume(1);
+    trio.simulation.runFor(3_000);
+    trio.replica(trio.leader()).transferLeadership(1);
+    trio.simulation.runFor(1_000);
+    trio.write(1, 5);
+    trio.simulation.runFor(1_500);
+    trio.nodes.crash(4);
+    for (int wiped : List.of(1, 2, 3, 1)) {
+      trio.nodes.wipe(wiped);
+      trio.nodes.restart(wiped);
+      trio.simulation.runFor(5_000);
+      trio.read(wiped);
+    }
+
+    trio.simulation.checkAlways(() -> assertThat(trio.isSuspect(1)).isFalse());
+    trio.nodes.restart(4);
+    trio.nodes.restart(trio.leader() == 1 ? 2 : trio.leader());
+    trio.replica(trio.leader()).transferLeadership(1);
+    trio.simulation.runFor(5_000);
+
+    assertThat(trio.read(4)).isEqualTo(numbers(1, 5));
+  }
+
   @Story
   void lateWitnessOfALossThatWasMadeGoodRaisesNoSuspicion(long seed) {
     var trio = new Trio(seed, RaftSettings.defaults(), 1);

@@ -39,8 +39,8 @@ class ReplicationTest {
     Trio.FOUNDERS.forEach(trio.nodes::restart);
 
     for (int node : Trio.FOUNDERS) {
-      assertThat(trio.isSuspect(node)).isFalse();
       assertThat(trio.read(node)).isEqualTo(numbers(1, 150));
+      assertThat(trio.isSuspect(node)).isFalse();
     }
   }
 

@@ -107,6 +107,7 @@ record Founding(
         host.threads(),
         host.maxDiskMb(),
         /* bufferedWrites= */ false,
+        /* diskNeverGoesBack= */ false,
         /* replaceAfterSeconds= */ null,
         /* warmUpSeconds= */ null,
         founders,

@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "nodes", description = "List, drain and remove nodes.")
+@Command(name = "nodes", description = "List, drain and remove nodes, and vouch for their disks.")
 final class NodesCommand extends Subcommand {
   private static final Duration POLL = Duration.ofSeconds(1);
   private static final int OBSTACLES_SHOWN = 10;
@@ -97,6 +97,24 @@ final class NodesCommand extends Subcommand {
                     + " now.\n"
                     + Terminal.some(obstacles, OBSTACLES_SHOWN, "\n"));
     return canStop ? 0 : 1;
+  }
+
+  @Command(
+      description = {
+        "Say that a node's disk is as the node left it, so that its waiting shards serve.",
+        "Nothing is discarded. But if the disk was put back to a snapshot or a backup, or the node"
+            + " was named as gone, acknowledged sends can be lost: start the absent nodes instead."
+      })
+  void vouch(@Parameters(paramLabel = "ID") int id, @Mixin Output output) {
+    output.print(
+        tideq().admin("VouchForDisk", Map.of("id", id)),
+        answer -> {
+          int replicas = answer.path("replicas").asInt();
+          return replicas == 0
+              ? "No replica on node %d waits for that, so nothing was done.".formatted(id)
+              : "Node %d's disk counts again, for %s."
+                  .formatted(id, Terminal.counted(replicas, "waiting replica"));
+        });
   }
 
   private void awaitEmpty(int id, Output output) throws InterruptedException {

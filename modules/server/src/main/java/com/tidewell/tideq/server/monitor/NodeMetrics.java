@@ -3,6 +3,7 @@ package com.tidewell.tideq.server.monitor;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -95,6 +96,10 @@ final class NodeMetrics {
         "Those that keep acknowledged changes which their shard has lost.",
         divergedReplicas.getAsInt());
     certificates.describe(out);
+    out.gauge(
+        "tideq_unproven_replicas",
+        "Those that have no leader, and wait for a proof that this node's disk is current.",
+        admin.self().vitals().getOrDefault(NodeStatus.UNPROVEN, 0L));
     latencies(out);
     errors(out);
     FlowMetrics.write(out, flow.get(), loops.loops().getFirst().load());

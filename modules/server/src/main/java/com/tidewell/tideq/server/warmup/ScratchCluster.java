@@ -137,6 +137,7 @@ final class ScratchCluster implements AutoCloseable {
         THREADS,
         DISK_MB,
         model.bufferedWrites(),
+        /* diskNeverGoesBack= */ true,
         /* replaceAfterSeconds= */ null,
         /* warmUpSeconds= */ 0,
         founders,

@@ -36,6 +36,7 @@ public final class ColdBackup {
       var image = images.get(machine.id() - 1);
       if (asFiles) machine.tamper().copyFrom(image);
       else machine.tamper().rollBack(image);
+      if (dice.oneIn(2)) machine.disk().reboot();
     }
     world.restoredTo(takenNanos);
     world.machines().forEach(machine -> start(machine, clocksAreRight));

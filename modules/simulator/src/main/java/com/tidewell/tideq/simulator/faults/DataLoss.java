@@ -10,13 +10,26 @@ import java.util.function.Consumer;
 
 /**
  * Faults that lose synced data. They keep to the fault model: one node at a time, from a sound
- * cluster, and undetectably only while a witness is running.
+ * cluster. Damage needs a running witness. An old disk needs none, unless its machine reboots
+ * before its witnesses can have heard of what it lacks.
  */
 final class DataLoss {
   private static final long SOUND_WITHIN_MILLIS = 5_000;
 
   /** Enough for a restarted node to greet its peers. */
   private static final long GREETING_MILLIS = 300;
+
+  /** Enough for a node to call its witnesses. */
+  private static final long CALL_MILLIS = 1_200;
+
+  private enum Sign {
+    /** The node finds out by itself. */
+    ON_THE_MACHINE,
+    /** Its machine reboots, and any nodes that stayed up may be asked. */
+    AMONG_WITNESSES,
+    /** Only a peer that has seen more can tell, and so one is kept running. */
+    WITH_A_PEER
+  }
 
   private final World world;
   private final Dice dice;
@@ -34,19 +47,20 @@ final class DataLoss {
   }
 
   void wipe(Machine victim) {
-    strike(victim, false, _ -> victim.disk().wipe());
+    strike(victim, Sign.ON_THE_MACHINE, _ -> victim.disk().wipe());
   }
 
   void restoreBackup(Machine victim) {
-    strike(victim, false, backup -> victim.disk().copyFrom(backup));
+    strike(victim, Sign.ON_THE_MACHINE, backup -> victim.disk().copyFrom(backup));
   }
 
   void rollBack(Machine victim) {
-    strike(victim, true, backup -> victim.disk().rollBack(backup));
+    var sign = dice.oneIn(2) ? Sign.ON_THE_MACHINE : Sign.AMONG_WITNESSES;
+    strike(victim, sign, backup -> victim.disk().rollBack(backup));
   }
 
   void damage(Machine victim) {
-    strike(victim, true, _ -> damageFile(victim));
+    strike(victim, Sign.WITH_A_PEER, _ -> damageFile(victim));
   }
 
   void rotAndDrain() {
@@ -63,18 +77,25 @@ final class DataLoss {
     }
   }
 
-  private void strike(Machine victim, boolean needsWitness, Consumer<SimDisk.Image> loss) {
+  private void strike(Machine victim, Sign sign, Consumer<SimDisk.Image> loss) {
     if (!becomesSound()) return;
     var fresh = victim.disk().image();
+    var storage = victim.boot().storage();
+    long endAddress = storage.syncedAddress() + storage.stats().unsyncedBytes();
     var old = backups.put(victim.id(), fresh);
     // With a bystander left behind, commits rest on the copy that is about to be lost.
     var bystander = dice.anyOf(world.machines());
     if (!bystander.equals(victim)) partitions.isolateUntilHealed(bystander);
     world.simulation.runFor(dice.between(200, 2_000));
+    boolean reboots = sign == Sign.AMONG_WITNESSES;
+    boolean needsWitness =
+        sign == Sign.WITH_A_PEER || (reboots && victim.boot().promisedAddress() <= endAddress);
+    if (reboots) world.simulation.runFor(CALL_MILLIS);
     world.trace.say("fault", "%s loses data, with %s as the bystander", victim, bystander);
     world.trace.count("losses of data", 1);
     victim.tamper();
     loss.accept(old != null && dice.oneIn(2) ? old : fresh);
+    if (reboots) victim.disk().reboot();
     if (needsWitness) {
       victim.start();
       world.simulation.runFor(GREETING_MILLIS);

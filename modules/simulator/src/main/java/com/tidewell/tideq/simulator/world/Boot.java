@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.world;
 
+import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Node;
@@ -21,6 +22,7 @@ public final class Boot {
   private final SimProcess process;
   private final NodeStorage storage;
   private @Nullable Node node;
+  private @Nullable Greeter greeter;
 
   Boot(int id, SimProcess process, NodeStorage storage, Shape shape, SimNetwork network) {
     this.id = id;
@@ -51,6 +53,11 @@ public final class Boot {
     return Invariant.present(node, "the started node");
   }
 
+  /** How far it tells its peers that its log is synced. */
+  public long promisedAddress() {
+    return greeter == null ? 0 : greeter.stamp();
+  }
+
   /** By group, in order. */
   public Map<Integer, Replica<?>> replicas() {
     return isListening() ? node().replicas() : Map.of();
@@ -78,6 +85,9 @@ public final class Boot {
             shape.raft(),
             storage,
             loops,
-            greeter -> network.join(id, process, greeter).peers(loops));
+            own -> {
+              greeter = own;
+              return network.join(id, process, own).peers(loops);
+            });
   }
 }

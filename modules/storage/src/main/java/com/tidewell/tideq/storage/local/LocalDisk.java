@@ -4,9 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.base.Suppliers;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
+import com.tidewell.tideq.base.disk.Mark;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,7 @@ public final class LocalDisk implements Disk {
   private final FileStore store;
   private final DirectoryLock lock;
   private final Workers workers;
+  private final Supplier<Mark> mark;
   private final Arena memory = Arena.ofShared();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean direct;
@@ -55,12 +59,14 @@ public final class LocalDisk implements Disk {
       StorageSettings settings,
       int pageFiles,
       boolean readOnly,
+      Supplier<Mark> mark,
       Consumer<Throwable> onFailure)
       throws IOException {
     this.root = root.toAbsolutePath();
     this.settings = settings;
     this.pageFiles = pageFiles;
     this.readOnly = readOnly;
+    this.mark = Suppliers.memoize(mark::get);
     this.store = Files.getFileStore(root);
     if (!readOnly && store.getTotalSpace() == 0) {
       throw new IllegalStateException(
@@ -76,25 +82,33 @@ public final class LocalDisk implements Disk {
    * Opens a directory, and creates it if it is missing.
    *
    * @param pageFiles how many files the page database may keep open
+   * @param mark asked at most once, and only while the directory is locked
    * @param onFailure told once if a disk worker fails, as on a failed sync; it must stop the node
    * @throws IllegalStateException if a running node has the directory
    */
   public static LocalDisk open(
-      Path dataDir, StorageSettings settings, int pageFiles, Consumer<Throwable> onFailure) {
+      Path dataDir,
+      StorageSettings settings,
+      int pageFiles,
+      Supplier<Mark> mark,
+      Consumer<Throwable> onFailure) {
     createDirectory(dataDir.toAbsolutePath());
-    return Io.get(dataDir, () -> new LocalDisk(dataDir, settings, pageFiles, false, onFailure));
+    return Io.get(
+        dataDir, () -> new LocalDisk(dataDir, settings, pageFiles, false, mark, onFailure));
   }
 
   public static LocalDisk open(
       Path dataDir, StorageSettings settings, Consumer<Throwable> onFailure) {
-    return open(dataDir, settings, DEFAULT_PAGE_FILES, onFailure);
+    return open(dataDir, settings, DEFAULT_PAGE_FILES, Mark::blank, onFailure);
   }
 
   /** For an {@code Inspector}: the page database is opened in a way that changes none of it. */
   public static LocalDisk openToInspect(Path dataDir) {
     return Io.get(
         dataDir,
-        () -> new LocalDisk(dataDir, StorageSettings.of(0), DEFAULT_PAGE_FILES, true, _ -> {}));
+        () ->
+            new LocalDisk(
+                dataDir, StorageSettings.of(0), DEFAULT_PAGE_FILES, true, Mark::blank, _ -> {}));
   }
 
   @Override
@@ -207,6 +221,11 @@ public final class LocalDisk implements Disk {
         () ->
             Files.getAttribute(path, "unix:ino")
                 + (lock.knowsBirthTimes() ? " " + DirectoryLock.birthTime(path) : ""));
+  }
+
+  @Override
+  public Mark mark() {
+    return mark.get();
   }
 
   @Override

@@ -3,6 +3,7 @@ package com.tidewell.tideq.storage.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.disk.Mark;
 import com.tidewell.tideq.base.disk.PageChange;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.io.File;
@@ -18,7 +19,7 @@ class OpenPageFilesTest {
 
   @Test
   void pagesInManyFilesKeepOnlyTheirShareOpen(@TempDir Path directory) throws IOException {
-    try (var disk = LocalDisk.open(directory, StorageSettings.of(0), SHARE, _ -> {})) {
+    try (var disk = LocalDisk.open(directory, StorageSettings.of(0), SHARE, Mark::blank, _ -> {})) {
       var pages = disk.openPages();
       // Files whose keys do not overlap are never merged.
       for (int i = 0; i < FILES; i++) {

@@ -1,0 +1,99 @@
+package com.tidewell.tideq.base.disk;
+
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+
+/**
+ * How far a node has promised its disk to be written, kept in memory that outlasts the process but
+ * not a reboot. Putting the disk back does not put this back. For one thread at a time.
+ *
+ * <p>The process may die between any two stores, so each leaves a mark that the disk reaches.
+ */
+public final class Mark {
+  public static final int BYTES = 3 * Long.BYTES;
+
+  /** No run: the machine remembers nothing. */
+  public static final long NONE = 0;
+
+  /** Stands for the last run of a disk that has had none. */
+  public static final long FORMATTED = -1;
+
+  private static final int RUN = 0;
+  private static final int ADDRESS = Long.BYTES;
+  private static final int NEXT_RUN = 2 * Long.BYTES;
+
+  private final ByteBuffer memory;
+  private final String place;
+  private final boolean isNeeded;
+
+  private Mark(ByteBuffer memory, String place, boolean isNeeded) {
+    this.memory = memory;
+    this.place = place;
+    this.isNeeded = isNeeded;
+  }
+
+  /** Zeros are no mark. */
+  public static Mark in(ByteBuffer memory, String place) {
+    return new Mark(memory, "in " + place, true);
+  }
+
+  /** What a reboot leaves. It lasts as long as this object. */
+  public static Mark blank() {
+    return in(ByteBuffer.allocate(BYTES), "its process alone");
+  }
+
+  /** That of a disk which is known never to go back. */
+  public static Mark needless() {
+    return new Mark(ByteBuffer.allocate(BYTES), "not needed", false);
+  }
+
+  public boolean isNeeded() {
+    return isNeeded;
+  }
+
+  /** The last run that promised anything. */
+  public long run() {
+    return memory.getLong(RUN);
+  }
+
+  /** The address below which that run promised that its log was synced. */
+  public long address() {
+    return memory.getLong(ADDRESS);
+  }
+
+  /** The last run that began here. The disk may know nothing of it. */
+  public long nextRun() {
+    return memory.getLong(NEXT_RUN);
+  }
+
+  public void promise(long run, long address) {
+    store(RUN, run);
+    store(ADDRESS, address);
+  }
+
+  /** Call it before the disk is told of that run. */
+  public void begin(long run) {
+    store(NEXT_RUN, run);
+  }
+
+  /** A node that has run on an earlier disk keeps its mark. */
+  public void noteFormatted() {
+    if (run() == NONE) promise(FORMATTED, 0);
+  }
+
+  public void erase() {
+    begin(NONE);
+    promise(NONE, 0);
+  }
+
+  /** Where it is, for the log. */
+  @Override
+  public String toString() {
+    return place;
+  }
+
+  private void store(int offset, long value) {
+    memory.putLong(offset, value);
+    VarHandle.storeStoreFence();
+  }
+}

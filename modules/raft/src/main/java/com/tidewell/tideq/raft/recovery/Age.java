@@ -1,0 +1,22 @@
+package com.tidewell.tideq.raft.recovery;
+
+import com.tidewell.tideq.base.disk.Mark;
+
+/** What the machine's memory shows of a disk at a start. */
+enum Age {
+  /** It holds all that the node has promised. */
+  CURRENT,
+  /** The machine has rebooted, or the disk last ran elsewhere or under an earlier release. */
+  UNKNOWN,
+  /** It lacks something that the node has promised. */
+  OLD;
+
+  static Age of(BootHistory history, Mark mark) {
+    if (!mark.isNeeded()) return CURRENT;
+    boolean hasPromised = mark.run() != Mark.NONE && mark.run() != Mark.FORMATTED;
+    if (hasPromised && history.rankIfForgotten(new Sighting(mark.run(), mark.address())) != 0)
+      return OLD;
+    long last = history.previousBoot();
+    return last == mark.run() || last == mark.nextRun() ? CURRENT : UNKNOWN;
+  }
+}
