@@ -33,5 +33,7 @@ public enum Refusal {
   /** To a receive with a {@link Recipient}: that or the shard's leader lacks a message's key. */
   KEY_MISSING,
   /** Likewise: a message is not as it was encrypted. */
-  PAYLOAD_ALTERED
+  PAYLOAD_ALTERED,
+  /** From version 9. It may be the resend of a message whose dedup key went with a loss. */
+  KEY_MAY_BE_LOST
 }

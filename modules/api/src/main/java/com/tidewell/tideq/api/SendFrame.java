@@ -88,6 +88,10 @@ public final class SendFrame {
       payload.forget();
     }
 
+    public long attempt() {
+      return attempt;
+    }
+
     public long tag() {
       return tag;
     }

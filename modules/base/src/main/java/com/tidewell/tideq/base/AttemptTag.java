@@ -101,6 +101,11 @@ public final class AttemptTag {
         && attemptOfSend(tag) != attemptOfSend(stored);
   }
 
+  /** Whether it is of a {@link #first} attempt that was made after that second. */
+  public static boolean isFirstAfter(long tag, long epochSeconds) {
+    return !isDoubtful(tag) && !matchesAll(tag) && tag > first(epochSeconds);
+  }
+
   public static boolean isDoubtful(long tag) {
     return tag < 0;
   }

@@ -16,6 +16,7 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
@@ -375,6 +376,13 @@ public final class TestCluster {
 
   public Call.Send sendOf(String body) {
     var key = new DedupKey(simulation.random().nextLong(), simulation.random().nextLong(), 0);
+    return new Call.Send(List.of(new Call.Outgoing(key, 0, 0, Bytes.utf8(body))));
+  }
+
+  /** As an SDK sends it, with no dedup ID. */
+  public Call.Send firstAttemptAt(int id, String body) {
+    long attempt = AttemptTag.first(node(id).backend(0).loop().wallMillis() / 1000 + 1);
+    var key = new DedupKey(simulation.random().nextLong(), simulation.random().nextLong(), attempt);
     return new Call.Send(List.of(new Call.Outgoing(key, 0, 0, Bytes.utf8(body))));
   }
 

@@ -20,7 +20,7 @@ import com.tidewell.tideq.queue.move.MoveMemory;
 import com.tidewell.tideq.queue.move.Mover;
 import com.tidewell.tideq.queue.move.OpenBatches;
 import com.tidewell.tideq.queue.move.Settler;
-import com.tidewell.tideq.queue.recovery.ArrivalNotes;
+import com.tidewell.tideq.queue.recovery.ArrivalNoter;
 import com.tidewell.tideq.queue.recovery.Recall;
 import com.tidewell.tideq.queue.recovery.StrandedLeases;
 import com.tidewell.tideq.queue.store.Stores;
@@ -58,7 +58,7 @@ public final class Shard implements Views.Observer {
   private final Departed departed;
   private final InboxSweeper inboxSweeper;
   private final Recall recall;
-  private final ArrivalNotes arrivalNotes;
+  private final ArrivalNoter arrivalNoter;
   private final StrandedLeases strandedLeases;
   private final Redriver redriver;
   private final TaskCalls tasks;
@@ -109,7 +109,7 @@ public final class Shard implements Views.Observer {
     departed = new Departed(stores, mover, moveCalls);
     inboxSweeper = new InboxSweeper(this);
     recall = new Recall(this);
-    arrivalNotes = new ArrivalNotes(this);
+    arrivalNoter = new ArrivalNoter(this);
     strandedLeases = new StrandedLeases(this);
     redriver = new Redriver(this, moveMemory);
     tasks = new TaskCalls(this);
@@ -119,6 +119,7 @@ public final class Shard implements Views.Observer {
 
   void start() {
     views.start();
+    stores.stream().listen(arrivalNoter);
     stores.state().replica().onLeaderChange(this::leaderChanged);
     leaderChanged();
   }
@@ -256,8 +257,8 @@ public final class Shard implements Views.Observer {
     return inboxSweeper;
   }
 
-  public ArrivalNotes arrivalNotes() {
-    return arrivalNotes;
+  public ArrivalNoter arrivalNoter() {
+    return arrivalNoter;
   }
 
   public Recall recall() {
@@ -329,7 +330,7 @@ public final class Shard implements Views.Observer {
     if (led) {
       views.promoted();
       inboxSweeper.notice();
-      arrivalNotes.promoted();
+      arrivalNoter.promoted();
     } else {
       waitingRooms.dismissAll();
       fanouts.stopAll();

@@ -50,6 +50,11 @@ public interface StateMachine<W extends Waiter> {
     return false;
   }
 
+  /** With so many entries that it has yet to commit and apply, a leader takes no more commands. */
+  default int mostUncommitted() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Applies the start of an epoch, which comes before any command of its term. */
   default void begin(Epoch epoch) {}
 

@@ -152,6 +152,8 @@ final class Run {
       loss.accept();
       for (int strikes = dice.between(0, 2); strikes > 0; strikes--) nemesis.strike();
       recover();
+      moves.resend();
+      if (topics != null) topics.resend();
       ledger.demandExactly();
       moves.drain();
       if (topics != null) topics.drain();

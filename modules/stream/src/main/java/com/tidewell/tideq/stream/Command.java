@@ -18,6 +18,7 @@ public sealed interface Command extends Encodable
         Command.AppendToInbox,
         Command.FenceInbox,
         Command.Forget,
+        Command.ClearUnnoted,
         Command.Mark,
         Command.FormerMark,
         Command.Fence,
@@ -71,7 +72,9 @@ public sealed interface Command extends Encodable
     /** From format 9, as are the next two, for a key that is {@link AttemptTag#NAMED}. */
     NAMED_APPEND,
     NAMED_PROBE,
-    READ_CLOCKS;
+    READ_CLOCKS,
+    /** From format 9. */
+    CLEAR_UNNOTED;
 
     private static final Kind[] ALL = values();
   }
@@ -132,6 +135,14 @@ public sealed interface Command extends Encodable
     @Override
     public void encode(Encoder out) {
       out.choice(Kind.FORGET).value(channel).number(losses).number(first).number(last);
+    }
+  }
+
+  /** See {@link Inbox#clearUnnoted}. */
+  record ClearUnnoted(long throughIndex) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.CLEAR_UNNOTED).number(throughIndex);
     }
   }
 
@@ -322,6 +333,7 @@ public sealed interface Command extends Encodable
           new KeepTime(in.number(), in.number(), kind == Kind.KEEP_TIME);
       case AGREE_EPOCH -> new AgreeEpoch(in.signed());
       case READ_CLOCKS -> new ReadClocks(KeyClock.Reading.decode(in));
+      case CLEAR_UNNOTED -> new ClearUnnoted(in.number());
       case TICK -> new Tick();
     };
   }

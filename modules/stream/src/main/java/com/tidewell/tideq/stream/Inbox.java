@@ -46,6 +46,14 @@ public interface Inbox {
   record Row(Channel channel, long number, long sequence, long tag, long index, Bytes memo) {}
 
   /**
+   * A message that came by the inbox.
+   *
+   * @param index that of the log entry which brought it
+   * @param number its sender's serial number for it
+   */
+  record Arrival(long index, Channel channel, boolean inOrder, long number, long sequence) {}
+
+  /**
    * The memo of a message that is {@linkplain #appendInOrder appended in order}, from version 8. A
    * loss at its sender can commit other messages under numbers that were taken, but not in the same
    * epoch.
@@ -57,30 +65,40 @@ public interface Inbox {
    *     in the history that the sender has lost, and taken from there.
    * @param mayBeARetry whether to keep a row under that key, as a replica of the sender may hold
    *     the first attempt
+   * @param origin from version 9, the subject that has the message, if the channel's source is
+   *     none. Otherwise 0.
    */
-  record Span(long base, boolean isAgreed, long rowNumber, long key, boolean mayBeARetry) {
+  record Span(
+      long base, boolean isAgreed, long rowNumber, long key, boolean mayBeARetry, long origin) {
     public Span(long base, boolean isAgreed) {
-      this(base, isAgreed, 0, 0, false);
+      this(base, isAgreed, 0, 0, false, 0);
     }
 
     public Span withRow(long number) {
-      return new Span(base, isAgreed, number, key, mayBeARetry);
+      return new Span(base, isAgreed, number, key, mayBeARetry, origin);
     }
 
     public static @Nullable Span of(Bytes memo) {
       if (memo.length() == 0) return null;
       var in = new Decoder(memo);
-      return new Span(in.number(), in.bool(), in.number(), in.fixed64(), in.bool());
+      return new Span(
+          in.number(),
+          in.bool(),
+          in.number(),
+          in.fixed64(),
+          in.bool(),
+          in.remaining() > 0 ? in.number() : 0);
     }
 
     public Bytes toMemo() {
-      return new Encoder(30)
-          .number(base)
-          .bool(isAgreed)
-          .number(rowNumber)
-          .fixed64(key)
-          .bool(mayBeARetry)
-          .toBytes();
+      var out =
+          new Encoder(40)
+              .number(base)
+              .bool(isAgreed)
+              .number(rowNumber)
+              .fixed64(key)
+              .bool(mayBeARetry);
+      return (origin == 0 ? out : out.number(origin)).toBytes();
     }
   }
 
@@ -115,6 +133,15 @@ public interface Inbox {
   void fence(Consumer<StreamOutcome> done);
 
   long fences();
+
+  /** Whether arrivals are listed as {@link #unnotedAfter unnoted}: from the first clearing on. */
+  boolean listsUnnoted();
+
+  /** The arrivals after that log index, of those that have not been cleared. */
+  List<Arrival> unnotedAfter(long index);
+
+  /** The stream's user has its own record of the arrivals up to that index. It needs version 9. */
+  void clearUnnoted(long throughIndex, Consumer<StreamOutcome> done);
 
   @Nullable Row find(Channel channel, long number);
 

@@ -52,6 +52,21 @@ record ReplicatedInbox(StreamContext context, ReplicatedStream stream) implement
   }
 
   @Override
+  public boolean listsUnnoted() {
+    return context.state().unnoted().areListed();
+  }
+
+  @Override
+  public List<Arrival> unnotedAfter(long index) {
+    return context.state().unnoted().after(index);
+  }
+
+  @Override
+  public void clearUnnoted(long throughIndex, Consumer<StreamOutcome> done) {
+    stream.submit(new Command.ClearUnnoted(throughIndex), Replica.NO_DEADLINE, done);
+  }
+
+  @Override
   public @Nullable Row find(Channel channel, long number) {
     return context.state().inbox().find(channel, number);
   }

@@ -21,6 +21,7 @@ public enum RowKind {
   TRACE('K'),
   LOSSES('L'),
   TRACED_SLOTS('M'),
+  UNNOTED('N'),
   SOURCE('O'),
   INBOX_FLOOR('P'),
   AGREED_EPOCH('Q'),

@@ -61,7 +61,7 @@ final class SendTraces {
   /** That of the message which is being moved or copied, if its source is in this stream. */
   @Nullable SendTrace ofSource(Command.AppendToInbox arrival, Inbox.@Nullable Span span) {
     if (!isEnabled || (arrival.inOrder() && span == null)) return null;
-    long source = arrival.channel().source();
+    long source = span == null || span.origin() == 0 ? arrival.channel().source() : span.origin();
     long serial = arrival.number() + (span == null ? 0 : span.base());
     return of(source, index.subject(source).sequenceOf(serial));
   }

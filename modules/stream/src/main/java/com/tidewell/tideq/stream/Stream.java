@@ -145,6 +145,13 @@ public interface Stream {
       return 0;
     }
 
+    /**
+     * A message has been offered to the {@link Inbox}.
+     *
+     * @param isAwaited whether this replica proposed that, and will tell its caller
+     */
+    default void arrived(boolean isAwaited) {}
+
     /** See {@link Sleep}. */
     default void woke(long subject, LongList sequences) {}
 

@@ -73,6 +73,8 @@ final class StreamMachine implements StateMachine<PendingWrite> {
         outcome == null || (outcome instanceof StreamOutcome.Done done && !done.duplicate()));
     append.forgetBody();
     if (command instanceof Command.KeepTime kept) sleep.timeKept(kept, timeMillis);
+    if (command instanceof Command.AppendToInbox)
+      for (var listener : listeners) listener.arrived(waiter != null);
     if (waiter == null) return;
     if (outcome == null) waiter.stored(context.index().subject(append.subject).last, false);
     else waiter.decided(outcome);
@@ -102,6 +104,11 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   @Override
   public boolean handsOutNumbers() {
     return true;
+  }
+
+  @Override
+  public int mostUncommitted() {
+    return TailKeys.LONGEST_TAIL;
   }
 
   @Override

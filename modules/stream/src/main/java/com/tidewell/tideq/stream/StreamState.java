@@ -34,6 +34,7 @@ final class StreamState {
   private final Marks marks;
   private final MarkRecords records;
   private final InboxRows inbox;
+  private final UnnotedArrivals unnoted;
   private final SendTraces traces;
   private final TailKeys tailKeys;
   private final MessageIndex.ReleaseListener dropReleased;
@@ -75,6 +76,7 @@ final class StreamState {
     marks = new Marks(dedup);
     records = new MarkRecords(dedup.sibling(table, DedupWindow.MARK_RECORDS));
     inbox = new InboxRows(table);
+    unnoted = new UnnotedArrivals(table);
     prefetcher = new Prefetcher(index, bodies, dedup);
     var row = table.get(RowKind.RELIED_ON.key());
     reliedOn = row == null ? 0 : new Decoder(row).number();
@@ -126,6 +128,10 @@ final class StreamState {
     return inbox;
   }
 
+  UnnotedArrivals unnoted() {
+    return unnoted;
+  }
+
   SendTraces traces() {
     return traces;
   }
@@ -164,6 +170,10 @@ final class StreamState {
       }
       case Command.Forget forget -> {
         inbox.forget(forget);
+        yield new Done(0, false);
+      }
+      case Command.ClearUnnoted(long throughIndex) -> {
+        unnoted.clear(throughIndex);
         yield new Done(0, false);
       }
       case Command.Mark mark -> markUnlessRetried(mark, timeMillis);
@@ -236,6 +246,7 @@ final class StreamState {
     records.table().save();
     if (reliedOn != savedReliedOn) table.put(RowKind.RELIED_ON.key(), numberRow(reliedOn));
     savedReliedOn = reliedOn;
+    unnoted.save();
   }
 
   /** Only once all have woken, since a listener may read the stream. */
@@ -351,6 +362,8 @@ final class StreamState {
     int bodyBytes = content.body().length();
     store(subject, content.tag(), bodyBytes, content.checksum(), timeMillis, address, length);
     if (trace != null) traces.keepWithLast(subject.id, trace);
+    long serial = append.number() + (span == null ? 0 : span.base());
+    unnoted.add(new Inbox.Arrival(logIndex, channel, append.inOrder(), serial, sequence));
     return new Done(sequence, false);
   }
 

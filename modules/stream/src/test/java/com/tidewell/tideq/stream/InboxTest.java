@@ -32,6 +32,32 @@ class InboxTest {
   }
 
   @Test
+  void arrivalsAreListedUntilTheyAreClearedAlsoOnAReplicaThatGotASnapshot() {
+    var _ = append(ORDERS, 0, 1);
+    clearUnnoted(0);
+    int absent = cluster.follower();
+    cluster.nodes.crash(absent);
+    var _ = append(ORDERS, 0, 9, 2, 1, 5);
+    clearUnnoted(cluster.on(cluster.leader()).inbox().unnotedAfter(0).getFirst().index());
+    cluster.appendAll(DEAD + 1, 1, 2_000);
+    cluster.simulation.runFor(120_000);
+
+    cluster.nodes.restart(absent);
+
+    for (int node : cluster.nodes.ids()) {
+      cluster.catchUp(node);
+      assertThat(cluster.on(node).inbox().unnotedAfter(0))
+          .map(arrival -> List.of(arrival.number(), arrival.sequence()))
+          .containsExactly(List.of(2L, 3L), List.of(5L, 4L));
+    }
+  }
+
+  private void clearUnnoted(long throughIndex) {
+    cluster.<StreamOutcome>call(
+        cluster.leader(), (stream, done) -> stream.inbox().clearUnnoted(throughIndex, done));
+  }
+
+  @Test
   void sealedSubjectStillKnowsWhatItHasTaken() {
     var _ = append(ORDERS, 0, 2);
     var _ =

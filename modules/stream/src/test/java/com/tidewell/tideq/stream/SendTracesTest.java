@@ -3,6 +3,7 @@ package com.tidewell.tideq.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.raft.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -64,6 +65,24 @@ class SendTracesTest {
     stream.appendAll(SUBJECT, 201, 210);
 
     assertThat(traced(stream.leader(), 200, 210)).containsExactly(200L);
+  }
+
+  @Test
+  void leaderThatIsCutOffLogsNoMoreSendsThanALossSavesKeysOf() {
+    var leader = stream.on(stream.leader());
+    long committed = leader.replica().appliedIndex();
+    stream.nodes.crash(stream.follower());
+
+    for (long name = 1_000; name < 41_000; name += 10) {
+      var batch = LongStream.range(name, name + 10).mapToObj(SendTracesTest::tiny).toList();
+      leader.append(SUBJECT, 1, batch, Replica.NO_DEADLINE, _ -> {});
+    }
+
+    assertThat(leader.replica().status().lastIndex() - committed).isBetween(30_000L, 32_768L);
+  }
+
+  private static Stream.Keyed tiny(long name) {
+    return new Stream.Keyed(SimulatedStream.message(name).key(), new Stream.Draft(0, Bytes.EMPTY));
   }
 
   private List<Long> traced(int node, long first, long last) {

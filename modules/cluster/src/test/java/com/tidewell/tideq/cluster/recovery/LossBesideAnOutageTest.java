@@ -19,7 +19,7 @@ class LossBesideAnOutageTest extends UndoneMovesScenario {
     recoverWithTheSourceDown();
 
     assertThatNothingIsShown();
-    var later = send(lost, 1, 0, " is later");
+    call(lost, cluster.firstAttemptAt(2, "later"));
     int leader = cluster.leader(SHARD);
     cluster.cutPower(leader);
     cluster.start(leader);
@@ -27,7 +27,7 @@ class LossBesideAnOutageTest extends UndoneMovesScenario {
     assertThatNothingIsShown();
 
     cluster.feedAll();
-    assertThat(drain(lost)).isEqualTo(later);
+    assertThat(drain(lost)).containsExactly("later");
     assertThat(drain(healthy)).isEqualTo(jobs);
   }
 

@@ -246,7 +246,7 @@ class LossTest {
     for (int node : List.of(5, 6))
       assertThat(cluster.node(node).shards())
           .anyMatch(each -> each.stream().sequenceOf(subject, serial) != 0);
-    cluster.send(5, cluster.lookUp(5, "jobs"), "later");
+    cluster.finish(cluster.call(5, cluster.lookUp(5, "jobs"), cluster.firstAttemptAt(5, "later")));
     for (int shard = 0; shard < cluster.node(4).shards().size(); shard++) {
       if (shard != shardOf(old)) assertThat(acceptLoss(shard)).containsExactly(4);
     }

@@ -223,10 +223,21 @@ abstract class LostShardScenario {
             .map(each -> new Addressee(each.parts().getFirst(), each.account(), delaySeconds, true))
             .sorted(Addressee.ORDER)
             .toList();
+    return publishTo(addressees, body);
+  }
+
+  final Call.Send publishTo(List<Addressee> addressees, String body) {
     var out = new Encoder(64);
     var key = cluster.sendOf(body).messages().getFirst().key();
     Publication.begin(out, 0, key.high() ^ key.low(), addressees);
     var payload = out.raw(Bytes.utf8(body)).toBytes();
     return new Call.Send(List.of(new Call.Outgoing(key, Publication.tagFor(addressees), payload)));
+  }
+
+  /** The same message, under a key that no earlier request can have had. */
+  final Call.Send asFirstAttempt(Call.Send send) {
+    var key = cluster.firstAttemptAt(2, "").messages().getFirst().key();
+    var message = send.messages().getFirst();
+    return new Call.Send(List.of(new Call.Outgoing(key, message.tag(), message.payload())));
   }
 }

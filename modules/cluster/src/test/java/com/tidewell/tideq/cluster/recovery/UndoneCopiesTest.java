@@ -43,6 +43,42 @@ class UndoneCopiesTest extends UndoneMovesScenario {
   }
 
   @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void copyThatIsGoneStaysGoneThoughItsLeaderDiedAsItCame(boolean isPurged, boolean allRestart) {
+    var topic = queueOn(0, Topics.entryName("events"), TestCluster.SETTINGS);
+    call(topic, publish("first", lost));
+    awaitVisible(lost, 1);
+    drain(lost);
+    fallBehind(Behind.STREAM);
+    int leader = cluster.leader(SHARD);
+    int follower = leader == 4 ? 5 : 4;
+    long subject = queue(lost).parts().getFirst().subject();
+    var stream = cluster.node(follower).shards().getLast().stream();
+    List.of(1, follower).forEach(node -> cluster.starve(node, Groups.state(SHARD)));
+    var _ = cluster.call(2, queue(topic), publish("event", lost));
+    cluster.simulation.runUntil(() -> stream.last(subject) == 2);
+    cluster.cutPower(leader);
+    if (allRestart) {
+      cluster.simulation.runFor(10_000);
+      cluster.kill(follower);
+      cluster.start(follower);
+    }
+    cluster.feedAll();
+    cluster.starve(1, Groups.stream(SHARD));
+    cluster.simulation.runFor(5_000);
+    cluster.start(leader);
+    awaitRecovery();
+    if (isPurged) purge(lost);
+    else assertThat(drain(lost)).containsExactly("event");
+    cluster.simulation.runFor(2_000);
+
+    loseTheOthersAndRecover();
+    cluster.simulation.runFor(10_000);
+
+    assertThat(drain(lost)).isEmpty();
+  }
+
+  @ParameterizedTest
   @CsvSource({"BOTH, false", "BOTH, true", "STREAM, false", "STREAM, true", "STATE, false"})
   void copyThatHasMovedOnIsOnlyInItsNextQueue(Behind behind, boolean isRedrive) {
     var topic = queueOn(0, Topics.entryName("events"), TestCluster.SETTINGS);

@@ -198,7 +198,7 @@ class UndoneOnwardMovesTest extends UndoneMovesScenario {
     acceptLoss();
     cluster.simulation.runFor(60_000);
     if (middleIs.equals("purged")) {
-      send(lost, 1);
+      call(lost, cluster.firstAttemptAt(2, "later"));
       raiseFloorOverAll(lost);
     }
     cluster.simulation.runFor(UNTIL_RETIRED_MILLIS);

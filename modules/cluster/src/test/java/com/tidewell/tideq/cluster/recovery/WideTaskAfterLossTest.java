@@ -96,6 +96,8 @@ class WideTaskAfterLossTest extends LostShardScenario {
   }
 
   private void sendToTheSecondPart(Queue wide, String body) {
-    cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf(body)));
+    cluster.on(
+        2,
+        node -> node.queues().call(wide, wide.parts().getLast(), cluster.firstAttemptAt(2, body)));
   }
 }

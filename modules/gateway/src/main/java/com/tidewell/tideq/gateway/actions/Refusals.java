@@ -62,6 +62,10 @@ public final class Refusals {
           SqsError.UNAVAILABLE.because(
               "The tenant has made as many calls to create, change or delete queues in 30 minutes as its share of memory allows."
                   + " Sends, receives and deletes of messages still work.");
+      case KEY_MAY_BE_LOST ->
+          SqsError.UNAVAILABLE.because(
+              "The queue's shard has just recovered from a loss of data, and cannot tell whether it has had this message."
+                  + " Nothing was stored. Try again in 5 minutes.");
       case OVERLOADED ->
           SqsError.UNAVAILABLE.because(
               "The queue's shard is saturated, and this tenant is asking for more than its share. Try again shortly.");

@@ -169,10 +169,13 @@ public final class Management {
   }
 
   private void finishPurge(ShardExchange exchange, long last, Reply reply) {
-    stores.purgeThrough(
-        exchange.subject(),
-        last,
-        exchange.ifSure(() -> awaitMoves(exchange, last, reply, MOVES_POLLS)));
+    Runnable purge =
+        () ->
+            stores.purgeThrough(
+                exchange.subject(),
+                last,
+                exchange.ifSure(() -> awaitMoves(exchange, last, reply, MOVES_POLLS)));
+    shard.arrivalNoter().awaitNotes(exchange.ifSure(purge));
   }
 
   /**

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.SentFrame;
 import com.tidewell.tideq.api.SentTag;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -33,15 +34,20 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
   private boolean delays;
   private boolean hasGroups;
 
-  /** Whether the tenant has no memory for delays, so that only a resend can be answered. */
-  private boolean onlyLooksUp;
+  /** The tag of all its messages, or {@link AttemptTag#ANY} if they differ. */
+  private long attempt;
+
+  /** Unless null, why nothing new can be stored, so that only a resend can be answered. */
+  private @Nullable Refusal obstacle;
 
   public Send read(CallHead head, Decoder call, Workspace work) {
     delays = false;
     hasGroups = false;
+    int read = 0;
     for (var reader = work.sendReader.open(head, call); reader.next(); ) {
       delays |= SentTag.delaySeconds(reader.tag()) > 0;
       hasGroups |= Tag.group(reader.tag()) != 0;
+      attempt = read++ == 0 || attempt == reader.attempt() ? reader.attempt() : AttemptTag.ANY;
     }
     work.sendReader.forget();
     messages = call;
@@ -60,12 +66,12 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
 
   @Override
   public void entered(QueueView view) {
-    onlyLooksUp = delays && !shard().admission().mayGrow(view);
+    obstacle = obstacleIn(view);
     if (count == 0) {
       reply(this);
     } else if (hasGroups && view.shouldBecomeFair()) {
       shard().stores().indexGroups(subject(), ifSure(this::enterWithoutExpiry));
-    } else if (!delays || onlyLooksUp || view.profile().delaysFrom() != 0) {
+    } else if (!delays || obstacle != null || view.profile().delaysFrom() != 0) {
       append();
     } else {
       long next = view.lastSequence() + 1;
@@ -91,8 +97,7 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
   /** A refusal says that nothing was stored. The repeat finds the stored ones by their keys. */
   @Override
   public void notStored(StreamOutcome why) {
-    if (onlyLooksUp && why == StreamOutcome.Refused.STALE_VERSION)
-      refuse(Refusal.MEMORY_SHARE_SPENT);
+    if (obstacle != null && why == StreamOutcome.Refused.STALE_VERSION) refuse(obstacle);
     else if (outcomes == 0 || why instanceof StreamOutcome.Refused) fail(why);
     else retry();
     if (++outcomes == count) release();
@@ -111,12 +116,18 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
     if (sequences.length == USUAL_COUNT) work.sends.giveBack(this);
   }
 
+  private @Nullable Refusal obstacleIn(QueueView view) {
+    var recall = shard().recall();
+    if (recall.mayLackKey(subject(), attempt)) return recall.refusalOfLostKey();
+    return delays && !shard().admission().mayGrow(view) ? Refusal.MEMORY_SHARE_SPENT : null;
+  }
+
   /** See {@link LookUps} for how an append can be a look-up. */
   private void append() {
     if (!isOpen()) return;
     var in = Invariant.present(messages, "a send's messages");
     messages = null;
-    long fenceVersion = onlyLooksUp ? LookUps.BELOW_EVERY_FENCE : version();
+    long fenceVersion = obstacle != null ? LookUps.BELOW_EVERY_FENCE : version();
     hold();
     shard().stores().stream()
         .append(subject(), fenceVersion, count, in, arrival, streamDeadlineMillis(), this);

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,12 +62,24 @@ public final class LookUps {
                 keys,
                 arrival,
                 deadlineMillis,
-                outcomes ->
-                    answer(
-                        exchange,
-                        isOfFormer ? Lists.transform(outcomes, LookUps::asLookUp) : outcomes));
+                outcomes -> {
+                  if (isOfFormer) answer(exchange, Lists.transform(outcomes, LookUps::asLookUp));
+                  else if (mayBeLost(exchange, call.keys(), outcomes))
+                    exchange.refuse(exchange.shard().recall().refusalOfLostKey());
+                  else answer(exchange, outcomes);
+                });
     if (isOfFormer) lookUp.accept(exchange.streamDeadlineMillis());
     else onceFenced(exchange, lookUp);
+  }
+
+  /** Whether a key that was not found may have gone with a loss. */
+  private static boolean mayBeLost(
+      ShardExchange exchange, List<DedupKey> keys, List<StreamOutcome> outcomes) {
+    return exchange.isOpen()
+        && IntStream.range(0, keys.size())
+            .filter(i -> outcomes.get(i) == StreamOutcome.Refused.STALE_VERSION)
+            .anyMatch(i ->
+                exchange.shard().recall().mayLackKey(exchange.subject(), keys.get(i).attempt()));
   }
 
   /** A deleted queue can be asked too. */

@@ -101,6 +101,7 @@ public final class Leadership {
 
   public boolean hasRoomFor(int commandBytes) {
     return log.hasRoom()
+        && log.lastIndex() - log.appliedIndex() < core.machine.mostUncommitted()
         && !(isBulk(commandBytes) && group.storage.isBackedUp())
         && !followers.areThrottling(log.lastIndex());
   }

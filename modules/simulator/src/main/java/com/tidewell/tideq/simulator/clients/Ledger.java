@@ -151,7 +151,7 @@ public final class Ledger {
 
   private void send(boolean isKept) {
     int group = fifo ? dice.between(1, 20) : 0;
-    var letter = Letter.write(++lastKey, Letter.newDedupKey(dice), group, 0, dice);
+    var letter = Letter.write(++lastKey, Letter.newFirstAttempt(dice), group, 0, dice);
     if (delays && dice.oneIn(2)) letter = letter.asleepFor(1);
     long serial = call(letter.alone()).sequences().getFirst();
     require(serial > lastSerial, "serial numbers rise, also past those that were lost");

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.SentTag;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.simulator.world.Dice;
@@ -32,6 +33,12 @@ record Letter(long key, int group, Call.Outgoing outgoing) {
 
   static DedupKey newDedupKey(Dice dice) {
     return new DedupKey(dice.random().nextLong(), dice.random().nextLong(), 0);
+  }
+
+  /** That of a first attempt which is dated after every recovery, so that no loss holds it up. */
+  static DedupKey newFirstAttempt(Dice dice) {
+    long attempt = AttemptTag.first(AttemptTag.NAMED - 1);
+    return new DedupKey(dice.random().nextLong(), dice.random().nextLong(), attempt);
   }
 
   static long keyIn(Bytes body) {

@@ -44,6 +44,11 @@ public final class MoveLedger {
   private final Set<Long> live = new TreeSet<>();
   private final Set<Long> deleted = new TreeSet<>();
 
+  /** What was sent while the survivor was behind. It may be lost, but comes at most once. */
+  private final Set<Long> unsafe = new TreeSet<>();
+
+  private final Resends resends;
+
   /** Whether both stores of some shard may have missed a move or a delete. */
   private boolean mayHaveMissedAll;
 
@@ -59,6 +64,7 @@ public final class MoveLedger {
     this.lostShard = lostShard;
     dice = world.dice;
     wire = new Wire(world);
+    resends = new Resends(world);
     fifo = dice.oneIn(3);
     var tenant = new Tenant(new Client(world, dice, wire, new History(world)));
     var dead = tenant.create(QUEUES.get(1), Tenant.rules(fifo, null));
@@ -73,7 +79,7 @@ public final class MoveLedger {
     rounds = 0;
     for (int sends = dice.between(10, 60); sends > 0; sends--) {
       int group = fifo ? dice.between(1, 5) : 0;
-      var letter = Letter.write(++lastKey, Letter.newDedupKey(dice), group, 0, dice);
+      var letter = Letter.write(++lastKey, Letter.newFirstAttempt(dice), group, 0, dice);
       call(dice.anyOf(QUEUES), letter.alone());
       live.add(lastKey);
     }
@@ -82,6 +88,7 @@ public final class MoveLedger {
   /** Says which of the survivor's stores hear of these calls. */
   public void work(boolean streamFollows, boolean stateFollows) {
     boolean eitherFollows = streamFollows || stateFollows;
+    QUEUES.forEach(this::sendUnsafely);
     for (int left = dice.between(0, eitherFollows ? 3 : 1); left > 0; left--) {
       if (dice.oneIn(3)) failSome();
       else redrive(dice.between(0, 2), dice.between(1, 2));
@@ -93,6 +100,17 @@ public final class MoveLedger {
     world.simulation.runFor(stateFollows ? dice.anyScale(SWEEP_MILLIS) : SWEEP_MILLIS);
     mayHaveMissedAll = !eitherFollows || !areOtherShardsLevel();
     areLeasesKnown = !mayHaveMissedAll && world.isLevel(Groups.state(lostShard));
+  }
+
+  private void sendUnsafely(String queue) {
+    var letter = Letter.write(++lastKey, Letter.newDedupKey(dice), fifo ? 6 : 0, 0, dice);
+    resends.send(done -> wire.call(queue, letter.alone(), done));
+    unsafe.add(lastKey);
+  }
+
+  /** For a cluster that has recovered. */
+  public void resend() {
+    resends.makeOnce();
   }
 
   /** For a cluster that has recovered. */
@@ -127,7 +145,8 @@ public final class MoveLedger {
   }
 
   private void countOut(long key, String queue, Set<Long> mayReturn) {
-    require(live.remove(key) || mayReturn.remove(key), "comes once", key, queue);
+    require(
+        live.remove(key) || mayReturn.remove(key) || unsafe.remove(key), "comes once", key, queue);
   }
 
   private static void require(boolean holds, String promise, long key, String queue) {
@@ -166,8 +185,12 @@ public final class MoveLedger {
   }
 
   private void hold(String queue) {
-    for (var message : receive(queue, HELD_SECONDS))
-      held.put(Letter.keyIn(message.payload()), new Held(queue, message));
+    for (var message : receive(queue, HELD_SECONDS)) {
+      long key = Letter.keyIn(message.payload());
+      // Its receipt would wait for a move that nobody can make again.
+      if (unsafe.contains(key)) delete(queue, message);
+      else held.put(key, new Held(queue, message));
+    }
   }
 
   private void take(String queue) {
@@ -183,6 +206,7 @@ public final class MoveLedger {
     return call(queue, new Call.Receive(10, hiddenSeconds, 0, attempt, true)).messages();
   }
 
+  @CanIgnoreReturnValue
   private boolean delete(String queue, Message message) {
     var receipt = new Receipt(message.sequence(), message.claim());
     return call(queue, new Call.Delete(List.of(receipt))).verdicts().getFirst() == Reply.Verdict.OK;

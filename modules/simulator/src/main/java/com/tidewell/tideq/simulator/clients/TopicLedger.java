@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Publishes to three queues while a survivor is behind. After the loss each must get all that the
@@ -45,6 +46,7 @@ public final class TopicLedger {
   private final Map<Copy, Long> owed = new LinkedHashMap<>();
 
   private final Set<Copy> deleted = new HashSet<>();
+  private final Resends resends;
   private long lastKey;
 
   /** The last message before the survivor fell behind. */
@@ -57,6 +59,7 @@ public final class TopicLedger {
     this.lostShard = lostShard;
     dice = world.dice;
     wire = new Wire(world);
+    resends = new Resends(world);
     fifo = dice.oneIn(2);
     var client = new Client(world, dice, wire, new History(world));
     var tenant = new Tenant(client);
@@ -97,6 +100,8 @@ public final class TopicLedger {
   /** Says whether the survivor's stream hears of these calls. */
   public void work(boolean streamFollows) {
     publishSome();
+    resends.send(
+        attemptAt(Letter.write(++lastKey, Letter.newDedupKey(dice), fifo ? 1 : 0, 0, dice)));
     if (dice.oneIn(2)) {
       var _ = take(dice.anyOf(QUEUES));
     }
@@ -112,6 +117,11 @@ public final class TopicLedger {
     world.trace.count(
         "copies owed through a loss",
         owed.keySet().stream().filter(copy -> copy.key > lastSafeKey).count());
+  }
+
+  /** For a cluster that has recovered. */
+  public void resend() {
+    resends.makeOnce();
   }
 
   /** For a cluster that has recovered. */
@@ -138,22 +148,20 @@ public final class TopicLedger {
 
   private void publishSome() {
     for (int left = dice.between(5, 30); left > 0; left--) {
-      var letter = Letter.write(++lastKey, Letter.newDedupKey(dice), fifo ? 1 : 0, 0, dice);
+      var letter = Letter.write(++lastKey, Letter.newFirstAttempt(dice), fifo ? 1 : 0, 0, dice);
       QUEUES.forEach(
           queue -> owed.put(new Copy(queue, letter.key()), world.simulation.nowMillis()));
       world.demand(
           "a topic serves",
           Workload.PATIENCE_MILLIS,
-          () ->
-              world
-                  .simulation
-                  .<Answer<Reply.Sent>>await(done ->
-                      wire.sendOnRoute(
-                          name,
-                          (via, route) -> TestTopic.publish(via, route, List.of(letter)),
-                          done))
-                  .ok());
+          () -> world.simulation.await(attemptAt(letter)).ok());
     }
+  }
+
+  private Consumer<Consumer<Answer<Reply.Sent>>> attemptAt(Letter letter) {
+    return done ->
+        wire.sendOnRoute(
+            name, (via, route) -> TestTopic.publish(via, route, List.of(letter)), done);
   }
 
   /** Receives some copies, and gives those that it has deleted. */
