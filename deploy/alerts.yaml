@@ -141,6 +141,13 @@ groups:
         annotations:
           summary: "No replica has the bodies of {{ $value }} messages of shard {{ $labels.shard }}"
           runbook: docs/operations/alerts.md#tideqbodiesarelost
+      - alert: TideqDiskIsUnproven
+        expr: tideq_unproven_replicas > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards wait for proof that the disk of {{ $labels.instance }} is current. Start their other nodes, or see 'tideq nodes vouch --help'"
+          runbook: docs/operations/alerts.md#tideqdiskisunproven
       - alert: TideqReplicaHasDiverged
         expr: tideq_diverged_replicas > 0
         for: 1m

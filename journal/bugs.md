@@ -8,7 +8,6 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 
 - [After a loss, expired dedup IDs are live again and drop new sends](bugs/loss-revives-dedup-ids.md)
 - [Repeats of a lapsed receipt starve a removal by ID](bugs/refusals-starve-a-removal.md)
-- [A survivor's old disk made its rebuilt peers doubt their own](bugs/old-survivor-doubts-its-peers.md)
 - [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)
@@ -72,6 +71,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A survivor's old disk made its rebuilt peers doubt their own](bugs/old-survivor-doubts-its-peers.md)
 - [An import refused its file after an editor had saved it](bugs/import-refused-saved-file.md)
 - [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)

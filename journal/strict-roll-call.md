@@ -1,5 +1,7 @@
 # A strict roll call
 
+**Reversed** by [a later decision](proving-a-disk-current.md). The second table is also wrong about the last leader, which loses writes if it is the node that was cut off.
+
 **Decision.** The roll call still ends without an absent voter. Each stricter rule closes a shard for good under a fault that [the manual](../docs/guarantees.md#the-fault-model) promises to serve through: "A shard serves again once two of its three replicas are back." The loss that they would prevent is [kept and reported](bugs/committed-entries-dropped-silently.md) instead.
 
 **The problem.** A node on an old disk and a lagging one are a majority, and so are two that were named as gone. If the third is down, they serve without its acknowledged sends. Two tests in `RollCallTest` show that, and are expected to fail.

@@ -1,6 +1,6 @@
 # A replica silently gave up committed entries that its leader lacked
 
-**Fixed, but for the cases under "What is left".** The loss itself [cannot be prevented](../strict-roll-call.md) at a price that the promises allow.
+**Fixed, but for the cases under "What is left".** The loss itself [is now prevented](../proving-a-disk-current.md), but for a few cases that no node can tell from a crash.
 
 **Found by** reading, and one form by this fix's own test. It needs a majority that has forgotten: a disk put back while its witness is down, or two nodes that serve after they were named as gone.
 

@@ -1,6 +1,6 @@
 # Replicas that were named as gone served their old state
 
-**Fixed** wherever they hear from a node that knows of the loss. Where they do not, it is **[a limit](../../docs/guarantees.md#where-the-promises-end)**. [A strict roll call](../strict-roll-call.md) was measured and turned down, and what is lost is now [kept and reported](committed-entries-dropped-silently.md).
+**Fixed** wherever they hear from a node that knows of the loss. If they hear from too few, and either has rebooted, [they wait](../proving-a-disk-current.md). What is left is **[a limit](../../docs/guarantees.md#where-the-promises-end)**, and what it loses is [kept and reported](committed-entries-dropped-silently.md). The proof below now holds only for a crash, and not for a power cut.
 
 **Found by** an independent tester of the operator's tools. Two of three nodes were down, and the loss was accepted with `--gone`. They started again while the survivor was away, and acknowledged a send that was then lost.
 

@@ -1,6 +1,6 @@
 # A machine that is restored with its memory can lose sends
 
-**Fixed** while any peer that saw its later state is up. What is left is **a limit**, the same as for a disk that is rolled back with no witness. [A strict roll call](../strict-roll-call.md) was measured and turned down, and what is lost is now [kept and reported](committed-entries-dropped-silently.md).
+**Fixed** while any peer that saw its later state is up, or any peer's clock shows a leap of over 10 s: the machine then [counts as rebooted](../proving-a-disk-current.md). What is left is **a limit**, and what it loses is [kept and reported](committed-entries-dropped-silently.md). The section on the roll call gives the earlier reasoning.
 
 **Found by** reading, during the work on [the roll call](vote-before-the-witness.md). No real hypervisor was used, and no simulated process can go back in time: the tests suspend a node, and have a peer claim to have seen more.
 

@@ -31,6 +31,7 @@ tests:
       - {series: 'tideq_disk_full', values: 0x60}
       - {series: 'tideq_log_stall_seconds', values: 0.01x60}
       - {series: 'tideq_log_damaged_segments', values: 0x60}
+      - {series: 'tideq_unproven_replicas', values: 0x39 3 0x20}
       - {series: 'tideq_diverged_replicas', values: 0x60}
       - {series: 'tideq_bodies_missing', values: 0x39 5 0x20}
       - {series: 'tideq_bodies_lost', values: 0x60}
@@ -136,6 +137,7 @@ tests:
       - {series: 'tideq_disk_full', values: 1x60}
       - {series: 'tideq_log_stall_seconds', values: 3x60}
       - {series: 'tideq_log_damaged_segments', values: 1x60}
+      - {series: 'tideq_unproven_replicas', values: 1x60}
       - {series: 'tideq_diverged_replicas', values: 1x60}
       - {series: 'tideq_bodies_missing{shard="0"}', values: 2x60}
       - {series: 'tideq_bodies_lost{shard="0"}', values: 0x60}
@@ -152,6 +154,7 @@ tests:
           - {labels: '{alertname="TideqDiskIsFull"}', value: 1}
           - {labels: '{alertname="TideqDiskStalls"}', value: 1}
           - {labels: '{alertname="TideqLogIsDamaged"}', value: 1}
+          - {labels: '{alertname="TideqDiskIsUnproven"}', value: 1}
           - {labels: '{alertname="TideqReplicaHasDiverged"}', value: 1}
           - {labels: '{alertname="TideqBodiesAreMissing"}', value: 1}
           - {labels: '{alertname="TideqBodiesAreLost"}', value: 1}

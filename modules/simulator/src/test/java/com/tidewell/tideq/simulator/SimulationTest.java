@@ -11,7 +11,6 @@ import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.cluster.control.PlacementController;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.simulator.clients.Workload;
 import com.tidewell.tideq.simulator.faults.MajorityLoss;
 import com.tidewell.tideq.simulator.world.Shape;
@@ -147,7 +146,6 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("A survivor that goes back to an old disk after `accept-loss` can close its shards")
   void survivorsOldDiskLeavesItsRebuiltPeersServing() {
     assertThat(Run.of(3_520_279).failure()).isNull();
   }
