@@ -22,7 +22,7 @@ Writing the rows out showed two accidents:
 
 Who vouches for the key was at first planned as a column of its own. It follows from the effect in every row, so it is none. The data path's nine actions have the same record, which an exchange only points at.
 
-`guards.txt` is still written by hand. Made from the rows, it would agree with any mistake in them.
+`guards.txt` is still kept apart. Made from the rows, it would agree with any mistake in them. It now also says which actions change something and which are audited, and a node's answers and log are held to that. The test of oversized requests takes each action from it, and each member from the rows.
 
 ## Members
 

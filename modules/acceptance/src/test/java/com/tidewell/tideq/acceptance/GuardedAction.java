@@ -15,6 +15,8 @@ import software.amazon.awssdk.services.sqs.SqsClient;
 /** A row of {@code guards.txt}, which explains the columns. */
 record GuardedAction(
     String name,
+    boolean changes,
+    boolean isAudited,
     String right,
     String reach,
     String permission,
@@ -29,12 +31,14 @@ record GuardedAction(
           .map(row ->
               new GuardedAction(
                   row.get(0),
-                  row.get(1),
-                  row.get(2),
+                  row.get(1).equals("changes"),
+                  row.get(2).equals("yes"),
                   row.get(3),
                   row.get(4),
-                  Integer.parseInt(row.get(5)),
-                  row.get(6)))
+                  row.get(5),
+                  row.get(6),
+                  Integer.parseInt(row.get(7)),
+                  row.get(8)))
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

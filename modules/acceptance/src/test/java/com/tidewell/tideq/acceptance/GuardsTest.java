@@ -1,6 +1,7 @@
 package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.tidewell.tideq.acceptance.Wire.Protocol;
@@ -10,6 +11,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Every action against every guard. Each test raises one guard, and says which rows of {@code
@@ -317,6 +320,50 @@ class GuardsTest {
   }
 
   @Test
+  void theAuditLogShowsJustItsActions() throws Exception {
+    var key = ownersKey("prefix", "");
+    var admin = credentials(cluster.admin("CreateAdminKey", Map.of()));
+    check(app.owner, key, DENIED, _ -> true);
+    // So they are refused, and change nothing.
+    extraMembers = Map.of("Unknown", "x");
+    for (var action : GuardedAction.ofAdmins())
+      assertThat(call(app.owner, admin, action).status()).isEqualTo(400);
+
+    var expected =
+        GuardedAction.all().stream()
+            .filter(GuardedAction::isAudited)
+            .map(action -> action.name().replaceFirst(".*\\.", ""))
+            .toList();
+    DevCluster.await(
+        "the lines are written", () -> auditedActions(key, admin).size() >= expected.size());
+    assertThat(auditedActions(key, admin)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void theRefusalOfARetryIsInDoubtJustIfItsActionChangesSomething() {
+    // The last of these delete the queue and the topic.
+    check(app.owner, DENIED, _ -> true);
+
+    assertThat(GuardedAction.all())
+        .allSatisfy(action -> {
+          var answer =
+              wire.call(
+                  protocols.apply(action),
+                  action.right().equals("admin") ? cluster.file().admin() : app.owner.credentials(),
+                  action.name(),
+                  app.request(app.owner, action.request()),
+                  "amz-sdk-invocation-id",
+                  UUID.randomUUID().toString(),
+                  "amz-sdk-request",
+                  "attempt=2");
+          if (answer.status() != 200)
+            assertThat(answer.body().contains("An earlier attempt may have taken effect"))
+                .as(answer.body())
+                .isEqualTo(action.changes());
+        });
+  }
+
+  @Test
   void onlyACurrentAdminKeyAdministers() {
     var expired = credentials(cluster.admin("CreateAdminKey", Map.of()));
     cluster.admin("ExpireOtherAdminKeys", Map.of("graceSeconds", 0));
@@ -389,6 +436,20 @@ class GuardsTest {
     var request = app.request(caller, action.request()).asObject();
     extraMembers.forEach(request::put);
     return app.wire.call(protocols.apply(action), key, action.name(), request);
+  }
+
+  private static List<String> auditedActions(Credentials... keys) {
+    return contentOf(cluster.nodeDir(1).resolve("node.log").toFile())
+        .lines()
+        .filter(line ->
+            Stream.of(keys).anyMatch(key -> line.contains("\"byKey\":\"" + key.accessKey())))
+        .filter(line -> line.endsWith("\"outcome\":\"started\"}"))
+        .map(line ->
+            JsonMapper.shared()
+                .readTree(line.substring(line.indexOf('{')))
+                .path("action")
+                .asString())
+        .toList();
   }
 
   /** No policy may lock its owner out for good. */

@@ -88,10 +88,12 @@ final class Wire implements AutoCloseable {
     return JsonMapper.shared().readTree(text.replace('\'', '"'));
   }
 
-  Answer call(Protocol protocol, Credentials key, String action, JsonNode request) {
+  Answer call(
+      Protocol protocol, Credentials key, String action, JsonNode request, String... headers) {
     String service = action.substring(0, action.indexOf('.'));
     String name = action.substring(service.length() + 1);
     var head = SdkHttpRequest.builder().uri(endpoint).method(SdkHttpMethod.POST);
+    for (int i = 0; i < headers.length; i += 2) head.putHeader(headers[i], headers[i + 1]);
     String signedFor = "sqs";
     String body;
     if (protocol == Protocol.JSON) {
