@@ -127,6 +127,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} does not finish its writes"
           runbook: docs/operations/alerts.md#tideqdiskstalls
+      - alert: TideqOutputIsStuck
+        expr: tideq_output_stall_seconds > 2 or increase(tideq_output_dropped_lines_total[5m]) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its log lines, so it drops them and refuses audited calls"
+          runbook: docs/operations/alerts.md#tideqoutputisstuck
       - alert: TideqBodiesAreMissing
         expr: tideq_bodies_missing > tideq_bodies_lost
         for: 10m

@@ -136,6 +136,7 @@ tests:
       - {series: 'tideq_disk_room_bytes', values: 10x60}
       - {series: 'tideq_disk_full', values: 1x60}
       - {series: 'tideq_log_stall_seconds', values: 3x60}
+      - {series: 'tideq_output_stall_seconds', values: 3x60}
       - {series: 'tideq_log_damaged_segments', values: 1x60}
       - {series: 'tideq_unproven_replicas', values: 1x60}
       - {series: 'tideq_diverged_replicas', values: 1x60}
@@ -153,6 +154,7 @@ tests:
           - {labels: '{alertname="TideqDiskFillsUp"}', value: 1}
           - {labels: '{alertname="TideqDiskIsFull"}', value: 1}
           - {labels: '{alertname="TideqDiskStalls"}', value: 1}
+          - {labels: '{alertname="TideqOutputIsStuck"}', value: 1}
           - {labels: '{alertname="TideqLogIsDamaged"}', value: 1}
           - {labels: '{alertname="TideqDiskIsUnproven"}', value: 1}
           - {labels: '{alertname="TideqReplicaHasDiverged"}', value: 1}

@@ -1,11 +1,8 @@
 <configuration>
-  <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
-    <!-- Standard output is for a command's result. NodeCommand turns a node's log to it. -->
-    <target>System.err</target>
+  <!-- To standard error, since standard output is for a command's result. NodeCommand turns a node's log to that. -->
+  <appender name="out" class="com.tidewell.tideq.server.monitor.LogOutput">
     <filter class="com.tidewell.tideq.server.warmup.ScratchLogFilter"/>
-    <encoder class="ch.qos.logback.core.encoder.LayoutWrappingEncoder">
-      <layout class="com.tidewell.tideq.server.monitor.LogLines"><format>${TIDEQ_LOG_FORMAT:-text}</format></layout>
-    </encoder>
+    <format>${TIDEQ_LOG_FORMAT:-text}</format>
   </appender>
   <logger name="audit" level="${tideq.auditLevel:-INFO}"/>
   <!-- With only a loopback interface it warns, which every command would show. -->

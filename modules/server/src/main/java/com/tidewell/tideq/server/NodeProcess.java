@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.cluster.Node;
+import com.tidewell.tideq.server.monitor.LogOutput;
 import com.tidewell.tideq.server.warmup.WarmUp;
 import com.tidewell.tideq.storage.NodeStorage;
 import io.netty.channel.Channel;
@@ -128,11 +129,13 @@ public final class NodeProcess {
     if (shutdown.checkpoint()) heapCeiling.lowerIfDataFits();
     LOG.info(
         "Node {} stops{}", config.id(), handedOver ? "" : ", though it still leads some groups");
+    LogOutput.ofProcess().flush();
   }
 
   /** Skips shutdown hooks: after a failed sync or a broken invariant, nothing more may be said. */
   static void fail(Throwable cause) {
     LOG.error("The node stops at once", cause);
+    LogOutput.ofProcess().flush();
     Runtime.getRuntime().halt(EXIT_FAILED);
   }
 }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.wire.SqsError;
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Writes a line of JSON before and after each action that changes the cluster or its tenants, or
  * that can destroy messages or share them. The first is there in case the node stops between them.
- * An action whose tenant has no budget left for its lines is not run.
+ * An action is run only once that line has been written, and if its tenant has the budget for both.
  */
 final class Audit {
   private static final String POLICY = "Policy";
@@ -51,6 +52,7 @@ final class Audit {
   private static final int LINE_BYTES = 128;
 
   private static final long COUNT_PATIENCE_MILLIS = 1_000;
+  private static final long LOG_PATIENCE_MILLIS = 2_000;
 
   /** Only these are ever written, so a secret that a later action takes cannot end up in a log. */
   private static final List<String> PARAMETERS =
@@ -116,21 +118,42 @@ final class Audit {
     return exchange -> {
       String facts = facts(exchange);
       exchange.chargeAudit(2L * (facts.length() + LINE_BYTES));
-      write(facts, "started");
-      try {
-        return action
-            .run(exchange)
-            .whenComplete((answer, failure) ->
-                write(
-                    answer instanceof Counted counted
-                        ? facts + ",\"messages\":" + counted.messages()
-                        : facts,
-                    outcome(failure)));
-      } catch (RuntimeException failure) {
-        write(facts, outcome(failure));
-        throw failure;
-      }
+      return open(exchange, facts)
+          .thenCompose(_ -> action.run(exchange))
+          .whenComplete((answer, failure) ->
+              write(
+                  answer instanceof Counted counted
+                      ? facts + ",\"messages\":" + counted.messages()
+                      : facts,
+                  outcome(failure)));
     };
+  }
+
+  /** Ends once the call's first line has been written. Throws if that was not even taken. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer covers every other end.
+  private static CompletableFuture<Boolean> open(Exchange exchange, String facts) {
+    var line = new AuditLine(line(facts, "started"), /* opensCall= */ true);
+    LOG.info("{}", line);
+    var written = line.written();
+    if (written.isDone()) {
+      requireWritten(written.join());
+      return written;
+    }
+    var loop = exchange.backend().loop();
+    var inTime = new CompletableFuture<Boolean>();
+    var timer = loop.schedule(LOG_PATIENCE_MILLIS, () -> inTime.complete(false));
+    written.thenAcceptAsync(inTime::complete, loop);
+    return inTime.whenComplete((isWritten, _) -> {
+      timer.cancel();
+      requireWritten(isWritten);
+      exchange.checkAge();
+    });
+  }
+
+  private static void requireWritten(boolean isWritten) {
+    if (!isWritten)
+      throw SqsError.UNAVAILABLE.because(
+          "The call must be audited, and this node cannot write its log. Nothing was done.");
   }
 
   /** Audits only the calls that set one of these queue attributes. */
@@ -204,7 +227,11 @@ final class Audit {
   }
 
   private static void write(String facts, String outcome) {
-    LOG.info("{}", "{" + facts + ",\"outcome\":" + quote(outcome) + "}");
+    LOG.info("{}", new AuditLine(line(facts, outcome), /* opensCall= */ false));
+  }
+
+  private static String line(String facts, String outcome) {
+    return "{" + facts + ",\"outcome\":" + quote(outcome) + "}";
   }
 
   private static String facts(Exchange exchange) {

@@ -1,13 +1,13 @@
 package com.tidewell.tideq.server.cli;
 
-import ch.qos.logback.classic.Logger;
-import ch.qos.logback.core.ConsoleAppender;
 import com.tidewell.tideq.server.NodeProcess;
 import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.server.monitor.LogOutput;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -22,22 +22,14 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     requireOneOf("TIDEQ_LOG_LEVEL", "OFF", "ERROR", "WARN", "INFO", "DEBUG", "TRACE");
     requireOneOf("TIDEQ_LOG_FORMAT", "text", "json");
-    logToStandardOutput();
+    // System.out would hide a write that fails.
+    LogOutput.ofProcess().writeTo(new FileOutputStream(FileDescriptor.out));
     var node = NodeProcess.start(location.dir(), location.configFile());
     // Before the port opens, so that a node which has said that it is ready always stops in order.
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
     node.serveClients();
     node.awaitRemoval();
     return EXIT_REMOVED;
-  }
-
-  private static void logToStandardOutput() {
-    if (LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME) instanceof Logger root
-        && root.getAppender("out") instanceof ConsoleAppender<?> console) {
-      console.stop();
-      console.setTarget("System.out");
-      console.start();
-    }
   }
 
   /** Logback would take any other level for DEBUG, which logs every failed call. */

@@ -19,8 +19,7 @@ public final class LogLines extends LayoutBase<ILoggingEvent> {
 
   private boolean json;
 
-  /** Called by logback, with the value in logback.xml. */
-  public void setFormat(String format) {
+  void setFormat(String format) {
     json = format.equalsIgnoreCase("json");
   }
 

@@ -106,6 +106,7 @@ final class NodeMetrics {
     groups(out, shards, catalog);
     queues(out, shards);
     disk(out, storage.stats());
+    output(out, LogOutput.ofProcess());
     out.gauge("tideq_dedup_used_bytes", "Memory that dedup keys take.", dedup.usedBytes());
     out.gauge(
         "tideq_dedup_limit_bytes",
@@ -286,6 +287,15 @@ final class NodeMetrics {
         "Those sent again after their queue's shard had lost data.",
         shards,
         each -> each.census().copies().repeated());
+  }
+
+  private static void output(Families out, LogOutput log) {
+    out.gauge(
+        "tideq_output_stall_seconds",
+        "How long a log line has been waiting for whatever reads the node's output.",
+        log.stalledSeconds());
+    out.counter(
+        "tideq_output_dropped_lines", "Log lines that could not be written.", log.droppedLines());
   }
 
   private static void disk(Families out, StorageStats disk) {

@@ -8,6 +8,7 @@ import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -77,6 +78,18 @@ class NewcomersTest {
     simulation.runFor(10);
 
     assertThat(served).isEqualTo(crowd.subList(1, 10));
+  }
+
+  @Test
+  void aResetInTheLineEndsItsConnectionWithoutAWord() {
+    var waiting = (EmbeddedChannel) dial(1_000).getLast();
+    simulation.runUntil(() -> !served.isEmpty());
+
+    waiting.pipeline().fireExceptionCaught(new IOException("Connection reset by peer"));
+
+    // It throws what has reached the end of the pipeline, where a real channel logs a warning.
+    waiting.checkException();
+    assertThat(waiting.isOpen()).isFalse();
   }
 
   @Test
