@@ -1,5 +1,9 @@
 package com.tidewell.tideq.storage;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.TreeMap;
+import java.util.Map;
 import com.google.common.collect.FluentIterable;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
@@ -22,6 +26,9 @@ import org.slf4j.LoggerFactory;
  *   <li>A note of that is synced in the log, so pages that fall back are noticed.
  *   <li>Only then are waiters told, and segments freed.
  * </ol>
+ *
+ * <p>A snapshot brings pages faster than a disk can take all those steps. So a round that is only
+ * to get them off the heap ends before the flush. The next whole round makes it durable.
  */
 final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
@@ -54,11 +61,17 @@ final class Checkpointer {
   private volatile long savingPageBytes;
   private volatile boolean changed;
   private volatile boolean awaited;
+  private volatile boolean bulkCame;
   private volatile long dueAtSyncedBytes;
   private final ClusterVersion version;
   private volatile CheckpointHead head;
 
   private List<Runnable> waiters = new ArrayList<>();
+
+  /** What unflushed rounds have counted, by group. The reclaimer may not know it yet. */
+  private final Map<Integer, Long2LongMap> unflushedLiveBytes = new TreeMap<>();
+
+  private boolean owesFlush;
   private boolean running;
   private long lastStartMillis;
   private long busyGapMillis;
@@ -96,6 +109,11 @@ final class Checkpointer {
     if (!changed) changed = true;
     if (pageBytes > 0 && unsavedPageBytes.addAndGet(pageBytes) > settings.unsavedPageBytes() / 2)
       bringForward();
+  }
+
+  /** See {@link GroupStorage#noteBulkPages}. Safe for any thread. */
+  void noteBulk() {
+    bulkCame = true;
   }
 
   /** Whether changed pages take more of the heap than their share. Safe for any thread. */
@@ -144,21 +162,34 @@ final class Checkpointer {
 
   private void start() {
     running = true;
+    boolean onlyUnloads = bulkCame && !isWholeRoundDue();
+    bulkCame = false;
     // The other half is for the flush, so that it ends before the next checkpoint is due.
-    long spreadMillis = awaited ? 0 : (worker.nowMillis() - lastStartMillis) / 2;
+    long spreadMillis = awaited || onlyUnloads ? 0 : (worker.nowMillis() - lastStartMillis) / 2;
+    if (!onlyUnloads) scheduleNext();
+    savingPageBytes = unsavedPageBytes.getAndSet(0);
+    requested.set(false);
+    oneMoreOwed = changed || onlyUnloads;
+    changed = false;
+    var round = new Round(waiters, spreadMillis, onlyUnloads);
+    waiters = new ArrayList<>();
+    round.cutNext();
+  }
+
+  private boolean isWholeRoundDue() {
+    return awaited
+        || room.isShort()
+        || buffer.syncedBytes() >= dueAtSyncedBytes
+        || worker.nowMillis() - lastStartMillis >= busyGapMillis;
+  }
+
+  private void scheduleNext() {
     awaited = false;
     lastStartMillis = worker.nowMillis();
     // Replicas write the same bytes, and would otherwise all flush at the same moment.
     double jitter = worker.random().nextDouble(0.75, 1.25);
     dueAtSyncedBytes = buffer.syncedBytes() + (long) (jitter * settings.checkpointBytes());
     busyGapMillis = (long) (jitter * settings.checkpointMillis() * TIMES_LONGER_WHEN_BUSY);
-    savingPageBytes = unsavedPageBytes.getAndSet(0);
-    requested.set(false);
-    oneMoreOwed = changed;
-    changed = false;
-    var round = new Round(waiters, spreadMillis);
-    waiters = new ArrayList<>();
-    round.cutNext();
   }
 
   /** One checkpoint. It passes from loop to loop, and is on one at a time. */
@@ -170,9 +201,11 @@ final class Checkpointer {
     private final List<GroupCut> cuts = new ArrayList<>();
     private final List<Runnable> forcedBy;
     private final long gapMillis;
+    private final boolean onlyUnloads;
 
-    Round(List<Runnable> forcedBy, long spreadMillis) {
+    Round(List<Runnable> forcedBy, long spreadMillis, boolean onlyUnloads) {
       this.forcedBy = forcedBy;
+      this.onlyUnloads = onlyUnloads;
       gapMillis = Math.min(CUT_GAP_MILLIS, spreadMillis / Math.max(1, census.attached().size()));
     }
 
@@ -205,7 +238,7 @@ final class Checkpointer {
       long logStart = held ? head.logStart() : syncedAtStart;
       var batch = FluentIterable.from(cuts).transformAndConcat(GroupCut::toBatch);
       boolean passesSegment = Addresses.segment(logStart) > Addresses.segment(head.logStart());
-      if (batch.isEmpty() && !passesSegment && forcedBy.isEmpty()) {
+      if (batch.isEmpty() && !passesSegment && forcedBy.isEmpty() && !owesFlush) {
         finish();
         return;
       }
@@ -214,7 +247,20 @@ final class Checkpointer {
       room.insist(
           worker,
           () -> database.write(batch.append(next.toChange())),
-          () -> worker.execute(() -> room.insist(worker, this::flush, () -> flushed(next))));
+          () -> worker.execute(() -> written(next)));
+    }
+
+    private void written(CheckpointHead next) {
+      boolean isAwaited =
+          !forcedBy.isEmpty() || cuts.stream().anyMatch(cut -> !cut.waiters().isEmpty());
+      if (onlyUnloads && !isAwaited) {
+        head = next;
+        owesFlush = true;
+        releaseCuts();
+        end();
+      } else {
+        room.insist(worker, this::flush, () -> flushed(next));
+      }
     }
 
     /** A database that has run out of room takes no writes until much more is free. */
@@ -225,14 +271,29 @@ final class Checkpointer {
 
     private void flushed(CheckpointHead next) {
       head = next;
+      owesFlush = false;
       log.syncWaits.add(log.append(new Note.Checkpointed(next.number())), this::finish);
     }
 
     private void finish() {
-      for (var cut : cuts) cut.group().loop().execute(() -> cut.group().cutIsDurable(cut));
-      savingPageBytes = 0;
-      reclaimer.checkpointed(head.logStart(), cuts);
+      releaseCuts();
+      reclaimer.checkpointed(head.logStart(), unflushedLiveBytes);
+      unflushedLiveBytes.clear();
       forcedBy.forEach(Runnable::run);
+      end();
+    }
+
+    private void releaseCuts() {
+      for (var cut : cuts) {
+        cut.group().loop().execute(() -> cut.group().cutIsWritten(cut));
+        unflushedLiveBytes
+            .computeIfAbsent(cut.group().id(), _ -> new Long2LongOpenHashMap())
+            .putAll(cut.liveBytes());
+      }
+      savingPageBytes = 0;
+    }
+
+    private void end() {
       running = false;
       startIfRequested();
     }

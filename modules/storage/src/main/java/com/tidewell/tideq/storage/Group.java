@@ -180,6 +180,11 @@ final class Group implements GroupStorage {
   }
 
   @Override
+  public void noteBulkPages() {
+    node.checkpointer.noteBulk();
+  }
+
+  @Override
   public boolean arePagesBackedUp() {
     return node.checkpointer.isBehind()
         && pages.unsavedBytes() > node.settings.unsavedPageBytes() / OWN_PAGES_DIVISOR;
@@ -263,7 +268,8 @@ final class Group implements GroupStorage {
     return cut;
   }
 
-  void cutIsDurable(GroupCut cut) {
+  /** It is durable too, if it has waiters. */
+  void cutIsWritten(GroupCut cut) {
     pages.written();
     cut.waiters().forEach(Runnable::run);
   }

@@ -122,6 +122,12 @@ public interface GroupStorage {
   /** Whether so much waits to be synced that no more bulk data should be appended. */
   boolean isBackedUp();
 
+  /**
+   * Says that pages come in bulk, as a snapshot's do. They then leave the heap without a flush for
+   * each share of it, and are durable only with a later checkpoint.
+   */
+  void noteBulkPages();
+
   /** Whether so many pages wait on the heap for a checkpoint that no bulk of them should follow. */
   boolean arePagesBackedUp();
 

@@ -113,8 +113,8 @@ final class Reclaimer {
     return damaged.size();
   }
 
-  void checkpointed(long logStart, List<GroupCut> cuts) {
-    cuts.forEach(cut -> count(cut.group().id(), cut.liveBytes()));
+  void checkpointed(long logStart, Map<Integer, Long2LongMap> changedByGroup) {
+    changedByGroup.forEach(this::count);
     firstUncoveredSegment = Addresses.segment(logStart);
     freeDead();
   }

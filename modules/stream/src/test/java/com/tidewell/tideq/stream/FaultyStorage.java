@@ -117,6 +117,11 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public void noteBulkPages() {
+    real.noteBulkPages();
+  }
+
+  @Override
   public boolean arePagesBackedUp() {
     return real.arePagesBackedUp();
   }

@@ -103,6 +103,7 @@ public final class SnapshotPuller {
     }
     if (chunk.snapshotId() != snapshotId || !batch.fromKey().equals(cursor)) return;
     var spare = core.tables.spare();
+    group.storage.noteBulkPages();
     batch.pages().forEach(page -> spare.put(page.key(), page.value()));
     var nextKey = batch.nextKey();
     if (nextKey == null) {
