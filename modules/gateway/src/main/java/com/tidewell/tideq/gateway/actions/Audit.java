@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.gateway.wire.SqsError;
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
@@ -11,6 +10,7 @@ import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
+import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.Collections;
