@@ -1,5 +1,6 @@
 package com.tidewell.tideq.acceptance;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -101,14 +102,17 @@ class BackupTest {
   }
 
   @Test
-  void theStatusNamesAnAliasThatARestoreHasLeftWithoutItsKey() throws Exception {
+  void anotherClustersMasterKeyIsMissedByTheStatusUntilTheNodesHoldIt() throws Exception {
     var backup = dir.resolve("catalog.json");
     var founding = dir.resolve("founding.yaml");
     String name;
+    String keyId;
     try (var old = DevCluster.start(1, "--shards", "1");
         var tenant = new Tenant(old)) {
       var key = old.tideq("encryption", "new-key", "--alias", "alias/pay");
-      old.tideq("encryption", "use", key.path("keyId").asString());
+      keyId = key.path("keyId").asString();
+      old.tideq("encryption", "use", keyId);
+      Files.copy(old.nodeDir(1).resolve("master-keys"), dir.resolve("master-keys"));
       tenant.createQueue("pay", "KmsMasterKeyId", "alias/pay");
       name = tenant.name();
       old.run("catalog", "backup", backup).succeeds();
@@ -130,6 +134,17 @@ class BackupTest {
           .contains("Left out: the master key");
 
       assertThat(fresh.admin("Status", Map.of()).path("problems").toString()).contains("alias/pay");
+
+      Files.copy(
+          dir.resolve("master-keys"), fresh.nodeDir(1).resolve("master-keys"), REPLACE_EXISTING);
+      DevCluster.await(
+          "the node holds the key",
+          () -> fresh.admin("ListMasterKeys", Map.of()).toString().contains(keyId));
+      fresh
+          .run("catalog", "restore", backup, "--founding", founding, "--tenant", name, "--yes")
+          .succeeds();
+
+      assertThat(keysInUse(fresh)).contains(keyId);
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -196,6 +197,24 @@ class TenantAdminTest {
     try (var client = new Client(1, cluster.file().trust())) {
       assertThat(answer(client, 1, call).errorMessage()).contains("no orphan");
       assertThat(answer(client, 2, call.nextAttempt()).errorMessage()).contains("another tenant");
+    }
+  }
+
+  @Test
+  void aRepeatWithAnIdButNoNumberGetsNoKeyOfALaterTenant() {
+    var request = Wire.json("{'tenant':'" + name + "'}");
+    String[] id = {"amz-sdk-invocation-id", UUID.randomUUID().toString()};
+    var admin = cluster.file().admin();
+    cluster.admin("CreateTenant", Map.of("name", name));
+
+    try (var wire = new Wire(cluster.endpoint(1))) {
+      Supplier<Integer> attempt =
+          () -> wire.call(Wire.Protocol.JSON, admin, "Admin.CreateKey", request, id).status();
+      assertThat(List.of(attempt.get(), attempt.get())).containsOnly(200);
+      for (String action : List.of("RemoveTenant", "CreateTenant"))
+        cluster.admin(action, Map.of("name", name));
+
+      assertThat(attempt.get()).isEqualTo(503);
     }
   }
 
