@@ -50,6 +50,11 @@ public interface Tenants {
   /** When this node saw that key go, by its wall clock. 0 if it does not remember. */
   long revokedSeconds(String keyId);
 
+  /**
+   * Up to that second a key may have been revoked of which {@link #revokedSeconds} knows nothing.
+   */
+  long unseenRevocationSeconds();
+
   /** What this node's copy has of a success of that call. A doubtful ID leaves it unknown. */
   Trace traceOf(CallStamp call);
 

@@ -82,7 +82,8 @@ final class WallClocks {
     }
     peers.removeIf(each -> isStale(each.heardMillis, nowMillis));
     boolean isNew = !peers.contains(peer);
-    if (isNew || leadMillis - peer.leadMillis > JITTER_MILLIS) {
+    if ((isNew || leadMillis - peer.leadMillis > JITTER_MILLIS)
+        && !hasBetterWitness(peer, nowMillis)) {
       // It stepped at some time since its last frame.
       long sinceMillis = Math.max(peer.heardMillis, nowMillis - CallLimits.PROMPT_MILLIS);
       isSteady &= sinceMillis - ownStepMillis > TOGETHER_MILLIS;
@@ -95,6 +96,12 @@ final class WallClocks {
     long[] leads = peers.stream().mapToLong(each -> each.leadMillis).sorted().toArray();
     view =
         new View(origin, nowMillis, LongList.of(leads), isSteady ? known.steadyMillis : nowMillis);
+  }
+
+  /** A peer that is seldom heard says little of when it stepped, while others are heard closely. */
+  private boolean hasBetterWitness(Peer peer, long nowMillis) {
+    return nowMillis - peer.heardMillis > TOGETHER_MILLIS
+        && peers.stream().anyMatch(each -> nowMillis - each.heardMillis <= TOGETHER_MILLIS);
   }
 
   private static boolean isStale(long heardMillis, long nowMillis) {

@@ -45,6 +45,8 @@ final class Failures {
     boolean isSns = Service.SNS.isNamedIn(head);
     if (error.error() == SqsError.THROTTLED && (isSns || Service.STS.isNamedIn(head)))
       error = SqsError.THROTTLING.because(error.getMessage());
+    if (error.error() == SqsError.THROTTLED_RETRY && isSns)
+      error = SqsError.THROTTLING_RETRY.because(error.getMessage());
     return isSns
         ? response(Protocol.of(head).ofSns(), SnsErrors.translate(error), requestId)
         : response(Protocol.of(head), error, requestId);

@@ -121,6 +121,13 @@ final class FakeTenants implements Tenants {
   /** When every key that is not known is said to have been revoked. */
   long revokedSeconds;
 
+  long unseenRevocationSeconds;
+
+  @Override
+  public long unseenRevocationSeconds() {
+    return unseenRevocationSeconds;
+  }
+
   @Override
   public long revokedSeconds(String keyId) {
     return revokedSeconds;

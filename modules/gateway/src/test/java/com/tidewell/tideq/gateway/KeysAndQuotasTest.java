@@ -304,6 +304,31 @@ class KeysAndQuotasTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aThrottledCopyOfAStoredSendIsNotToldThatItDidNothing(boolean hasOnlyADedupId) {
+    node.loop.runFor(1_000);
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(1, 100, 100, 0)));
+    String send =
+        hasOnlyADedupId
+            ? node.request("SendMessage", SEND.replace("}", ",'MessageDeduplicationId':'d'}"))
+            : node.request(
+                "SendMessage",
+                SEND,
+                "amz-sdk-invocation-id",
+                "id-1",
+                "amz-sdk-request",
+                "attempt=1");
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+
+    var socket = node.connect().write(send);
+    node.loop.runFor(2_000);
+    var copy = socket.read();
+
+    assertThat(copy.status()).isEqualTo(503);
+    assertThat(copy.head()).contains("RequestThrottled", "Retry-After: 1");
+  }
+
+  @ParameterizedTest
   @CsvSource({"sns,Publish", "sns,ListTopics", "sts,GetCallerIdentity"})
   void theOtherServicesThrottleWithTheCodeThatAllSdksRetry(String service, String action) {
     node.loop.runFor(1_000);

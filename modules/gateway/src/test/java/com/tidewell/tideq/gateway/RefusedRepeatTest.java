@@ -318,6 +318,19 @@ class RefusedRepeatTest {
     assertThat(node.exchange(send).status()).isEqualTo(503);
   }
 
+  @Test
+  void aRepeatIsInDoubtThoughItsNodeHasStartedSinceTheRevocation() {
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    node.exchange(send);
+    revoke();
+    node.tenants.unseenRevocationSeconds = node.tenants.revokedSeconds;
+    node.tenants.revokedSeconds = 0;
+    node.loop.runFor(2_000);
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+    assertThat(node.call("SendMessage", SEND, attempt(BOTO, 1)).status()).isEqualTo(403);
+  }
+
   private void revoke() {
     node.tenants.revokedSeconds = node.loop.wallMillis() / 1000;
     var _ = node.tenants.revokeKey(FakeCatalog.TENANT.id());

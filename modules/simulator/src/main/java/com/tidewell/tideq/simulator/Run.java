@@ -95,6 +95,9 @@ final class Run {
     if (MajorityLoss.isPartOf(world.simulation.seed()) || (mayLose && dice.oneIn(3))) acceptALoss();
     else if (dice.oneIn(4)) restoreOneBackupAgainAndAgain();
     else if (dice.oneIn(2)) boundAStall();
+    if (!ReuseRun.isPartOf(world)) return;
+    phase("dedup IDs are used again");
+    new ReuseRun(world, raftWatch, this::recover).play();
   }
 
   /** It comes last, since a loss undoes what the history has been promised. */

@@ -1,7 +1,10 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * When this node, since its start, has seen the last keys go. It keeps no secret. Safe for any
@@ -10,8 +13,21 @@ import com.google.common.cache.CacheBuilder;
 public final class RevokedKeys {
   private static final int MOST_KEPT = 4_096;
 
+  private final AtomicLong unseenSeconds = new AtomicLong();
   private final Cache<String, Long> seconds =
-      CacheBuilder.newBuilder().maximumSize(MOST_KEPT).build();
+      CacheBuilder.newBuilder()
+          .maximumSize(MOST_KEPT)
+          .<String, Long>removalListener(gone -> missUpTo(requireNonNullElse(gone.getValue(), 0L)))
+          .build();
+
+  /** Says that keys may have gone up to that second, and are not known here. */
+  void missUpTo(long wallSeconds) {
+    unseenSeconds.accumulateAndGet(wallSeconds, Math::max);
+  }
+
+  public long unseenSeconds() {
+    return unseenSeconds.get();
+  }
 
   public void add(String keyId, long wallSeconds) {
     seconds.put(keyId, wallSeconds);

@@ -128,6 +128,11 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
+  public long unseenRevocationSeconds() {
+    return catalog.revokedKeys().unseenSeconds();
+  }
+
+  @Override
   public Trace traceOf(CallStamp call) {
     return recent.traceOf(call).or(RecentCalls.ofCreations(loop, catalog).traceOf(call));
   }

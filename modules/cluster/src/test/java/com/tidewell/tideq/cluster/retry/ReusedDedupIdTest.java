@@ -133,6 +133,23 @@ class ReusedDedupIdTest {
   }
 
   @Test
+  void aBatchWithAnIdInDoubtStoresNothingAndSoKeepsItsOrder() {
+    sendFirst();
+    suffer("restart", 330_000);
+    var batch =
+        new Call.Send(
+            List.of(
+                new Call.Outgoing(key(), 0, 0, Bytes.utf8("second")),
+                new Call.Outgoing(new DedupKey(9, 9, tag), 0, 0, Bytes.utf8("third"))));
+
+    assertThat(cluster.refusal(cluster.call(1, queue, batch))).isEqualTo(Refusal.OVERTAKEN);
+    cluster.simulation.runFor(296_000);
+    cluster.finish(cluster.call(1, queue, batch));
+
+    assertThat(cluster.drain(1, queue)).containsExactly("first", "second", "third");
+  }
+
+  @Test
   void anInvocationIdOutlastsAnOutage() {
     tag = AttemptTag.ANY;
     long first = sendFirst();

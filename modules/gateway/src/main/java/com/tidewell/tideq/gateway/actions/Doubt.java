@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.gateway.actions.Operation.Memory;
 import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.auth.Service;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.RequestHead;
@@ -45,21 +46,26 @@ public final class Doubt {
   /** By its head alone. What is wrong with a request itself was wrong with its earlier attempts. */
   public static Trace ofTurnedAway(RequestHead head, Throwable failure) {
     return switch (Refusals.errorOf(failure)) {
-      case THROTTLED, UNKNOWN_KEY, ACCESS_DENIED, REQUEST_TIMEOUT ->
-          unknownIf(Invocation.isRetry(head));
+      case THROTTLED -> unknownIf(Invocation.hasId(head) && !Service.STS.isNamedIn(head));
+      case UNKNOWN_KEY, ACCESS_DENIED, REQUEST_TIMEOUT -> unknownIf(Invocation.isRetry(head));
       default -> Trace.ABSENT;
     };
   }
 
-  /** A request from a time when its key still worked may repeat one that took effect. */
+  /**
+   * A request that is throttled, or is from a time when its key still worked, may repeat one that
+   * took effect.
+   */
   public static Trace ofUnadmitted(
       HttpCall call, Signature signature, Tenants tenants, Throwable failure) {
-    boolean mayRepeat =
-        Refusals.isUnknownKey(failure)
-            && !Credentials.namesAdmin(signature.keyId())
-            && signature.signedSeconds() <= lastSecondsOf(signature.keyId(), tenants)
-            && RequestIds.mayHaveOne(call);
-    return unknownIf(mayRepeat).or(ofTurnedAway(call.headers(), failure));
+    boolean mayHaveWorked =
+        Refusals.isError(failure, SqsError.THROTTLED)
+            ? !Service.STS.isNamedIn(call.headers())
+            : Refusals.isUnknownKey(failure)
+                && !Credentials.namesAdmin(signature.keyId())
+                && signature.signedSeconds() <= lastSecondsOf(signature.keyId(), tenants);
+    return unknownIf(mayHaveWorked && RequestIds.mayHaveOne(call))
+        .or(ofTurnedAway(call.headers(), failure));
   }
 
   /** The call has {@code begun} if the failure came from what its action found in the cluster. */
@@ -69,7 +75,13 @@ public final class Doubt {
             Refusals.isUnknownKey(failure) && !exchange.caller().isAdmin() && exchange.mayHaveId());
     if (!begun)
       return ofKey.or(exchange.attempts().trace()).or(ofTurnedAway(exchange.headers(), failure));
-    return ofKey.or(ofAttempts(exchange)).or(ofNote(exchange)).or(ofSuspension(exchange, failure));
+    var ofQuota =
+        unknownIf(Refusals.isError(failure, SqsError.THROTTLED) && mayHaveWritten(exchange));
+    return ofKey
+        .or(ofQuota)
+        .or(ofAttempts(exchange))
+        .or(ofNote(exchange))
+        .or(ofSuspension(exchange, failure));
   }
 
   /** Of this node's own attempts, what its memory has answered, and what the client says. */
@@ -121,7 +133,8 @@ public final class Doubt {
 
   private static long lastSecondsOf(String keyId, Tenants tenants) {
     var access = tenants.known(keyId);
-    return access == null ? tenants.revokedSeconds(keyId) : access.key().expiresSeconds();
+    if (access != null) return access.key().expiresSeconds();
+    return Math.max(tenants.revokedSeconds(keyId), tenants.unseenRevocationSeconds());
   }
 
   private static Trace unknownIf(boolean mayHaveActed) {

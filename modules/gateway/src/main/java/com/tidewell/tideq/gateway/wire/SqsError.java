@@ -22,8 +22,9 @@ public enum SqsError {
   THROTTLED(403, "RequestThrottled"),
   /** The same from SNS and STS. Some SDKs know the code above only from SQS. */
   THROTTLING(400, "com.amazon.coral.availability#ThrottlingException", "Throttling"),
-  /** For a retry, whose earlier attempts may have taken effect. */
+  /** For a request with an ID, whose earlier copy or attempt may have taken effect. */
   THROTTLED_RETRY(503, "RequestThrottled"),
+  THROTTLING_RETRY(503, "com.amazon.coral.availability#ThrottlingException", "Throttling"),
   RESOURCE_NOT_FOUND(404, "ResourceNotFoundException"),
   INVALID_ADDRESS(404, "InvalidAddress"),
   KMS_NOT_FOUND(400, "KmsNotFound", "KMS.NotFoundException"),
@@ -98,7 +99,11 @@ public enum SqsError {
 
   /** Whether the answer tells its client when to try again. */
   public boolean asksForAPause() {
-    return this == UNAVAILABLE || this == THROTTLED || this == THROTTLING;
+    return this == UNAVAILABLE
+        || this == THROTTLED
+        || this == THROTTLING
+        || this == THROTTLED_RETRY
+        || this == THROTTLING_RETRY;
   }
 
   public int status() {

@@ -97,6 +97,7 @@ public final class Checker {
       EmptyReceiveCheck.check(queue, reach);
       FifoCheck.check(queue);
       ChangeCheck.check(queue);
+      ReuseCheck.check(queue);
       AvailabilityCheck.check(queue);
       queue.tallyEvidence();
     }

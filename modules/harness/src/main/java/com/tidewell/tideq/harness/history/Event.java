@@ -54,6 +54,11 @@ public sealed interface Event {
   record Send(Call call, long key, long body, int group, int delayMillis, long messageId)
       implements Request {}
 
+  /**
+   * One attempt to send under a dedup ID that its app uses again, for a message that nobody reads.
+   */
+  record Reuse(Call call, long dedupId, long messageId) implements Request {}
+
   record Receive(Call call, int visibilityMillis, List<Delivery> deliveries) implements Request {}
 
   record Delivery(long key, long body, long messageId, long receipt, int receiveCount) {}

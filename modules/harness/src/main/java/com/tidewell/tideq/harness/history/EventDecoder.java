@@ -30,6 +30,7 @@ final class EventDecoder {
       case DELETE -> new Event.Delete(call(), number(), number());
       case CHANGE_VISIBILITY -> new Event.ChangeVisibility(call(), number(), number(), small());
       case REMOVAL -> new Event.Removal(call(), number(), flag());
+      case REUSE -> new Event.Reuse(call(), number(), number());
       case PURGE -> new Event.Purge(call());
       case COUNT -> new Event.Count(call(), number(), number(), number());
       case READ -> new Event.Read(call(), number(), number());

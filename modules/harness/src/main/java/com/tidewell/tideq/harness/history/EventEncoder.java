@@ -23,7 +23,8 @@ final class EventEncoder {
     LOOK,
     SUBSCRIBER,
     SUBSCRIPTION,
-    REMOVAL
+    REMOVAL,
+    REUSE
   }
 
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -58,6 +59,7 @@ final class EventEncoder {
       case Event.ChangeVisibility e ->
           put(Tag.CHANGE_VISIBILITY, e.call(), e.key(), e.receipt(), e.visibilityMillis());
       case Event.Removal e -> put(Tag.REMOVAL, e.call(), e.key(), e.redrives() ? 1 : 0);
+      case Event.Reuse e -> put(Tag.REUSE, e.call(), e.dedupId(), e.messageId());
       case Event.Purge e -> put(Tag.PURGE, e.call());
       case Event.Count e -> put(Tag.COUNT, e.call(), e.visible(), e.inFlight(), e.delayed());
       case Event.Read e -> put(Tag.READ, e.call(), e.messageId(), e.body());

@@ -67,6 +67,21 @@ public final class RecordedClient {
     return results.stream().allMatch(result -> result.call().ok() || result.saysStored());
   }
 
+  /** One attempt to send under a dedup ID that is used again and again. */
+  public void reuse(TestQueue queue, int node, long dedupId) {
+    var request =
+        Map.of(
+            "MessageBody",
+            "load",
+            "MessageGroupId",
+            "loads",
+            "MessageDeduplicationId",
+            "id-" + dedupId);
+    Result result = exchange.call(queue, node, "SendMessage", request, Invocation.first());
+    record(
+        result, new Event.Reuse(result.call(), dedupId, fingerprint(result.body(), "MessageId")));
+  }
+
   public List<Held> receive(TestQueue queue, int node, int most, int visibilitySeconds) {
     return receive(queue, node, most, visibilitySeconds, 0);
   }

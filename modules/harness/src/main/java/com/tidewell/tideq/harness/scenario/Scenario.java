@@ -23,6 +23,7 @@ public enum Scenario {
   CLOCK_JUMPS(Leases::clockJumps),
   RESTORED_CLUSTER(RestoredCluster::run),
   DEDUP_AFTER_PURGE(Failovers::dedupAfterPurge),
+  REUSED_IDS(ReusedIds::run),
   ISOLATED_LEADER(Failovers::isolatedLeader),
   RESTARTED_FOLLOWER(StaleReads::restartedFollower),
   PAUSED_LEADER(StaleReads::pausedLeader),

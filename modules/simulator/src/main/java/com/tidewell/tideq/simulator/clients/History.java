@@ -195,7 +195,7 @@ public final class History {
   }
 
   /** Even a refusal leaves the outcome unknown, since the node may have made earlier attempts. */
-  private static Call call(TestQueue queue, Answer<?> answer) {
+  static Call call(TestQueue queue, Answer<?> answer) {
     if (answer.refusal() == Refusal.NO_SUCH_QUEUE) {
       throw new AssertionError("queue changes: a queue has vanished: " + queue);
     }

@@ -89,6 +89,12 @@ public final class KeyClock {
     public void encode(Encoder out) {
       out.number(nextKey).number(logMillis).value(reading);
     }
+
+    /** Clocks that have run less than log time were set back, and then nothing is known. */
+    long missedMillis(ClusterClock clock, long nowMillis) {
+      long missed = reading.mostMillisSince(clock) - (nowMillis - logMillis);
+      return missed < -CallLimits.SLACK_MILLIS ? DedupWindow.RECENT.millis : Math.max(0, missed);
+    }
   }
 
   private final Pages table;
@@ -124,11 +130,14 @@ public final class KeyClock {
   public long greatestAgeMillis(DedupRows.Entry key, ClusterClock clock, long logMillis) {
     long leastMillis = logMillis - key.timeMillis();
     var before = lastBefore(key);
-    if (before == null) return leastMillis;
-    long sinceMillis = before.reading.mostMillisSince(clock);
-    long ageMillis = sinceMillis - (key.timeMillis() - before.logMillis);
-    boolean wereSetBack = ageMillis < leastMillis - CallLimits.SLACK_MILLIS;
-    return wereSetBack ? Long.MAX_VALUE : Math.max(leastMillis, ageMillis) + LAG_MILLIS;
+    return before == null
+        ? leastMillis
+        : leastMillis + before.missedMillis(clock, logMillis) + LAG_MILLIS;
+  }
+
+  /** The most that log time has missed since the last reading. */
+  public long missedMillis(ClusterClock clock, long logMillis) {
+    return readings.isEmpty() ? 0 : readings.getLast().missedMillis(clock, logMillis);
   }
 
   private @Nullable Logged lastBefore(DedupRows.Entry key) {

@@ -1,0 +1,34 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.cluster.TestCluster;
+import org.junit.jupiter.api.Test;
+
+/** A node knows up to when it may have missed a revocation. */
+class RevokedKeysTest {
+  @Test
+  void itHasMissedAllBeforeItsStart() {
+    var cluster = new TestCluster(1, 3, 1);
+    cluster.simulation.runFor(60_000);
+    long stoppedSeconds = cluster.node(1).backend(0).loop().wallMillis() / 1000;
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.awaitReady();
+    cluster.simulation.runFor(60_000);
+
+    assertThat(cluster.node(1).backend(0).tenants().unseenRevocationSeconds())
+        .isBetween(stoppedSeconds, stoppedSeconds + 1);
+  }
+
+  @Test
+  void andThoseForWhichItHadNoRoom() {
+    var keys = new RevokedKeys();
+    for (int second = 1; second <= 10_000; second++) keys.add("key-" + second, second);
+
+    for (int second = 1; second <= 10_000; second++)
+      assertThat(Math.max(keys.secondsOf("key-" + second), keys.unseenSeconds()))
+          .isGreaterThanOrEqualTo(second);
+    assertThat(keys.unseenSeconds()).isLessThan(10_000);
+  }
+}
