@@ -26,7 +26,7 @@ final class MarkFile {
   private MarkFile() {}
 
   static Mark open(Path nodeDir, NodeConfig config) {
-    if (config.diskNeverGoesBack()) return Mark.needless();
+    if (Boolean.TRUE.equals(config.diskNeverGoesBack())) return Mark.needless();
     try {
       var user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
       return map(FOLDER.resolve(name(nodeDir, config, user)), user);

@@ -55,7 +55,7 @@ public record NodeConfig(
     @Nullable Integer threads,
     @Nullable Long maxDiskMb,
     boolean bufferedWrites,
-    boolean diskNeverGoesBack,
+    @Nullable Boolean diskNeverGoesBack,
     @Nullable Integer replaceAfterSeconds,
     @Nullable Integer warmUpSeconds,
     List<Member> founders,

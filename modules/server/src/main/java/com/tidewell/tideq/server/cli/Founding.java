@@ -107,7 +107,7 @@ record Founding(
         host.threads(),
         host.maxDiskMb(),
         /* bufferedWrites= */ false,
-        /* diskNeverGoesBack= */ false,
+        /* diskNeverGoesBack= */ null,
         /* replaceAfterSeconds= */ null,
         /* warmUpSeconds= */ null,
         founders,
