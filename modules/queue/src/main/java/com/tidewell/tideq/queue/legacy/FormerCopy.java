@@ -211,7 +211,7 @@ final class FormerCopy {
                   ended.accept(false);
                   return;
                 }
-                if (move.revision() <= taken.lastNumber()) move.finish(stores.stateMillis());
+                if (move.revision() <= taken.lastNumber()) move.endMove(stores.stateMillis());
                 else move.undoMove(stores.stateMillis());
                 stores.put(
                     from,

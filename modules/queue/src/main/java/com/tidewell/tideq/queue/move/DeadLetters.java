@@ -64,7 +64,7 @@ public final class DeadLetters {
   private void check(QueueView view, List<Candidate> run, Part target, int index) {
     if (index == run.size()) {
       begin(view, run, target);
-    } else if (!run.get(index).record.isFromAMove()) {
+    } else if (!run.get(index).record.isReturned()) {
       check(view, run, target, index + 1);
     } else {
       stores.stream()

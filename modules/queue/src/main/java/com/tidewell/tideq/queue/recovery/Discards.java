@@ -91,7 +91,9 @@ public final class Discards {
     put(
         view,
         sequence,
-        record.finish(stores.stateMillis()),
+        record.isPinned()
+            ? record.endMove(stores.stateMillis())
+            : record.delete(stores.stateMillis()),
         outcome -> finished.accept(resultOf(outcome)));
   }
 

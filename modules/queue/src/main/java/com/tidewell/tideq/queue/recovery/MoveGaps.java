@@ -58,7 +58,7 @@ final class MoveGaps {
     /** Begins the move of a copy with that count to here. As a dead letter it keeps its ID. */
     @CanIgnoreReturnValue
     MessageRecord lead(MessageRecord copy, int copyCount) {
-      return copy.move(queue, /* isRedrive= */ false).skipping(count - copyCount - 1);
+      return copy.recallMove(queue, /* isRedrive= */ false).skipping(count - copyCount - 1);
     }
   }
 

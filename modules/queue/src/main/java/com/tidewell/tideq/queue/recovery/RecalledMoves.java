@@ -54,7 +54,7 @@ final class RecalledMoves {
           if (record.broughtBy() == null) record.setBroughtBy(broughtBy);
           // Never as settled: a view learns of a finished message only from the record before.
           record
-              .move(new Part(other, move.target()), !Tag.isDeadLetter(move.tag()))
+              .recallMove(new Part(other, move.target()), !Tag.isDeadLetter(move.tag()))
               .numbered(move.number())
               .skipping(memo.skipped())
               .arrive(Reply.Arrival.taken(move.arrival().sequence()), losses, stores.stateMillis());
