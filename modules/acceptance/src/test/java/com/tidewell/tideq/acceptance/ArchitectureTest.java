@@ -59,6 +59,23 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** Not {@code Shard} or {@code Workspace} either, through which all the rest can be reached. */
+  @ParameterizedTest
+  @CsvSource({
+    "call, view store support cleanup.Retention retry.LookUps Engine Responder",
+    "lease, view store support call retry.LeaseChanges EngineLimits"
+  })
+  void theCommonPathKnowsNothingOfRecoveryMovesTasksOrTopics(String path, String allowed) {
+    var others = TIDEQ + "queue.(?!(" + path + "|" + allowed.replace(' ', '|') + ")\\b).*";
+    noClasses()
+        .that()
+        .resideInAPackage(TIDEQ + "queue." + path)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(others)
+        .check(CLASSES);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "queue, Shard, Finishers",

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.base.SharedQuota;
-import com.tidewell.tideq.queue.lease.BodyMemory;
 import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.queue.view.QueueMemory;
 

@@ -4,7 +4,6 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Leftover;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Rules;
-import com.tidewell.tideq.queue.call.ShardExchange;
 import com.tidewell.tideq.queue.move.Move;
 import com.tidewell.tideq.queue.store.Profile;
 import com.tidewell.tideq.queue.view.QueueView;

@@ -7,9 +7,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.queue.call.Management;
 import com.tidewell.tideq.queue.call.Operation;
-import com.tidewell.tideq.queue.call.ShardExchange;
 import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.queue.metrics.CensusTaker;
@@ -80,7 +78,8 @@ public final class QueueEngine implements Engine {
       Responder responder) {
     var work = shard.workspace();
     var head = work.head.read(call);
-    var quota = head.kind() == CallKind.RECEIVE ? shard.openReceives() : shard.openOtherCalls();
+    var quota =
+        head.kind() == CallKind.RECEIVE ? shard.leases().openReceives() : shard.openOtherCalls();
     if (!shard.leads() || shard.missesALoss() || awaitsRecovery(head.kind(), subject)) {
       responder.reply(new Reply.Retry(stores.state().replica().leader()));
       return null;
@@ -95,25 +94,25 @@ public final class QueueEngine implements Engine {
     }
     Operation operation =
         switch (head.kind()) {
-          case SEND -> work.sends.take().read(head, call, work);
-          case RECEIVE ->
-              work.receives
-                  .take()
-                  .read(head, work.receiveReader.read(head, call), stores.loop().nowMillis());
-          case DELETE, CHANGE_VISIBILITY -> work.receipts.take().read(head, call, work);
+          case SEND -> work.sends.read(head, call);
+          case RECEIVE -> shard.leases().readReceive(head, call);
+          case DELETE, CHANGE_VISIBILITY -> shard.leases().readReceipts(head, call);
           case FIND_SENDS -> {
             var find = (Call.FindSends) Call.decode(head, call);
             var arrival = new Stream.Arrival().set(head.arrivedMillis(), head.heldMillis());
             yield new ShardExchange(
-                head.arrivedMillis(), exchange -> lookUps.findSends(exchange, find, arrival));
+                shard,
+                head.arrivedMillis(),
+                exchange -> lookUps.findSends(exchange, find, arrival));
           }
           default -> {
             var rare = Call.decode(head, call);
-            yield new ShardExchange(head.arrivedMillis(), exchange -> dispatch(exchange, rare));
+            yield new ShardExchange(
+                shard, head.arrivedMillis(), exchange -> dispatch(exchange, rare));
           }
         };
     return operation.run(
-            shard,
+            shard.core(),
             quota,
             subject,
             head.queueId(),
@@ -127,7 +126,7 @@ public final class QueueEngine implements Engine {
 
   @Override
   public boolean hasRoom(boolean isReceive, int payloadBytes) {
-    if (isReceive) return !shard.openReceives().isSpent() && !shard.bodyBytes().isSpent();
+    if (isReceive) return shard.leases().hasRoomForAReceive();
     return !shard.openOtherCalls().isSpent()
         && (payloadBytes == 0 || stores.stream().replica().hasRoomFor(payloadBytes + ENTRY_BYTES));
   }

@@ -3,12 +3,11 @@ package com.tidewell.tideq.queue;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.queue.call.MemoryAdmission;
+import com.tidewell.tideq.queue.call.ShardCore;
 import com.tidewell.tideq.queue.cleanup.Retention;
 import com.tidewell.tideq.queue.cleanup.Sweeper;
 import com.tidewell.tideq.queue.lease.BodyBudget;
-import com.tidewell.tideq.queue.lease.Deliveries;
-import com.tidewell.tideq.queue.lease.Offers;
-import com.tidewell.tideq.queue.lease.WaitingRooms;
+import com.tidewell.tideq.queue.lease.Leases;
 import com.tidewell.tideq.queue.legacy.Finishers;
 import com.tidewell.tideq.queue.metrics.Sampler;
 import com.tidewell.tideq.queue.move.DeadLetters;
@@ -37,19 +36,13 @@ public final class Shard implements Views.Observer {
   private final Stores stores;
   private final Engine.Courier courier;
   private final Engine.Names names;
-  private final Quota openReceives;
   private final Quota openOtherCalls;
   private final Views views;
-  private final Retention retention;
-  private final BodyBudget bodyBytes;
-  private final Offers offers;
-  private final Deliveries deliveries = new Deliveries();
-  private final MemoryAdmission admission;
-  private final WaitingRooms waitingRooms;
+  private final ShardCore core;
+  private final Leases leases;
   private final Workspace workspace;
   private final Sweeper sweeper;
   private final Waker waker;
-  private final DeadLetters deadLetters;
   private final MoveMemory moveMemory;
   private final OpenBatches openBatches;
   private final Doorstep doorstep;
@@ -66,7 +59,6 @@ public final class Shard implements Views.Observer {
   private final Sampler sampler;
   private final OldWork oldWork;
   private boolean led;
-  private boolean closed;
 
   Shard(
       int id,
@@ -77,17 +69,23 @@ public final class Shard implements Views.Observer {
       Workspace workspace) {
     this.id = id;
     this.workspace = workspace;
-    openReceives = new Quota(limits.receives());
     openOtherCalls = limits.otherCalls().newPart();
     this.stores = stores;
     this.courier = courier;
     this.names = names;
-    bodyBytes = new BodyBudget(stores.loop(), limits.bodyBytes());
-    offers = new Offers(stores.loop());
-    admission = new MemoryAdmission(id, stores.loop(), courier, limits.memory());
+    var admission = new MemoryAdmission(id, stores.loop(), courier, limits.memory());
     views = new Views(stores, this, limits, subject -> names.awaitsCopy(id, subject));
-    retention = new Retention(stores);
-    waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
+    var retention = new Retention(stores);
+    doorstep = new Doorstep(this);
+    core =
+        new ShardCore(
+            stores,
+            views,
+            retention,
+            admission,
+            doorstep,
+            (subject, attempt) ->
+                recall().mayLackKey(subject, attempt) ? recall().refusalOfLostKey() : null);
     sweeper =
         new Sweeper(
             stores,
@@ -96,12 +94,10 @@ public final class Shard implements Views.Observer {
             subject -> missesALoss() || awaitsCopy(subject),
             () -> recall().followedMillis());
     waker = new Waker(stores, views, this::leads);
-    deadLetters = new DeadLetters(this);
     oldWork = new Finishers(this);
     moveMemory = limits.bodyBytes().moves;
     var moveCalls = new MoveCalls(id, stores, courier, names, moveMemory);
     openBatches = moveCalls.batches();
-    doorstep = new Doorstep(this);
     mover =
         new Mover(
             stores, views, moveCalls, moveMemory, oldWork, other -> recall().awaitsListOf(other));
@@ -111,6 +107,14 @@ public final class Shard implements Views.Observer {
     recall = new Recall(this);
     arrivalNoter = new ArrivalNoter(this);
     strandedLeases = new StrandedLeases(this);
+    leases =
+        new Leases(
+            core,
+            workspace.leases,
+            new DeadLetters(this),
+            strandedLeases,
+            limits.receives(),
+            limits.bodyBytes().replies);
     redriver = new Redriver(this, moveMemory);
     tasks = new TaskCalls(this);
     fanouts = new Fanouts(this, moveCalls, moveMemory);
@@ -125,14 +129,12 @@ public final class Shard implements Views.Observer {
   }
 
   void close() {
-    closed = true;
-    views.close();
+    core.close();
     sweeper.close();
-    admission.close();
   }
 
   public boolean leads() {
-    return !closed && stores.isLeader();
+    return core.leads();
   }
 
   /** See {@link Stores#areAheadOf}. */
@@ -161,12 +163,20 @@ public final class Shard implements Views.Observer {
     return names;
   }
 
-  public Quota openReceives() {
-    return openReceives;
-  }
-
   Quota openOtherCalls() {
     return openOtherCalls;
+  }
+
+  public BodyBudget bodyBytes() {
+    return leases.bodyBytes();
+  }
+
+  ShardCore core() {
+    return core;
+  }
+
+  Leases leases() {
+    return leases;
   }
 
   public Views views() {
@@ -174,35 +184,15 @@ public final class Shard implements Views.Observer {
   }
 
   public Retention retention() {
-    return retention;
-  }
-
-  public Deliveries deliveries() {
-    return deliveries;
-  }
-
-  public Offers offers() {
-    return offers;
-  }
-
-  public BodyBudget bodyBytes() {
-    return bodyBytes;
+    return core.retention();
   }
 
   public MemoryAdmission admission() {
-    return admission;
-  }
-
-  public WaitingRooms waitingRooms() {
-    return waitingRooms;
+    return core.admission();
   }
 
   public Workspace workspace() {
     return workspace;
-  }
-
-  public DeadLetters deadLetters() {
-    return deadLetters;
   }
 
   public Waker waker() {
@@ -269,20 +259,19 @@ public final class Shard implements Views.Observer {
     return strandedLeases;
   }
 
-  /** Ends a reservation. If the message is still visible, a waiting receive can now have it. */
+  /** See {@link Leases#unreserve}. */
   public void unreserve(QueueView view, long sequence) {
-    view.unreserve(sequence);
-    waitingRooms.stir(view);
+    leases.unreserve(view, sequence);
   }
 
   @Override
   public void changed(QueueView view) {
     if (led || Sweeper.followerShouldVisit(view)) sweeper.notice(view);
     if (!led) {
-      admission.watch(view);
+      core.admission().watch(view);
       return;
     }
-    waitingRooms.stir(view);
+    leases.waitingRooms().stir(view);
     waker.notice(view);
     mover.notice(view);
     settler.notice(view);
@@ -311,14 +300,19 @@ public final class Shard implements Views.Observer {
   @Override
   public void rerouted(long subject) {
     var view = views.ifLoaded(subject);
-    if (view != null) waitingRooms.dismiss(view);
+    if (view != null) leases.waitingRooms().dismiss(view);
   }
 
   @Override
   public void discarded(QueueView view) {
     stores.mishaps().forget(view.subject());
     fanouts.stop(view);
-    waitingRooms.dismiss(view);
+    leases.waitingRooms().dismiss(view);
+  }
+
+  @Override
+  public void unreadable(QueueView view, long sequence) {
+    redriver.noticeUnreadable(view, sequence);
   }
 
   private void leaderChanged() {
@@ -332,7 +326,7 @@ public final class Shard implements Views.Observer {
       inboxSweeper.notice();
       arrivalNoter.promoted();
     } else {
-      waitingRooms.dismissAll();
+      leases.waitingRooms().dismissAll();
       fanouts.stopAll();
       stores.mishaps().forgetQueues();
     }

@@ -8,8 +8,6 @@ import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.queue.Responder;
-import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.Workspace;
 import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.stream.StreamOutcome;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetchable {
   private static final byte CONSISTENCY_TRIES = 4;
 
-  private @Nullable Shard shard;
+  private @Nullable ShardCore core;
   private @Nullable Quota quota;
   private @Nullable Responder responder;
   private long subject;
@@ -50,11 +48,11 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
   public abstract void confirmed(QueueView view);
 
   /** Nothing holds it any more. */
-  public abstract void recycle(Workspace work);
+  public abstract void recycle();
 
   /** Returns whether the call is still open. If not, the caller must forget this object. */
   public final boolean run(
-      Shard callShard,
+      ShardCore callCore,
       Quota callQuota,
       long callSubject,
       long callQueueId,
@@ -63,7 +61,7 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
       long stateDeadline,
       Responder to) {
     Invariant.check(holds == 0, "an operation is in use for two calls");
-    shard = callShard;
+    core = callCore;
     quota = callQuota;
     subject = callSubject;
     queueId = callQueueId;
@@ -87,8 +85,8 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
     return holds + (responder == null ? 0 : responder.prefetch());
   }
 
-  public final Shard shard() {
-    return Invariant.present(shard, "the shard of an operation");
+  public final ShardCore core() {
+    return Invariant.present(core, "the shard of an operation");
   }
 
   public final long subject() {
@@ -125,9 +123,8 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
   public final void release() {
     Invariant.check(holds > 0, "an operation was released twice");
     if (--holds > 0) return;
-    var work = shard().workspace();
-    shard = null;
-    recycle(work);
+    core = null;
+    recycle();
   }
 
   /** Does nothing once the call has ended. */
@@ -158,7 +155,7 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
   }
 
   public final void retry() {
-    reply(new Reply.Retry(shard().stores().state().replica().leader()));
+    reply(new Reply.Retry(core().stores().state().replica().leader()));
   }
 
   public final void fail(Proposal.Failure failure) {
@@ -209,13 +206,13 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
     checkRoute(/* expires= */ true);
   }
 
-  final void enterWithoutExpiry() {
+  public final void enterWithoutExpiry() {
     checkRoute(/* expires= */ false);
   }
 
   /** Whether having no view means that there is no queue. If not, the call is to be repeated. */
   public final boolean isLoaded() {
-    if (shard().views().get(subject) != null || !shard().views().isLoading(subject)) return true;
+    if (core().views().get(subject) != null || !core().views().isLoading(subject)) return true;
     retry();
     return false;
   }
@@ -225,7 +222,7 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
    * leader can hear of a claim before it hears that the message's send has committed.
    */
   public final void awaitEarlierClaims(Runnable next) {
-    var stores = shard().stores();
+    var stores = core().stores();
     stores
         .state()
         .replica()
@@ -259,12 +256,11 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
     consistencyTriesLeft = (byte) consistencyTries;
     barrierFailed = false;
     if (consistencyTries > 0) {
-      var view = shard().views().get(subject);
-      if (view != null && view.takesMoves())
-        shard().doorstep().settle(subject, asBarrierListener());
-      shard().stores().stream().replica().barrier(asBarrierListener());
+      var view = core().views().get(subject);
+      if (view != null && view.takesMoves()) core().inbound().settle(subject, asBarrierListener());
+      core().stores().stream().replica().barrier(asBarrierListener());
     }
-    shard().stores().state().replica().barrier(asBarrierListener());
+    core().stores().state().replica().barrier(asBarrierListener());
   }
 
   private Consumer<Boolean> asBarrierListener() {
@@ -277,23 +273,23 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
     boolean both = consistencyTriesLeft > 0;
     if (barrierFailed) {
       retry();
-    } else if (both && (!shard().stores().areConsistent() || mayStillGetOldMoves())) {
+    } else if (both && (!core().stores().areConsistent() || mayStillGetOldMoves())) {
       if (consistencyTriesLeft > 1) passBarriers(consistencyTriesLeft - 1);
       else retry();
     } else {
       var view = confirmedView();
       if (view == null) return;
       // A stream that lagged may only now have brought messages that are too old.
-      if (both && shard().retention().isDue(view))
-        shard().retention().enforce(view, ifSure(this::afterExpiry));
+      if (both && core().hasExpired(view))
+        core().retention().enforce(view, ifSure(this::afterExpiry));
       else goOn(view, both);
     }
   }
 
   /** A barrier can outlast its replica's term. */
   private boolean mayStillGetOldMoves() {
-    if (shard().doorstep().isFenced() || !shard().leads()) return false;
-    var view = shard().views().ifLoaded(subject);
+    if (core().inbound().isFenced() || !core().leads()) return false;
+    var view = core().views().ifLoaded(subject);
     return view != null && view.takesMoves();
   }
 
@@ -310,7 +306,7 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
 
   private void confirmAgainSoon() {
     hold();
-    shard()
+    core()
         .stores()
         .loop()
         .schedule(
@@ -328,7 +324,7 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
       checkExpiry(view, expires);
       return;
     }
-    shard()
+    core()
         .stores()
         .state()
         .replica()
@@ -340,8 +336,8 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
   }
 
   private void checkExpiry(QueueView view, boolean expires) {
-    if (expires && shard().retention().isDue(view))
-      shard().retention().enforce(view, ifSure(this::enterWithoutExpiry));
+    if (expires && core().hasExpired(view))
+      core().retention().enforce(view, ifSure(this::enterWithoutExpiry));
     else entered(view);
   }
 
@@ -354,12 +350,12 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
   }
 
   private boolean stillLeads() {
-    if (!shard().leads()) retry();
+    if (!core().leads()) retry();
     return isOpen();
   }
 
   private @Nullable QueueView servingView() {
-    var view = shard().views().get(subject);
+    var view = core().views().get(subject);
     return view != null && isServedBy(view) ? view : null;
   }
 

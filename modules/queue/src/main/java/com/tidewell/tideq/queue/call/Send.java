@@ -9,7 +9,6 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.queue.Workspace;
 import com.tidewell.tideq.queue.retry.LookUps;
 import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.queue.view.QueueView;
@@ -21,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * One send, which is one append to the stream, and then its own reply. The state store is written
  * only before a queue's first delayed message.
  */
-public final class Send extends Operation implements Stream.AppendListener, Encodable {
+final class Send extends Operation implements Stream.AppendListener, Encodable {
   private static final int USUAL_COUNT = 10;
+
+  private final Sends home;
 
   /** Until they are appended. They are borrowed, unless that has to wait. */
   private @Nullable Decoder messages;
@@ -40,16 +41,20 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
   /** Unless null, why nothing new can be stored, so that only a resend can be answered. */
   private @Nullable Refusal obstacle;
 
-  public Send read(CallHead head, Decoder call, Workspace work) {
+  Send(Sends home) {
+    this.home = home;
+  }
+
+  Send read(CallHead head, Decoder call) {
     delays = false;
     hasGroups = false;
     int read = 0;
-    for (var reader = work.sendReader.open(head, call); reader.next(); ) {
+    for (var reader = home.reader.open(head, call); reader.next(); ) {
       delays |= SentTag.delaySeconds(reader.tag()) > 0;
       hasGroups |= Tag.group(reader.tag()) != 0;
       attempt = read++ == 0 || attempt == reader.attempt() ? reader.attempt() : AttemptTag.ANY;
     }
-    work.sendReader.forget();
+    home.reader.forget();
     messages = call;
     arrival.set(head.arrivedMillis(), head.heldMillis());
     count = head.count();
@@ -70,12 +75,12 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
     if (count == 0) {
       reply(this);
     } else if (hasGroups && view.shouldBecomeFair()) {
-      shard().stores().indexGroups(subject(), ifSure(this::enterWithoutExpiry));
+      core().stores().indexGroups(subject(), ifSure(this::enterWithoutExpiry));
     } else if (!delays || obstacle != null || view.profile().delaysFrom() != 0) {
       append();
     } else {
       long next = view.lastSequence() + 1;
-      shard()
+      core()
           .stores()
           .updateProfile(subject(), profile -> profile.withDelaysFrom(next), ifSure(this::append));
     }
@@ -105,21 +110,21 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
 
   @Override
   public void encode(Encoder out) {
-    var stream = shard().stores().stream();
+    var stream = core().stores().stream();
     SentFrame.begin(out, count);
     for (int i = 0; i < count; i++) SentFrame.add(out, stream.serial(subject(), sequences[i]));
   }
 
   @Override
-  public void recycle(Workspace work) {
+  public void recycle() {
     messages = null;
-    if (sequences.length == USUAL_COUNT) work.sends.giveBack(this);
+    if (sequences.length == USUAL_COUNT) home.pool.giveBack(this);
   }
 
   private @Nullable Refusal obstacleIn(QueueView view) {
-    var recall = shard().recall();
-    if (recall.mayLackKey(subject(), attempt)) return recall.refusalOfLostKey();
-    return delays && !shard().admission().mayGrow(view) ? Refusal.MEMORY_SHARE_SPENT : null;
+    var refusal = core().lostSends().unlessFound(subject(), attempt);
+    if (refusal != null) return refusal;
+    return delays && !core().admission().mayGrow(view) ? Refusal.MEMORY_SHARE_SPENT : null;
   }
 
   /** See {@link LookUps} for how an append can be a look-up. */
@@ -129,7 +134,7 @@ public final class Send extends Operation implements Stream.AppendListener, Enco
     messages = null;
     long fenceVersion = obstacle != null ? LookUps.BELOW_EVERY_FENCE : version();
     hold();
-    shard().stores().stream()
+    core().stores().stream()
         .append(subject(), fenceVersion, count, in, arrival, streamDeadlineMillis(), this);
   }
 }

@@ -1,6 +1,6 @@
 /**
  * What every call goes through between its arrival and its one reply: start reading at {@code
- * Operation}. {@code Send} and the calls on a whole queue ({@code Management}) are here too.
+ * Operation}. It sees its shard only as a {@code ShardCore}. {@code Send} is here too.
  */
 @NullMarked
 package com.tidewell.tideq.queue.call;

@@ -13,14 +13,14 @@ public final class BodyBudget {
   private final Quota small;
   private final LargeReplies.Part large;
 
-  public BodyBudget(Loop loop, BodyMemory memory) {
+  BodyBudget(Loop loop, ReplyMemory memory) {
     this.loop = loop;
     small = memory.smallReplies.newPart();
     large = memory.largeReplies.newPart();
   }
 
   /** Whether even a small reply must wait. */
-  public boolean isSpent() {
+  boolean isSpent() {
     return small.isSpent();
   }
 

@@ -15,7 +15,7 @@ import com.tidewell.tideq.state.WriteOutcome;
 import org.jspecify.annotations.Nullable;
 
 /** One message of a {@link Delivery}, from its reservation to its place in the reply. */
-public final class Claim extends Candidate implements WriteListener {
+final class Claim extends Candidate implements WriteListener {
   private static final int NO_BODY = -1;
 
   /** The delivery's next message. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard's deliveries that are reading or claiming, and so may yet leave their messages visible.
  */
-public final class Deliveries {
+final class Deliveries {
   private @Nullable Delivery oldest;
   private @Nullable Delivery newest;
 

@@ -11,9 +11,8 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.Workspace;
 import com.tidewell.tideq.queue.call.Operation;
+import com.tidewell.tideq.queue.call.ShardCore;
 import com.tidewell.tideq.queue.view.Candidate;
 import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.raft.Proposal;
@@ -37,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * delete cannot take it from the next. {@link ReceiptUse} judges receipts, and the view asserts
  * that a finished record stays so.
  */
-public final class Delivery implements Encodable {
+final class Delivery implements Encodable {
   /** No message is added past this size, so a reply stays far below a peer message's limit. */
   static final int REPLY_BYTES = 4 << 20;
 
@@ -49,7 +48,7 @@ public final class Delivery implements Encodable {
   @Nullable Delivery newer;
   long beganMillis;
 
-  private final Workspace work;
+  private final LeaseWorkspace work;
   private final Encoder bodies;
   private @Nullable Receive receive;
   private @Nullable QueueView view;
@@ -69,7 +68,7 @@ public final class Delivery implements Encodable {
   private Proposal.@Nullable Failure failure;
   private int delivered;
 
-  public Delivery(Workspace work, ArrayPool arrays) {
+  Delivery(LeaseWorkspace work, ArrayPool arrays) {
     this.work = work;
     bodies = new Encoder(arrays);
   }
@@ -121,23 +120,27 @@ public final class Delivery implements Encodable {
   }
 
   void setAside(long sequence) {
-    var shard = shard();
+    var leases = leases();
     var reservedIn = view();
     reservedIn.reserve(sequence);
-    shard.redriver().noticeUnreadable(reservedIn, sequence);
-    shard.stores().loop().schedule(ASIDE_MILLIS, () -> shard.unreserve(reservedIn, sequence));
+    core().views().noticeUnreadable(reservedIn, sequence);
+    leases
+        .core
+        .stores()
+        .loop()
+        .schedule(ASIDE_MILLIS, () -> leases.unreserve(reservedIn, sequence));
   }
 
   void claim() {
     if (storedBytes > receive().allowanceBytes()) {
       askForRoom(storedBytes);
-    } else if (!shard().bodyBytes().hasRoom(view().subject(), heldBytes())) {
+    } else if (!leases().bodyBytes.hasRoom(view().subject(), heldBytes())) {
       unreserve();
       receive().refuse(Refusal.OVERLOADED);
       end();
     } else {
-      shard().bodyBytes().take(view().subject(), heldBytes());
-      shard().deliveries().add(this, shard().stores().loop().nowMillis());
+      leases().bodyBytes.take(view().subject(), heldBytes());
+      leases().deliveries.add(this, core().stores().loop().nowMillis());
       bodies.reserve(bodyBytes);
       awaited = 1;
       for (var claim = first; claim != null; claim = claim.next) readBody(claim);
@@ -169,7 +172,7 @@ public final class Delivery implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    var stream = shard().stores().stream();
+    var stream = core().stores().stream();
     MessagesFrame.begin(out, delivered, 0);
     for (var claim = first; claim != null; claim = claim.next) {
       if (!claim.included) continue;
@@ -196,10 +199,10 @@ public final class Delivery implements Encodable {
   }
 
   private void stopHolding() {
-    shard().bodyBytes().giveBack(view().subject(), heldBytes());
-    shard().deliveries().remove(this);
+    leases().bodyBytes.giveBack(view().subject(), heldBytes());
+    leases().deliveries.remove(this);
     if (failure != null || !receive().isOpen())
-      shard().deliveries().noteGivenUp(shard().stores().loop().nowMillis());
+      leases().deliveries.noteGivenUp(core().stores().loop().nowMillis());
   }
 
   private int heldBytes() {
@@ -207,7 +210,7 @@ public final class Delivery implements Encodable {
   }
 
   private void readBody(Claim claim) {
-    var stream = shard().stores().stream();
+    var stream = core().stores().stream();
     int start = bodies.size();
     if (stream.readCached(view().subject(), claim.sequence(), bodies)) {
       claim.foundBody(bodies, start);
@@ -242,7 +245,7 @@ public final class Delivery implements Encodable {
    */
   private void dropUnreadable(Bytes keyIds) {
     var call = receive();
-    long wallMillis = shard().stores().loop().wallMillis();
+    long wallMillis = core().stores().loop().wallMillis();
     boolean isFinal = !replay && cannotBeTakenBack();
     for (var claim = first; claim != null; claim = claim.next) {
       if (!claim.included) continue;
@@ -255,7 +258,7 @@ public final class Delivery implements Encodable {
       claim.included = false;
       var passedOver = call.passedOver(flaw == null ? Refusal.KEY_MISSING : flaw);
       if (replay) passedOver.giveUp();
-      else passedOver.add(shard(), view(), claim.sequence(), /* othersCanRead= */ flaw == null);
+      else passedOver.add(leases(), view(), claim.sequence(), /* othersCanRead= */ flaw == null);
     }
   }
 
@@ -271,7 +274,7 @@ public final class Delivery implements Encodable {
 
   private boolean isHeldBack(Candidate candidate) {
     return candidate.record.broughtBy() != null
-        && shard().strandedLeases().holdsBack(view(), candidate.sequence(), candidate.record);
+        && leases().stranded.holdsBack(view(), candidate.sequence(), candidate.record);
   }
 
   /** A cold body takes time to read, and much can change meanwhile. */
@@ -321,7 +324,7 @@ public final class Delivery implements Encodable {
   }
 
   private void write() {
-    var stores = shard().stores();
+    var stores = core().stores();
     var call = receive();
     long nowMillis = stores.stateMillis();
     long untilMillis = nowMillis + call.visibilitySeconds() * 1000L;
@@ -343,7 +346,7 @@ public final class Delivery implements Encodable {
   }
 
   private void askForRoom(int neededBytes) {
-    if (receive().waits() && !replay) shard().offers().hold(receive().attempt(), unreserveLater());
+    if (receive().waits() && !replay) leases().offers.hold(receive().attempt(), unreserveLater());
     else unreserve();
     receive().reply(Reply.Messages.needing(neededBytes));
     end();
@@ -351,20 +354,24 @@ public final class Delivery implements Encodable {
 
   private void unreserve() {
     for (var claim = first; claim != null; claim = claim.next)
-      shard().unreserve(view(), claim.sequence());
+      leases().unreserve(view(), claim.sequence());
   }
 
   /** It outlives this delivery. */
   private Runnable unreserveLater() {
-    var shard = shard();
+    var leases = leases();
     var reservedIn = view();
     var sequences = new LongArrayList(size);
     for (var claim = first; claim != null; claim = claim.next) sequences.add(claim.sequence());
-    return () -> sequences.forEach(sequence -> shard.unreserve(reservedIn, sequence));
+    return () -> sequences.forEach(sequence -> leases.unreserve(reservedIn, sequence));
   }
 
-  private Shard shard() {
-    return receive().shard();
+  private ShardCore core() {
+    return receive().core();
+  }
+
+  private Leases leases() {
+    return receive().leases();
   }
 
   private Receive receive() {

@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
  * Messages that stay reserved for a long poll while its gateway finds room for them. Otherwise one
  * large message would send every poll of its queue back for room.
  */
-public final class Offers {
+final class Offers {
   /** A few round trips. Then the next poll is told. */
   static final long HOLD_MILLIS = 20;
 
@@ -17,7 +17,7 @@ public final class Offers {
   /** What ends each reservation, by the receive's attempt. */
   private final Long2ObjectMap<Runnable> open = new Long2ObjectOpenHashMap<>();
 
-  public Offers(Loop loop) {
+  Offers(Loop loop) {
     this.loop = loop;
   }
 

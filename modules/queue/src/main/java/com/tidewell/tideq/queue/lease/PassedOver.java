@@ -1,7 +1,6 @@
 package com.tidewell.tideq.queue.lease;
 
 import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.view.QueueView;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,12 +29,12 @@ final class PassedOver {
   }
 
   /** One that another gateway can read is free again as soon as this receive has ended. */
-  void add(Shard shard, QueueView view, long sequence, boolean othersCanRead) {
+  void add(Leases leases, QueueView view, long sequence, boolean othersCanRead) {
     left--;
     view.reserve(sequence);
-    Runnable release = () -> shard.unreserve(view, sequence);
+    Runnable release = () -> leases.unreserve(view, sequence);
     if (othersCanRead) releases.add(release);
-    else shard.stores().loop().schedule(ASIDE_MILLIS, release);
+    else leases.core.stores().loop().schedule(ASIDE_MILLIS, release);
   }
 
   void giveUp() {

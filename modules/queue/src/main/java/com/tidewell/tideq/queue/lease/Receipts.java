@@ -9,7 +9,6 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.queue.Workspace;
 import com.tidewell.tideq.queue.call.Operation;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Spaces;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * swap, whose commit proves the verdict. Any other is judged on a read, and so only after a
  * barrier. The call goes in rounds, each over the receipts that are still undecided.
  */
-public final class Receipts extends Operation implements Encodable {
+final class Receipts extends Operation implements Encodable {
+  private @Nullable Leases leases;
   private @Nullable ReceiptUse first;
   private int count;
   private int undecided;
@@ -40,7 +40,9 @@ public final class Receipts extends Operation implements Encodable {
   private boolean lostRace;
   private Proposal.@Nullable Failure failure;
 
-  public Receipts read(CallHead head, Decoder call, Workspace work) {
+  Receipts read(Leases of, CallHead head, Decoder call) {
+    leases = of;
+    var work = of.work;
     boolean deletes = head.kind() == CallKind.DELETE;
     ReceiptUse last = null;
     for (var reader = work.receiptsReader.open(head, call); reader.next(call); ) {
@@ -65,7 +67,7 @@ public final class Receipts extends Operation implements Encodable {
   @Override
   public void start() {
     // The record and the view are found by separate probes, whose misses can overlap.
-    shard().workspace().prefetched = shard().stores().state().prefetch(Spaces.messages(subject()));
+    leases().work.prefetched = core().stores().state().prefetch(Spaces.messages(subject()));
     enter();
   }
 
@@ -88,7 +90,7 @@ public final class Receipts extends Operation implements Encodable {
   }
 
   long nowShared() {
-    var clock = shard().stores().loop().clusterClock();
+    var clock = core().stores().loop().clusterClock();
     return clock.shared(clock.nowMillis());
   }
 
@@ -117,7 +119,9 @@ public final class Receipts extends Operation implements Encodable {
   }
 
   @Override
-  public void recycle(Workspace work) {
+  public void recycle() {
+    var work = leases().work;
+    leases = null;
     while (first != null) {
       var use = first;
       first = use.next;
@@ -128,16 +132,20 @@ public final class Receipts extends Operation implements Encodable {
     work.receipts.giveBack(this);
   }
 
+  private Leases leases() {
+    return Invariant.present(leases, "the shard of a call");
+  }
+
   private void decide(QueueView view, boolean confirmed) {
     reservedIn = view;
     lostRace = false;
     failure = null;
-    var stores = shard().stores();
-    var record = shard().workspace().record;
+    var stores = core().stores();
+    var record = leases().work.record;
     long nowMillis = stores.stateMillis();
     for (var use = first; use != null; use = use.next) {
       if (use.verdict != null) continue;
-      if (!use.read(shard(), subject(), record) || use.awaitsAMove(view, record)) {
+      if (!use.read(leases(), subject(), record) || use.awaitsAMove(view, record)) {
         failure = worse(failure, Proposal.Failure.UNKNOWN);
         continue;
       }
@@ -160,11 +168,11 @@ public final class Receipts extends Operation implements Encodable {
     hold();
     swapsUnderWay++;
     view.reserve(use.sequence());
-    shard().stores().put(subject(), use.sequence(), next, stateDeadlineMillis(), use);
+    core().stores().put(subject(), use.sequence(), next, stateDeadlineMillis(), use);
   }
 
   private void swapEnded(ReceiptUse use) {
-    shard().unreserve(Invariant.present(reservedIn, "the view of a swap"), use.sequence());
+    leases().unreserve(Invariant.present(reservedIn, "the view of a swap"), use.sequence());
     if (--swapsUnderWay == 0) endRound();
     release();
   }
@@ -175,7 +183,7 @@ public final class Receipts extends Operation implements Encodable {
         || use.verdict == Verdict.UNKNOWN
         || use.verdict == Verdict.FORGOTTEN
         || use.verdict == Verdict.LAPSED)
-      shard().stores().mishaps().refusedReceipts.count(subject());
+      core().stores().mishaps().refusedReceipts.count(subject());
   }
 
   private void endRound() {

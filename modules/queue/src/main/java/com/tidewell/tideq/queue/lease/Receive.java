@@ -9,9 +9,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.queue.Workspace;
 import com.tidewell.tideq.queue.call.Operation;
-import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.support.TimerHeap;
 import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.queue.view.ReceiveAttempts;
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One receive, from its arrival until it has messages for a {@link Delivery} or has waited long
  * enough. This object is all that the engine keeps for a long poll.
  */
-public final class Receive extends Operation implements TimerHeap.Entry, Runnable {
+final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   /** How often one turn picks again because all that it picked went to the dead-letter queue. */
   private static final int PICKS_PER_TURN = 8;
 
@@ -42,6 +40,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   WaitingRooms.@Nullable Room room;
   @Nullable Receive previous;
   @Nullable Receive next;
+  private @Nullable Leases leases;
   private int timerIndex = TimerHeap.NOT_SET;
 
   private int max;
@@ -76,7 +75,8 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   /** That word, which counts for one pick. */
   private @Nullable Part confirmedTarget;
 
-  public Receive read(CallHead head, ReceiveFrame.Reader rest, long nowMillis) {
+  Receive read(Leases of, CallHead head, ReceiveFrame.Reader rest, long nowMillis) {
+    leases = of;
     visibilitySeconds = rest.visibilitySeconds();
     keyIds = rest.keyIds();
     account = rest.account();
@@ -94,6 +94,10 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     lastMoved = 0;
     confirmedTarget = null;
     return this;
+  }
+
+  Leases leases() {
+    return Invariant.present(leases, "the shard of a call");
   }
 
   int visibilitySeconds() {
@@ -149,8 +153,8 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
 
   @Override
   public void start() {
-    emptySinceMillis = shard().waitingRooms().sieveWaits.take(subject(), attempt, nowMillis());
-    if (shard().bodyBytes().isSpent()) refuse(Refusal.OVERLOADED);
+    emptySinceMillis = leases().waitingRooms.sieveWaits.take(subject(), attempt, nowMillis());
+    if (leases().bodyBytes.isSpent()) refuse(Refusal.OVERLOADED);
     else if (replay) awaitEarlierClaims(this::enter);
     else enter();
   }
@@ -180,14 +184,14 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
 
   private void retryAndKeepWaiting() {
     if (awaitsTheSieve())
-      shard().waitingRooms().sieveWaits.keep(subject(), attempt, emptySinceMillis, nowMillis());
+      leases().waitingRooms.sieveWaits.keep(subject(), attempt, emptySinceMillis, nowMillis());
     retry();
   }
 
   /** Starts over in a task of its own, with every check. */
   void resumeSoon() {
     hold();
-    shard().stores().loop().execute(this);
+    core().stores().loop().execute(this);
   }
 
   /** The task of {@link #resumeSoon}. */
@@ -200,7 +204,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   /** Its wait is over. */
   @Override
   public void due() {
-    shard().waitingRooms().leave(this);
+    leases().waitingRooms.leave(this);
     hold();
     run();
   }
@@ -217,15 +221,17 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
 
   @Override
   public void cancel() {
-    shard().waitingRooms().leave(this);
+    leases().waitingRooms.leave(this);
     super.cancel();
   }
 
   @Override
-  public void recycle(Workspace work) {
+  public void recycle() {
     Invariant.check(room == null, "a receive has ended in its waiting room");
     if (passedOver != null) passedOver.release();
     passedOver = null;
+    var work = leases().work;
+    leases = null;
     work.receives.giveBack(this);
   }
 
@@ -236,9 +242,9 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   boolean tryToClaim(QueueView view) {
     view.catchUpWithTime();
     if (isWatch()) return tryToNotify(view);
-    shard().offers().end(attempt);
+    leases().offers.end(attempt);
     if (hasGivenUp()) return false;
-    var delivery = shard().workspace().deliveries.take().begin(this, view);
+    var delivery = leases().work.deliveries.take().begin(this, view);
     if (replay) findReplays(view, delivery);
     searching = false;
     sortedAsOfMillis = QueueView.ALL_SORTED;
@@ -251,15 +257,15 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
       delivery.end();
       return asks;
     }
-    shard().waitingRooms().leave(this);
+    leases().waitingRooms.leave(this);
     delivery.claim();
     return true;
   }
 
   /** The answer says nothing that a client sees, so it needs no barrier. */
   private boolean tryToNotify(QueueView view) {
-    if (roomInFlight(view) <= 0 || !view.hasFree(shard().workspace().picked)) return false;
-    shard().waitingRooms().leave(this);
+    if (roomInFlight(view) <= 0 || !view.hasFree(leases().work.picked)) return false;
+    leases().waitingRooms.leave(this);
     reply(NO_MESSAGES);
     return true;
   }
@@ -270,7 +276,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
    */
   private long roomInFlight(QueueView view) {
     long most = view.maxInFlight();
-    if (!shard().admission().mayGrow(view)) most = Math.min(most, 1 + view.movingCount());
+    if (!core().admission().mayGrow(view)) most = Math.min(most, 1 + view.movingCount());
     return most - taken(view);
   }
 
@@ -280,21 +286,21 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
 
   /** A receive that has moved a dead letter has had an effect, and so is not refused. */
   private boolean isPastShare(QueueView view) {
-    if (lastMoved != 0 || shard().admission().mayGrow(view)) return false;
+    if (lastMoved != 0 || core().admission().mayGrow(view)) return false;
     boolean heldBack = taken(view) > 0 && view.nextVisible(1) <= view.lastSequence();
-    return heldBack || (waitUntilMillis > nowMillis() && shard().waitingRooms().isOccupied(view));
+    return heldBack || (waitUntilMillis > nowMillis() && leases().waitingRooms.isOccupied(view));
   }
 
   private void findReplays(QueueView view, Delivery delivery) {
-    var work = shard().workspace();
-    long earliestMillis = shard().stores().stateMillis() - ReceiveAttempts.REPLAY_MILLIS;
+    var work = leases().work;
+    long earliestMillis = core().stores().stateMillis() - ReceiveAttempts.REPLAY_MILLIS;
     view.heldBy(attempt, work.picked);
     if (work.picked.isEmpty()) return;
 
     var held = new ArrayList<Claim>();
     for (int i = 0; i < work.picked.size(); i++) {
       var claim = work.claims.take();
-      if (claim.load(shard().stores(), view, work.picked.getLong(i))
+      if (claim.load(core().stores(), view, work.picked.getLong(i))
           && claim.record.isLeased()
           && claim.record.attempt() == attempt
           && claim.record.claimedMillis() >= earliestMillis) {
@@ -312,8 +318,8 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   }
 
   private void pick(QueueView view, Delivery delivery) {
-    var picked = shard().workspace().picked;
-    boolean mayMove = view.departures() == null || shard().admission().mayGrow(view);
+    var picked = leases().work.picked;
+    boolean mayMove = view.departures() == null || core().admission().mayGrow(view);
     if (mayMove) view.resumeMoves();
     for (int round = 0; round < (mayMove ? PICKS_PER_TURN : PUT_OFF_PER_TURN); round++) {
       long wanted = Math.min(max, roomInFlight(view));
@@ -332,9 +338,9 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   }
 
   private void consider(QueueView view, long sequence, Delivery delivery) {
-    var claims = shard().workspace().claims;
+    var claims = leases().work.claims;
     var claim = claims.take();
-    if (!claim.load(shard().stores(), view, sequence)) {
+    if (!claim.load(core().stores(), view, sequence)) {
       delivery.setAside(sequence);
       claims.giveBack(claim);
       return;
@@ -342,8 +348,8 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     var deadLetter = view.deadLetter();
     boolean isExhausted =
         deadLetter != null && claim.record.receives() >= deadLetter.maxReceiveCount();
-    if (isExhausted && mayTake(target(view), claim.record)) {
-      shard().workspace().exhausted.add(claim);
+    if (isExhausted && leases().exhausted.mayTake(target(view), claim.record)) {
+      leases().work.exhausted.add(claim);
     } else if (isExhausted && confirmedTarget == null) {
       withhold(view, claim, delivery);
     } else if (!mustAsk && delivery.mayAdd(claim)) {
@@ -359,31 +365,25 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     return Invariant.present(view.deadLetter(), "a dead-letter rule").target();
   }
 
-  private boolean mayTake(Part target, MessageRecord record) {
-    return !target.equals(Part.NOWHERE)
-        && record.refusedBy() != target.subject()
-        && !shard().names().isGone(target.subject());
-  }
-
   /**
    * The rule's target has gone, but a queue may have taken its name with no word to this shard. So
    * the message is delivered again only once the catalog has said that none has.
    */
   private void withhold(QueueView view, Claim claim, Delivery delivery) {
-    if (shard().deadLetters().mayAskForTarget()) {
+    if (leases().exhausted.mayAskForTarget()) {
       mustAsk = delivery.size() == 0;
       view.offer(claim.sequence());
     } else {
-      shard().deadLetters().putOff(view, claim.sequence());
+      leases().exhausted.putOff(view, claim.sequence());
     }
-    shard().workspace().claims.giveBack(claim);
+    leases().work.claims.giveBack(claim);
   }
 
   private void askForTarget() {
-    shard().waitingRooms().leave(this);
+    leases().waitingRooms.leave(this);
     hold();
-    shard()
-        .deadLetters()
+    leases()
+        .exhausted
         .askForTarget(
             subject(),
             target -> {
@@ -395,17 +395,17 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
 
   /** The moves outlive this call. They keep the candidates, which never go back to their pool. */
   private void moveExhausted(QueueView view) {
-    var exhausted = shard().workspace().exhausted;
+    var exhausted = leases().work.exhausted;
     if (exhausted.isEmpty()) return;
 
     lastMoved = exhausted.getLast().sequence();
-    shard().deadLetters().send(view, List.copyOf(exhausted), target(view));
+    leases().exhausted.send(view, List.copyOf(exhausted), target(view));
     exhausted.clear();
   }
 
   /** Past its share, a tenant adds no move to those that are under way: they may be stuck. */
   private void putOffExhausted(QueueView view) {
-    var exhausted = shard().workspace().exhausted;
+    var exhausted = leases().work.exhausted;
     for (var candidate : exhausted) view.putOffMove(candidate.sequence(), candidate.tag());
     exhausted.clear();
   }
@@ -422,7 +422,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
       long beatMillis = beatMillis(leftMillis);
       dueMillis += beatMillis - Math.floorMod(dueMillis, beatMillis);
     }
-    shard().waitingRooms().enter(view, this, dueMillis);
+    leases().waitingRooms.enter(view, this, dueMillis);
     return true;
   }
 
@@ -443,7 +443,7 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
     long sinceMillis = waitUntilMillis + (hurried ? 0 : Call.Receive.OVERTIME_MILLIS / 2);
     return searching
         || awaitsTheSieve()
-        || (view.hasReservedVisible() && shard().deliveries().mayHoldSince(view, sinceMillis));
+        || (view.hasReservedVisible() && leases().deliveries.mayHoldSince(view, sinceMillis));
   }
 
   /** One round is enough. While delays keep ending, the search behind them is never through. */
@@ -462,6 +462,6 @@ public final class Receive extends Operation implements TimerHeap.Entry, Runnabl
   }
 
   private long nowMillis() {
-    return shard().stores().loop().nowMillis();
+    return core().stores().loop().nowMillis();
   }
 }

@@ -4,7 +4,7 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.queue.EngineLimits;
-import com.tidewell.tideq.queue.cleanup.Retention;
+import com.tidewell.tideq.queue.call.ShardCore;
 import com.tidewell.tideq.queue.support.TimerHeap;
 import com.tidewell.tideq.queue.view.QueueView;
 import java.util.ArrayDeque;
@@ -49,7 +49,7 @@ public final class WaitingRooms {
 
     @Override
     public void due() {
-      Invariant.present(first, "a waiting receive").shard().waitingRooms().stir(view());
+      Invariant.present(first, "a waiting receive").leases().waitingRooms.stir(view());
     }
 
     /** Reads ahead the receive that gets the next message. */
@@ -69,7 +69,7 @@ public final class WaitingRooms {
       if (!receive.isWatch()) lastClaimer = receive;
       receive.room = this;
       if (++count > 1) recharge();
-      else receive.shard().openReceives().giveBack(1);
+      else receive.leases().openReceives.giveBack(1);
     }
 
     @SuppressWarnings("ReferenceEquality") // A receive is equal only to itself.
@@ -80,7 +80,7 @@ public final class WaitingRooms {
       receive.next = null;
       receive.room = null;
       if (--count > 0) recharge();
-      else receive.shard().openReceives().take(1);
+      else receive.leases().openReceives.take(1);
     }
 
     private void link(@Nullable Receive previous, @Nullable Receive next) {
@@ -99,17 +99,17 @@ public final class WaitingRooms {
   final SieveWaits sieveWaits = new SieveWaits();
 
   private final Loop loop;
-  private final Retention retention;
+  private final ShardCore core;
   private final BodyBudget bodyBytes;
   private final TimerHeap timers;
   private final Pool<Room> spareRooms;
   private final ArrayDeque<QueueView> stirred = new ArrayDeque<>();
   private final Runnable serveStirred = this::serveStirred;
 
-  public WaitingRooms(Loop loop, Retention retention, BodyBudget bodyBytes, Pool<Room> spareRooms) {
+  WaitingRooms(ShardCore core, BodyBudget bodyBytes, Pool<Room> spareRooms) {
     this.spareRooms = spareRooms;
-    this.loop = loop;
-    this.retention = retention;
+    this.core = core;
+    loop = core.stores().loop();
     this.bodyBytes = bodyBytes;
     timers = new TimerHeap(loop);
   }
@@ -163,7 +163,7 @@ public final class WaitingRooms {
     for (var view = stirred.poll(); view != null; view = stirred.poll()) {
       if (view.room == null) continue;
       view.room.isStirred = false;
-      if (retention.isDue(view)) dismiss(view);
+      if (core.hasExpired(view)) dismiss(view);
       else serve(view);
     }
   }

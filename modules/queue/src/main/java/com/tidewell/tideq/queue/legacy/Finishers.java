@@ -6,7 +6,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.queue.OldWork;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.move.Move;
 import com.tidewell.tideq.queue.store.Profile;
 import com.tidewell.tideq.queue.view.QueueView;

@@ -6,7 +6,7 @@ import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.api.topic.Backlog;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.store.Mishaps;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.support.Tour;

@@ -3,7 +3,7 @@ package com.tidewell.tideq.queue.metrics;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -4,7 +4,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.metrics.Period;
 import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.history.Frame;
 import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.queue.store.Stores;

@@ -2,6 +2,8 @@ package com.tidewell.tideq.queue.move;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.queue.Shard;
+import com.tidewell.tideq.queue.lease.ExhaustedMessages;
+import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.store.Tag;
 import com.tidewell.tideq.queue.view.Candidate;
@@ -13,7 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Begins the moves of messages that have used up their receives. The {@link Mover} ends them. */
-public final class DeadLetters {
+public final class DeadLetters implements ExhaustedMessages {
   /** How long a message that cannot be read is left out, so that it holds up no others. */
   private static final long ASIDE_MILLIS = 1000;
 
@@ -29,11 +31,19 @@ public final class DeadLetters {
     this.stores = shard.stores();
   }
 
+  @Override
+  public boolean mayTake(Part target, MessageRecord record) {
+    return !target.equals(Part.NOWHERE)
+        && record.refusedBy() != target.subject()
+        && !shard.names().isGone(target.subject());
+  }
+
+  @Override
   public boolean mayAskForTarget() {
     return stores.loop().nowMillis() >= asksAgainMillis;
   }
 
-  /** As {@code Engine.Names.findDeadLetterTarget}. It answers in a task of its own. */
+  @Override
   public void askForTarget(long subject, Consumer<@Nullable Part> done) {
     shard
         .names()
@@ -45,7 +55,7 @@ public final class DeadLetters {
             });
   }
 
-  /** Takes them in the order of a pick, in which a FIFO group's messages are neighbours. */
+  @Override
   public void send(QueueView view, List<Candidate> exhausted, Part target) {
     exhausted.forEach(candidate -> view.reserve(candidate.sequence()));
     int from = 0;
@@ -98,7 +108,7 @@ public final class DeadLetters {
     stores.state().endTogether();
   }
 
-  /** Leaves it out of receives for a while. */
+  @Override
   public void putOff(QueueView view, long sequence) {
     view.reserve(sequence);
     stores.loop().schedule(ASIDE_MILLIS, () -> shard.unreserve(view, sequence));

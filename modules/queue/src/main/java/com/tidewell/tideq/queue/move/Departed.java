@@ -8,7 +8,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.view.QueueView;
 import java.util.HashSet;

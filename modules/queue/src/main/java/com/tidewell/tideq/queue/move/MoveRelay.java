@@ -7,7 +7,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Arrival;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.recovery.StrandedLease;
 import com.tidewell.tideq.queue.store.Envelope;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import java.util.function.Consumer;
 
 /** Hurries the moves and copies that another shard's loss has undone, and tells it what is left. */

@@ -13,7 +13,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.recovery.LossNotes;
 import com.tidewell.tideq.queue.recovery.StrandedLease;
 import com.tidewell.tideq.queue.retry.LookUps;

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.cleanup.SweepState;
+import com.tidewell.tideq.queue.lease.StrandedMessages;
 import com.tidewell.tideq.queue.store.Envelope;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.MoveId;
@@ -39,7 +40,7 @@ import java.util.function.Consumer;
  * The message is appended before its lease can be carried, since no write commits on both stores.
  * So whoever would give a moved message its first record asks {@link #holdsBack}.
  */
-public final class StrandedLeases {
+public final class StrandedLeases implements StrandedMessages {
   private static final int NOTES_PER_STEP = 128;
   private static final long STEP_PAUSE_MILLIS = 10;
   private static final long PASS_PAUSE_MILLIS = 60_000;
@@ -57,7 +58,7 @@ public final class StrandedLeases {
     stores = shard.stores();
   }
 
-  /** Whether a candidate, whose body has been read, is about to get its lease back. */
+  @Override
   public boolean holdsBack(QueueView view, long sequence, MessageRecord candidate) {
     var move = candidate.broughtBy();
     if (move == null || !candidate.isAbsent() || !serves()) return false;
@@ -129,7 +130,7 @@ public final class StrandedLeases {
         _ -> done.run());
   }
 
-  /** The present number of a receipt's message, or {@link SequenceSet#NONE} while it is awaited. */
+  @Override
   public long follow(long subject, long sequence, long claim) {
     var note = StrandedLease.read(stores, subject, sequence);
     if (note == null || note.lease().isFinished() || note.lease().claim() != claim) return sequence;

@@ -7,7 +7,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Spaces;
 import com.tidewell.tideq.queue.support.SequenceSet;

@@ -10,7 +10,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.move.Departed;
 import com.tidewell.tideq.queue.store.Envelope;
 import com.tidewell.tideq.queue.store.MessageRecord;

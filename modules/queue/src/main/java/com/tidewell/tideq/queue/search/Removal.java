@@ -7,7 +7,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Removal.Outcome;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.SleepTag;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.retry.LookUps;
 import com.tidewell.tideq.queue.store.Envelope;
 import com.tidewell.tideq.queue.store.MessageRecord;

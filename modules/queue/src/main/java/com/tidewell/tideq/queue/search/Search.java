@@ -8,7 +8,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.move.MoveMemory;
 import com.tidewell.tideq.queue.store.Envelope;
 import com.tidewell.tideq.queue.store.Stores;

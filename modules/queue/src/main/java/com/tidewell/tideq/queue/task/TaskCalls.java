@@ -7,7 +7,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Started.Decision;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.state.WriteListener;

@@ -4,7 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Stepped.Outcome;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.view.QueueView;
 
 /** A part's side of a {@link TaskDriver}'s steps. It knows of no task, only of its last step. */

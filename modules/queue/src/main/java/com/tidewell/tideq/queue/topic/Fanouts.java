@@ -10,7 +10,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.queue.Shard;
-import com.tidewell.tideq.queue.call.ShardExchange;
+import com.tidewell.tideq.queue.ShardExchange;
 import com.tidewell.tideq.queue.move.Debts;
 import com.tidewell.tideq.queue.move.MoveCalls;
 import com.tidewell.tideq.queue.move.MoveMemory;

@@ -51,6 +51,9 @@ public final class Views implements Stream.Listener, StateStore.Listener {
 
     /** The view has been thrown away. */
     void discarded(QueueView view);
+
+    /** A receive has set the message aside, for want of its body. */
+    void unreadable(QueueView view, long sequence);
   }
 
   private static final int LOADS_PER_TURN = 64;
@@ -105,6 +108,10 @@ public final class Views implements Stream.Listener, StateStore.Listener {
 
   public boolean areAllLoaded() {
     return !suspended && !loading;
+  }
+
+  public void noticeUnreadable(QueueView view, long sequence) {
+    observer.unreadable(view, sequence);
   }
 
   public boolean areSuspended() {

@@ -1,7 +1,7 @@
-package com.tidewell.tideq.queue.call;
+package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.queue.Workspace;
+import com.tidewell.tideq.queue.call.Operation;
 import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.function.Consumer;
@@ -9,13 +9,19 @@ import java.util.function.LongConsumer;
 
 /** A rare call. It is used once, and its steps are closures that take and give records. */
 public final class ShardExchange extends Operation {
+  private final Shard shard;
   private final Consumer<ShardExchange> firstStep;
   private final long arrivedMillis;
   private Consumer<QueueView> nextStep = _ -> {};
 
-  public ShardExchange(long arrivedMillis, Consumer<ShardExchange> firstStep) {
+  ShardExchange(Shard shard, long arrivedMillis, Consumer<ShardExchange> firstStep) {
+    this.shard = shard;
     this.arrivedMillis = arrivedMillis;
     this.firstStep = firstStep;
+  }
+
+  public Shard shard() {
+    return shard;
   }
 
   /** See {@link com.tidewell.tideq.api.CallHead#arrivedMillis}. */
@@ -41,7 +47,7 @@ public final class ShardExchange extends Operation {
   }
 
   @Override
-  public void recycle(Workspace work) {}
+  public void recycle() {}
 
   /** Does nothing once the call has ended. */
   public void answer(Reply reply) {

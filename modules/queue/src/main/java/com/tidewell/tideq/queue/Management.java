@@ -1,4 +1,4 @@
-package com.tidewell.tideq.queue.call;
+package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
@@ -6,7 +6,6 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Purged.Standing;
 import com.tidewell.tideq.base.CallLimits;
-import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.retry.LookUps;
 import com.tidewell.tideq.queue.store.Profile;
 import com.tidewell.tideq.queue.store.Spaces;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls on a queue as a whole. Each is a few idempotent steps, so a repeat finishes a broken one.
  */
-public final class Management {
+final class Management {
   private static final long MOVES_POLL_MILLIS = 20;
   private static final int MOVES_POLLS = 100;
   private static final int SPACES_PER_PAGE = 256;
@@ -28,7 +27,7 @@ public final class Management {
   private final Shard shard;
   private final Stores stores;
 
-  public Management(Shard shard) {
+  Management(Shard shard) {
     this.shard = shard;
     this.stores = shard.stores();
   }
@@ -37,7 +36,7 @@ public final class Management {
    * The first look at the profile only spares another queue's subject the fence. The write of the
    * profile decides whose the subject is.
    */
-  public void configure(ShardExchange exchange, Call.Configure call) {
+  void configure(ShardExchange exchange, Call.Configure call) {
     long subject = exchange.subject();
     long version = exchange.version();
     var owner = call.owner();
@@ -64,7 +63,7 @@ public final class Management {
    * A subject is never used again, so a drop is final whatever its version. It is claimed before it
    * is sealed. One that was never configured is marked as dropped at once, since it has no fence.
    */
-  public void drop(ShardExchange exchange, Call.Drop call) {
+  void drop(ShardExchange exchange, Call.Drop call) {
     var owner = call.owner();
     if (owner == null) {
       seal(exchange);
@@ -98,7 +97,7 @@ public final class Management {
     stores.raiseFloor(exchange.subject(), delivers ? 0 : last, done(exchange));
   }
 
-  public void listSubjects(ShardExchange exchange, Call.ListSubjects call) {
+  void listSubjects(ShardExchange exchange, Call.ListSubjects call) {
     Runnable list =
         () -> {
           if (shard.leads()) exchange.answer(subjectsAfter(call.afterSubject()));
@@ -127,7 +126,7 @@ public final class Management {
   }
 
   /** The mark is kept under the call's key, so that a late retry cannot take newer sends. */
-  public void purge(ShardExchange exchange, Call.Purge call) {
+  void purge(ShardExchange exchange, Call.Purge call) {
     var key = LookUps.streamKey(call.key());
     var marked =
         exchange.ifDone(

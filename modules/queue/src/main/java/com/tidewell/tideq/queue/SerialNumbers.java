@@ -1,4 +1,4 @@
-package com.tidewell.tideq.queue.call;
+package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.stream.Stream;
