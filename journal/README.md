@@ -69,6 +69,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [The stream's index: pages against rows](index-pages-against-rows.md)
 - [Appends with nothing allocated](flat-stream.md)
 - [The dedup table](dedup-table.md)
+- [Two ages for a dedup ID](two-ages-for-a-dedup-id.md)
 - [Moving and repairing bodies](compaction-and-repair.md)
 - [Missing bodies](missing-bodies.md)
 - [State records in pages](state-pages.md)

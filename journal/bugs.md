@@ -6,7 +6,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 Each that a user can meet has a line in the README's [known issues](../README.md#known-issues), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
 
-- [After a loss, expired dedup IDs are live again and drop new sends](bugs/loss-revives-dedup-ids.md)
 - [Repeats of a lapsed receipt starve a removal by ID](bugs/refusals-starve-a-removal.md)
 - [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
@@ -16,7 +15,6 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
 - [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
-- [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
 - [A purge needs the shard of its name's former queue](bugs/purge-needs-the-former-shard.md)
 - [A repeat was refused before its trace was looked for](bugs/refused-before-its-trace-was-sought.md)
@@ -71,6 +69,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [After a loss, expired dedup IDs are live again and drop new sends](bugs/loss-revives-dedup-ids.md)
+- [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
 - [A survivor's old disk made its rebuilt peers doubt their own](bugs/old-survivor-doubts-its-peers.md)
 - [An import refused its file after an editor had saved it](bugs/import-refused-saved-file.md)
 - [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)

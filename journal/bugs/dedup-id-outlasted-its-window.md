@@ -1,6 +1,6 @@
 # A send that reused a dedup ID just after five minutes was dropped
 
-**Open.** A fix narrowed the 15 s to between 1 and 9 s, and was taken out. An outage still lengthens the window, since log time stands still in it.
+**Fixed** by [two ages for a dedup ID](../two-ages-for-a-dedup-id.md). An earlier fix, described here, narrowed the 15 s to between 1 and 9 s, and was taken out.
 
 **Found by** a review of the manual, which called it a limit.
 
@@ -15,4 +15,4 @@ The arrival errs early, by a second and the age of the leader's last report, whi
 
 **Taken out.** It added up to 3 bytes to those entries, and with it `BalancingTest.tradesFollowAGrowthWithoutARest` failed on seed 86, which took 71 s. That was not traced. The entries may only have shifted the run's timing, and then the balancer has a rare delay that is still there.
 
-**Test.** `SharedKeyTest.aDedupIdCountsForTheCallsThatArriveWithinFiveMinutesHoweverLongTheyThenTake` is expected to fail.
+**Test.** `SharedKeyTest.aDedupIdCountsForTheCallsThatArriveWithinFiveMinutesHoweverLongTheyThenTake`.

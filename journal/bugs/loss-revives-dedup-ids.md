@@ -1,6 +1,6 @@
 # After a loss, expired dedup IDs are live again and drop new sends
 
-**Open.** No fix has been tried. 0.3.0 has it.
+**Fixed** from version 9, by [two ages for a dedup ID](../two-ages-for-a-dedup-id.md). A restart or a lost majority of over five minutes did the same.
 
 **Found by** an independent test of recent fixes, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Log time goes on from the survivor's, which stood still while it was away. So `SendKeys.admit` still finds the IDs of its last five minutes.
 
-**What could be tried.** The accepted loss could advance the IDs' age by the time that the survivor was away, behind the version's gate. That needs a measure of the absence which a wrong clock cannot inflate. Expiring all IDs at the loss would double the retries of sends from just before it.
+**What we thought of first.** The accepted loss could advance the IDs' age by the time that the survivor was away, behind the version's gate. That needs a measure of the absence which a wrong clock cannot inflate. Expiring all IDs at the loss would double the retries of sends from just before it.
 
-**Test.** `ExpiredDedupIdTest.idStaysFreeIfOnlyTheAbsentNodeSurvives` is expected to fail. The case beside it, with no loss, passes. A survivor that stayed up, and only missed its groups' messages, did not show it in the simulator; why was not traced.
+**Test.** `ExpiredDedupIdTest.idIsRefusedUntilItIsSurelyFreeIfOnlyTheAbsentNodeSurvives`. The case beside it, with no loss, passes. A survivor that stayed up, and only missed its groups' messages, did not show it in the simulator; why was not traced.

@@ -27,13 +27,21 @@ A wrong guess was that a publish drops its body before `RequestIds` reads it. On
 **Rejected.** Keeping a revoked key's secret, so that its calls could look for their traces. That is exact, but a leaked key would go on spending its tenant's quota and asking for dedup IDs.
 Also 503 for every forgotten receipt after a purge: each worker that held a purged message would retry in vain, to spare a repeat whose message is gone either way.
 
+**A node that had started since the revocation** knew nothing of it. We planned to keep ended keys in the catalog, but the node needs only a bound: any unknown key may have ended as late as its own start, or the last revocation that it had no room for.
+That stores nothing and works before finalizing. A client with a wrong key and a slow clock gets 503, which names the refusal, until its clock passes that start. `aRepeatIsInDoubtThoughItsNodeHasStartedSinceTheRevocation` failed before.
+
+**Throttling** comes before any look-up, and must, or a flood would be served. So a throttled request with an ID gets 503 under the same error code, by which SDKs slow down. Reads get it too, since the gate has not parsed the action; STS, which only reads, does not.
+`KeysAndQuotasTest.aThrottledCopyOfAStoredSendIsNotToldThatItDidNothing` failed before.
+
+**A clock that is ahead** is left. 503 for all that is signed within 15 minutes of a revocation would deny every revoked client its 403 for that long. Each node could keep the highest signed second that it has admitted under a key, but the first copy may have gone through another.
+Only a trace can tell, and that needs the ended key's secret and account: a table in the catalog, with a budget and an expiry, and a path on which a leaked key still causes look-ups. It was not built.
+
 **Open.** A repeat still gets the plain refusal in these cases. In each, it has the same bytes as a new call, and meets the same state or may not ask for it. So 503 for the one is 503 for the other.
 
 | Case | Who would get 503 for ever, or learn too much |
 |---|---|
-| Its key has ended, and its clock is ahead, or the node has started since the revocation | Every holder of a revoked key |
+| Its key has ended, and its clock is ahead | Every holder of a revoked key |
 | Its signature has expired | Every slow clock, and SDKs correct theirs by that 403 |
-| It is throttled | Every throttled first attempt. SDKs retry that 4xx anyway. |
 | It is a receive, delete, change of visibility or purge whose queue or record has gone | Every worker of a deleted or purged queue. The first copy's effect has gone too. |
 | It is a partner's send with a dedup ID | Any stranger could ask what the owner has sent. |
 
