@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,7 +68,6 @@ class GrownClusterTest {
   }
 
   @Test
-  @KnownBug("A script can accept the catalog's loss without a node that nobody remembers")
   void catalogIsNotRestoredUnaskedWithoutANodeThatNobodyRemembers() throws Exception {
     try (var cluster = DevCluster.start(3, "--shards", "1")) {
       String oldFile = Files.readString(cluster.clusterFile());

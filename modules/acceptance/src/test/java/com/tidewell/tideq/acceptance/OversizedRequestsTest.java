@@ -120,8 +120,8 @@ class OversizedRequestsTest {
       Admin.RestoreOrphan {'id':'o','tenant':'spare','name':'n'}
       Admin.DeleteOrphan {'id':'o'}
       Admin.DeleteLostMessages {'shard':'0'}
-      Admin.PreviewLoss {'shard':'0','goneNodes':[9]}
-      Admin.AcceptLoss {'shard':'0','goneNodes':[9],'keep':['k']}
+      Admin.PreviewLoss {'shard':'0','goneNodes':[9],'fromNode':1}
+      Admin.AcceptLoss {'shard':'0','goneNodes':[9],'fromNode':1,'keep':['k']}
       """;
 
   private DevCluster cluster;

@@ -118,7 +118,7 @@ final class SimulatedService {
             600_000,
             Weighing.DEFAULT,
             ViewCaps.DEFAULT,
-            () -> new PayloadMatcher(keyring, SECRET, _ -> false),
+            () -> new PayloadMatcher(keyring, SECRET, (_, _) -> false),
             Audience::admits);
     var tap =
         new TappedPeers.Tap() {

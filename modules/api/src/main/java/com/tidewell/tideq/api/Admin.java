@@ -146,22 +146,34 @@ public interface Admin {
     }
   }
 
+  /**
+   * What an operator says of a loss.
+   *
+   * @param goneNodes nodes whose data will never return; every replica out of reach must be named
+   * @param fromNode 0, or the node whose replicas are to be kept, whatever the others hold. The
+   *     shard is placed there again if it has moved, and no copy of the catalog replaces them.
+   */
+  record Loss(int shard, Set<Integer> goneNodes, int fromNode) {}
+
   /** What {@link #acceptLoss} would choose from just now, or its refusal. It changes nothing. */
-  CompletableFuture<List<Remnant>> previewLoss(int shard, Set<Integer> goneNodes);
+  CompletableFuture<List<Remnant>> previewLoss(Loss loss);
+
+  default CompletableFuture<List<Remnant>> previewLoss(int shard, Set<Integer> goneNodes) {
+    return previewLoss(new Loss(shard, goneNodes, 0));
+  }
 
   /**
    * The last resort for a shard, or the {@link #CATALOG}, whose majority has lost its data: goes on
    * from the replica that holds most. Acknowledged work may be undone. Safe to repeat.
    *
-   * @param goneNodes nodes whose data will never return; every replica out of reach must be named
    * @param keep unless it is empty, the call is rejected if it would keep a replica whose {@link
    *     Remnant#mark} is not among these
    * @return the nodes whose replicas were kept
    */
-  CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes, Set<String> keep);
+  CompletableFuture<List<Integer>> acceptLoss(Loss loss, Set<String> keep);
 
   default CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes) {
-    return acceptLoss(shard, goneNodes, Set.of());
+    return acceptLoss(new Loss(shard, goneNodes, 0), Set.of());
   }
 
   /**
@@ -183,9 +195,6 @@ public interface Admin {
   /** That share of the smallest node's memory, as far as this node's copy knows. */
   long smallestNodesBytes(NodeMemory.Share share);
 
-  /**
-   * Whether a loss of the catalog can have let an operator give one of that account's queues to
-   * another. Any thread may ask.
-   */
-  boolean mayHaveLeftOrphans(long account);
+  /** Whether an operator can have given one account an orphan of the other. Any thread may ask. */
+  boolean mayHaveInherited(long heir, long former);
 }

@@ -182,6 +182,7 @@ class EncryptedQueueTest {
     String id = send("jobs", "own").text("/MessageId");
     replaceWithAStrangers();
 
+    node.catalog.heirAccount = FakeCatalog.TENANT.account();
     node.catalog.lostAccount = 7;
     assertThat(receive("jobs").code()).isEqualTo("KMS.InvalidStateException");
     node.catalog.lostAccount = FakeCatalog.STRANGER.account();
@@ -233,7 +234,7 @@ class EncryptedQueueTest {
   }
 
   private String flawOf(int index) {
-    var matcher = new PayloadMatcher(settings.keyring(), TestNode.SECRET, _ -> false);
+    var matcher = new PayloadMatcher(settings.keyring(), TestNode.SECRET, (_, _) -> false);
     return String.valueOf(
         matcher.authenticate(stored(index), 111122223333L, node.loop.wallMillis()));
   }

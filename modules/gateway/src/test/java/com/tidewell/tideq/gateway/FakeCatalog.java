@@ -391,7 +391,7 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public CompletableFuture<List<Remnant>> previewLoss(int shard, Set<Integer> goneNodes) {
+  public CompletableFuture<List<Remnant>> previewLoss(Loss loss) {
     return found(null, Refusal.UNAVAILABLE);
   }
 
@@ -401,8 +401,7 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> acceptLoss(
-      int shard, Set<Integer> goneNodes, Set<String> keep) {
+  public CompletableFuture<List<Integer>> acceptLoss(Loss loss, Set<String> keep) {
     return found(null, Refusal.UNAVAILABLE);
   }
 
@@ -421,6 +420,7 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   long lostAccount;
+  long heirAccount;
 
   /** A queue as it was before a change that its topics have yet to follow. */
   @Nullable Queue amidAChange;
@@ -433,7 +433,7 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public boolean mayHaveLeftOrphans(long account) {
-    return account == lostAccount;
+  public boolean mayHaveInherited(long heir, long former) {
+    return heir == heirAccount && former == lostAccount;
   }
 }

@@ -97,6 +97,8 @@ class MovedCopyTest {
     node.catalog.lostAccount = 7;
     assertThat(search()).isEqualTo(Result.UNREADABLE);
     node.catalog.lostAccount = TENANT.account();
+    assertThat(search()).as("it went to another tenant").isEqualTo(Result.UNREADABLE);
+    node.catalog.heirAccount = STRANGER.account();
     assertThat(search()).isEqualTo(Result.MATCH);
   }
 
@@ -109,7 +111,7 @@ class MovedCopyTest {
 
     assertThat(
             new PayloadMatcher(
-                    new Keyring(TestNode.SECRET), TestNode.SECRET, node.catalog::mayHaveLeftOrphans)
+                    new Keyring(TestNode.SECRET), TestNode.SECRET, node.catalog::mayHaveInherited)
                 .compile(node.shards.callsOf(Call.Search.class).getLast().criteria())
                 .apply(publication.payloadOfCopy(publication.addressee(0), 64, 1)))
         .isEqualTo(Result.NO_MATCH);
@@ -148,7 +150,7 @@ class MovedCopyTest {
     var search = node.shards.callsOf(Call.Search.class).getLast();
     var copy = node.shards.callsOf(Call.Send.class).getLast().messages().getFirst();
     return new PayloadMatcher(
-            new Keyring(TestNode.SECRET), TestNode.SECRET, node.catalog::mayHaveLeftOrphans)
+            new Keyring(TestNode.SECRET), TestNode.SECRET, node.catalog::mayHaveInherited)
         .compile(search.criteria())
         .apply(copy.payload());
   }

@@ -111,7 +111,7 @@ public final class NodeServer implements AutoCloseable {
             config.replaceAfterMillis(),
             Weighing.DEFAULT,
             ViewCaps.DEFAULT,
-            () -> new PayloadMatcher(keyring, config.secretBytes(), this::mayHaveLeftOrphans),
+            () -> new PayloadMatcher(keyring, config.secretBytes(), this::mayHaveInherited),
             Audience::admits);
     var raftSettings = ShardSizes.raft(spec);
     var joined = new CompletableFuture<Mesh>();
@@ -281,7 +281,7 @@ public final class NodeServer implements AutoCloseable {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
   }
 
-  private boolean mayHaveLeftOrphans(long account) {
-    return node.backend(0).admin().mayHaveLeftOrphans(account);
+  private boolean mayHaveInherited(long heir, long former) {
+    return node.backend(0).admin().mayHaveInherited(heir, former);
   }
 }

@@ -301,6 +301,10 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
 
     var gap = tables.gaps.put(revision, gapFrom);
     store(new CatalogEntry(gap.key(), revision, gap.value()));
+    if (resume.recordsBequests()) {
+      var mark = tables.bequests.put(Tables.BEQUESTS_SINCE, List.of(resume.losses()));
+      store(new CatalogEntry(mark.key(), ++revision, mark.value()));
+    }
     // A pending change takes its version and its new subjects from its entry's revision.
     for (var stamp : unconfirmed) {
       var entry = stored(stamp.key());

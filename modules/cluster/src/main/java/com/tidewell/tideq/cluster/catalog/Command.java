@@ -46,27 +46,32 @@ sealed interface Command extends Encodable {
    *
    * @param end of its log
    * @param committedRevision the latest that it knew to be committed
+   * @param outranksCopies from version 9: the operator has named this log, whatever the copies show
    */
-  record Survived(LogPosition end, long committedRevision) implements Command {
+  record Survived(LogPosition end, long committedRevision, boolean outranksCopies)
+      implements Command {
     /** Whether that log has all that the copy shows, or belongs to a history that has ended it. */
     boolean holds(CopyStamp copy) {
       var position = copy.position();
-      return (position.isKnown() && end.isAtOrAfter(position))
+      return outranksCopies
+          || (position.isKnown() && end.isAtOrAfter(position))
           || (copy.revision() <= committedRevision && position.losses() <= end.losses());
     }
 
     /** The latest revision that is surely committed, given a copy that it {@link #holds}. */
     long confirmedBy(CopyStamp copy) {
-      boolean isOfItsHistory = copy.position().losses() == end.losses();
+      boolean isOfItsHistory = !outranksCopies && copy.position().losses() == end.losses();
       return Math.max(committedRevision, isOfItsHistory ? copy.revision() : 0);
     }
 
     static Survived decode(Decoder in) {
-      return new Survived(LogPosition.decode(in), in.number());
+      return new Survived(LogPosition.decode(in), in.number(), in.remaining() > 0 && in.bool());
     }
 
+    /** Nothing may follow them. */
     void encodeFields(Encoder out) {
       out.value(end).number(committedRevision);
+      if (outranksCopies) out.bool(true);
     }
   }
 
@@ -75,8 +80,10 @@ sealed interface Command extends Encodable {
    *
    * @param confirmed a later revision may stand for another write in the history that was lost
    * @param newestKnown the highest revision of any copy
+   * @param recordsBequests from version 9: see {@link Tables#bequests}
    */
-  record Resume(long losses, long confirmed, long newestKnown) implements Command {}
+  record Resume(long losses, long confirmed, long newestKnown, boolean recordsBequests)
+      implements Command {}
 
   /** Goes on far beyond a backup's revision, unless the catalog is there already. */
   record Leap(long backupRevision) implements Command {}
@@ -89,7 +96,10 @@ sealed interface Command extends Encodable {
           out.u8(2).number(restore.losses).bytes(restore.afterKey).list(restore.entries);
       case Survived survived -> survived.encodeFields(out.u8(20));
       case Resume resume ->
-          out.u8(21).number(resume.losses).number(resume.confirmed).number(resume.newestKnown);
+          out.u8(resume.recordsBequests ? 22 : 21)
+              .number(resume.losses)
+              .number(resume.confirmed)
+              .number(resume.newestKnown);
       case Leap leap -> out.u8(4).number(leap.backupRevision);
       case Reopen reopen -> out.u8(3).number(reopen.losses).number(reopen.newestKnown);
     }
@@ -104,7 +114,8 @@ sealed interface Command extends Encodable {
       case 8 -> Write.decode(in, false);
       case 9 -> Write.decode(in, true);
       case 20 -> Survived.decode(in);
-      case 21 -> new Resume(in.number(), in.number(), in.number());
+      case 21 -> new Resume(in.number(), in.number(), in.number(), false);
+      case 22 -> new Resume(in.number(), in.number(), in.number(), true);
       default -> throw new MalformedException("unknown catalog command");
     };
   }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import com.tidewell.tideq.raft.Outcomes;
 import com.tidewell.tideq.raft.Proposal;
@@ -62,6 +63,7 @@ public final class Restoration {
         donor == 0
             ? server.revision() > 0 && !server.isHalfRestored()
             : survived != null && survived.holds(best);
+    boolean recordsBequests = server.replica().version().atLeast(ClusterVersion.V9);
     Predicate<CopyStamp> isMet =
         copy -> best.covers(copy) || (keeps && survived != null && survived.holds(copy));
 
@@ -70,10 +72,10 @@ public final class Restoration {
     } else if (keeps) {
       LOG.warn("Reopening the catalog from its survivor, at revision {}", server.revision());
       long confirmed = survived == null ? 0 : survived.confirmedBy(best);
-      propose(new Command.Resume(losses, confirmed, newest), done, done);
+      propose(new Command.Resume(losses, confirmed, newest, recordsBequests), done, done);
     } else {
       LOG.warn("Restoring the catalog from node {}, at revision {}", donor, best.revision());
-      var resume = new Command.Resume(losses, best.revision(), newest);
+      var resume = new Command.Resume(losses, best.revision(), newest, recordsBequests);
       copyAfter(Bytes.EMPTY, donor, best.revision(), () -> propose(resume, done, done), done);
     }
   }

@@ -76,6 +76,18 @@ public final class Tables {
    */
   public final Table<Long, Long> gaps = new Table<>(50, NUMBER, NUMBER);
 
+  /** No account. Its row in {@link #bequests} has the number of the latest loss under version 9. */
+  public static final long BEQUESTS_SINCE = 0;
+
+  /** From version 9: by account, the other accounts whose orphans an operator has given it. */
+  public final Table<Long, List<Long>> bequests =
+      new Table<>(
+          51,
+          NUMBER,
+          new Codec<List<Long>>(
+              (out, accounts) -> out.list(accounts, (to, each) -> to.number(each)),
+              in -> List.copyOf(in.list(Decoder::number))));
+
   /** The shards that have ever weighed other than the average. */
   public final Table<Integer, Weight> weights =
       new Table<>(10, ID, new Codec<>(Encoder::value, Weight::decode));
@@ -132,6 +144,7 @@ public final class Tables {
           storedBytes,
           cells,
           gaps,
+          bequests,
           weights);
 
   Tables() {

@@ -16,10 +16,11 @@ import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
-import com.tidewell.tideq.cluster.recovery.OrphanSearch;
+import com.tidewell.tideq.cluster.recovery.Bequests;
 import com.tidewell.tideq.cluster.recovery.UnsafeRecovery;
 import com.tidewell.tideq.cluster.retry.RecentCalls;
 import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -140,8 +141,8 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
-  public boolean mayHaveLeftOrphans(long account) {
-    return OrphanSearch.mayLackTenant(catalog, account);
+  public boolean mayHaveInherited(long heir, long former) {
+    return new Bequests(catalog).mayInclude(heir, former);
   }
 
   @Override
@@ -278,25 +279,18 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
-  public CompletableFuture<List<Remnant>> previewLoss(int shard, Set<Integer> goneNodes) {
+  public CompletableFuture<List<Remnant>> previewLoss(Loss loss) {
     return Job.start(
-        loop,
-        job ->
-            surveyShard(
-                job, shard, survey -> unsafeRecovery.preview(job, shard, goneNodes, survey)));
+        loop, job -> surveyLoss(job, loss, survey -> unsafeRecovery.preview(job, loss, survey)));
   }
 
   @Override
-  public CompletableFuture<List<Integer>> acceptLoss(
-      int shard, Set<Integer> goneNodes, Set<String> keep) {
-    var known = unsafeRecovery.history(shard);
+  public CompletableFuture<List<Integer>> acceptLoss(Loss loss, Set<String> keep) {
+    var known = unsafeRecovery.history(loss.shard());
     return Job.start(
         loop,
         job ->
-            surveyShard(
-                job,
-                shard,
-                survey -> unsafeRecovery.accept(job, shard, goneNodes, keep, known, survey)));
+            surveyLoss(job, loss, survey -> unsafeRecovery.accept(job, loss, keep, known, survey)));
   }
 
   @Override
@@ -305,12 +299,24 @@ public final class LaneAdmin implements Admin {
         loop, job -> surveyShard(job, shard, survey -> repairs.deleteLost(job, shard, survey)));
   }
 
+  private void surveyLoss(Job<?> job, Loss loss, Consumer<Survey> next) {
+    int from = loss.fromNode();
+    if (from != 0 && topology.peerAddress(from) == null) job.reject("There is no node %d.", from);
+    else surveyShard(job, loss.shard(), from == 0 ? Set.of() : Set.of(from), next);
+  }
+
   private void surveyShard(Job<?> job, int shard, Consumer<Survey> next) {
+    surveyShard(job, shard, Set.of(), next);
+  }
+
+  private void surveyShard(Job<?> job, int shard, Set<Integer> others, Consumer<Survey> next) {
     if (shard < CATALOG || shard >= topology.shards()) {
       job.reject(
           "There is no shard %d. They are numbered from 0 to %d.", shard, topology.shards() - 1);
     } else {
-      control.surveyAroundCuts(job, topology.placement(shard).hosts(), next);
+      var nodes = new LinkedHashSet<>(topology.placement(shard).hosts());
+      nodes.addAll(others);
+      control.surveyAroundCuts(job, nodes, next);
     }
   }
 }

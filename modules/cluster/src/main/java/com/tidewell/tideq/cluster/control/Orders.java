@@ -195,7 +195,13 @@ public final class Orders {
    * @param term the latest that the survey saw, or that the command left in the catalog
    */
   public record AcceptLoss(
-      int group, long losses, Moment surveyed, long term, long lastTerm, long lastIndex)
+      int group,
+      long losses,
+      Moment surveyed,
+      long term,
+      long lastTerm,
+      long lastIndex,
+      boolean outranksCopies)
       implements Encodable {
     /** Takes the group's era as the survivor's catalog has it. */
     boolean holdsFor(ReplicaStatus survivor, long notedEra) {
@@ -208,11 +214,19 @@ public final class Orders {
     public void encode(Encoder out) {
       out.number(group).number(losses).value(surveyed);
       out.number(term).number(lastTerm).number(lastIndex);
+      // From version 9.
+      if (outranksCopies) out.bool(true);
     }
 
     static AcceptLoss decode(Decoder in) {
       return new AcceptLoss(
-          in.smallNumber(), in.number(), Moment.decode(in), in.number(), in.number(), in.number());
+          in.smallNumber(),
+          in.number(),
+          Moment.decode(in),
+          in.number(),
+          in.number(),
+          in.number(),
+          in.remaining() > 0 && in.bool());
     }
   }
 

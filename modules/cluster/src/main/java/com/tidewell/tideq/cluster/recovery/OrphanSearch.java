@@ -161,7 +161,7 @@ public final class OrphanSearch {
   }
 
   /** Whether an orphan of that account can be, or have been, of no known tenant. */
-  public static boolean mayLackTenant(Catalog catalog, long account) {
+  static boolean mayLackTenant(Catalog catalog, long account) {
     if (!catalog.topology().hasGaps()) return false;
     long lastKept = catalog.tables().gaps.sorted().values().stream().min(Long::compare).orElse(0L);
     return tenantSince(catalog, account, lastKept + 1).isEmpty();

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Orphans;
@@ -11,11 +12,11 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** On five nodes, the catalog is on 1, 2 and 3, and shard 1 is on 1, 4 and 5. */
@@ -57,8 +58,8 @@ class DivergedShardTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void divergedCatalogUndoesNoLaterChangeAndItsOwnQueuesAreOrphans(boolean alone) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void divergedCatalogUndoesLaterChangesOnlyIfItsNodeIsNamed(boolean alone, boolean isNamed) {
     var cluster = new TestCluster(1, 3, 1);
     var key =
         new TenantKey(
@@ -85,16 +86,23 @@ class DivergedShardTest {
     cluster.start(1);
     if (!alone) cluster.start(2);
     cluster.simulation.runFor(15_000);
-    acceptLosses(cluster, 1, alone ? Set.of(2, 3) : Set.of(3));
+    var gone = alone ? Set.of(2, 3) : Set.of(3);
+    if (isNamed)
+      List.of(Admin.CATALOG, 0).forEach(shard -> acceptLossFrom(cluster, 1, shard, gone));
+    else acceptLosses(cluster, 1, gone);
 
     List<Queue> listed =
         cluster.on(1, node -> node.directory().list(TestCluster.ACCOUNT, "", "", 10));
-    assertThat(listed).extracting(Queue::name).containsExactly(before.name(), theirs.name());
+    assertThat(listed)
+        .extracting(Queue::name)
+        .containsExactly(before.name(), (isNamed ? ours : theirs).name());
     String orphan = Orphans.Orphan.idOf(ours.parts().getFirst());
-    cluster.on(
-        1,
-        node -> node.admin().orphans().restore(orphan, null, "found", _ -> TestCluster.SETTINGS));
-    assertThat(cluster.drain(1, cluster.lookUp(1, "found"))).containsExactly("order");
+    if (!isNamed)
+      cluster.on(
+          1,
+          node ->
+              node.admin().orphans().restore(orphan, null, ours.name(), _ -> TestCluster.SETTINGS));
+    assertThat(cluster.drain(1, cluster.lookUp(1, ours.name()))).containsExactly("order");
   }
 
   private static void acceptLosses(TestCluster cluster, int survivor, Set<Integer> gone) {
@@ -217,7 +225,6 @@ class DivergedShardTest {
   }
 
   @Test
-  @KnownBug("A diverged replica cannot be exported once its shard has moved to other nodes")
   void theyCanBeReadOnACopy() {
     var cluster = new TestCluster(1, 5, 2);
     var queue = divergeAndMoveAway(cluster);
@@ -227,10 +234,38 @@ class DivergedShardTest {
     cluster.simulation.runFor(15_000);
 
     acceptLosses(cluster, 4, Set.of(2, 3, 5));
-    cluster.on(4, node -> node.admin().acceptLoss(SHARD, Set.of(2, 3, 5)));
+    acceptLossFrom(cluster, 4, SHARD, Set.of(2, 3, 5));
     cluster.simulation.runFor(40_000);
 
     assertThat(cluster.drain(4, queue)).containsExactly("only on 4 and 5");
+  }
+
+  @Test
+  void theyReplaceNoShardThatIsSound() {
+    var cluster = new TestCluster(1, 5, 2);
+    divergeAndMoveAway(cluster);
+
+    assertThatThrownBy(() -> acceptLossFrom(cluster, 4, SHARD, Set.of()))
+        .hasMessageContaining("There is no loss to accept");
+  }
+
+  @Test
+  void nodeThatHoldsNothingCannotBeNamed() {
+    var cluster = new TestCluster(1, 5, 2);
+    cluster.simulation.runFor(2_000);
+    cluster.wipe(4);
+    cluster.wipe(5);
+    cluster.start(4, 5);
+    cluster.simulation.runFor(10_000);
+
+    for (int node : List.of(2, 4))
+      assertThatThrownBy(() -> acceptLossFrom(cluster, node, SHARD, Set.of()))
+          .hasMessageContaining("holds nothing of shard 1");
+  }
+
+  private static void acceptLossFrom(TestCluster cluster, int id, int shard, Set<Integer> gone) {
+    cluster.on(id, node -> node.admin().acceptLoss(new Admin.Loss(shard, gone, id), Set.of()));
+    cluster.simulation.runFor(10_000);
   }
 
   private static Queue divergeAndMoveAway(TestCluster cluster) {

@@ -396,7 +396,10 @@ class LossTest {
             .filter(Admin.Remnant::kept)
             .map(Admin.Remnant::mark)
             .collect(Collectors.toSet());
-    Runnable accept = () -> cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of(4), keep));
+    Runnable accept =
+        () ->
+            cluster.on(
+                2, node -> node.admin().acceptLoss(new Admin.Loss(SHARD, Set.of(4), 0), keep));
 
     cluster.kill(4);
     assertThatThrownBy(accept::run).hasMessageContaining("changed since the preview");

@@ -59,20 +59,43 @@ class TailOfTheCatalogTest {
   }
 
   @Test
-  void onlyAnAccountWithNoTenantFromBeforeALossCanHaveLeftOrphansToOthers() {
+  void onlyTheTenantThatGotAnOrphanInheritsFromItsAccount() {
     var cluster = new TestCluster(1, 6, 2);
-    var key = new TenantKey("older", Bytes.utf8("sealed"), 4_711, Scope.ALL, 0, TenantKey.NEVER);
-    cluster.on(1, node -> node.tenants().create(new Tenant("older", key.account()), key));
-    assertThat(cluster.node(4).backend(0).admin().mayHaveLeftOrphans(4_712)).isFalse();
+    createTenant(cluster, 1, "heir", 4_711);
+    var loss = new LostCatalog(cluster);
+    loss.acceptTheLosses();
+    var admin = cluster.node(4).backend(0).admin();
+    assertThat(admin.mayHaveInherited(4_711, TestCluster.ACCOUNT)).isFalse();
 
+    String id = Orphans.Orphan.idOf(loss.forgotten.getFirst().parts().getFirst());
+    cluster.on(4, node -> node.admin().orphans().restore(id, "heir", "found", _ -> SETTINGS));
+
+    assertThat(admin.mayHaveInherited(4_711, TestCluster.ACCOUNT)).isTrue();
+    assertThat(admin.mayHaveInherited(4_712, TestCluster.ACCOUNT)).isFalse();
+    assertThat(admin.mayHaveInherited(4_711, 4_712)).isFalse();
+  }
+
+  @Test
+  void afterASecondLossAnyTenantMayHaveInheritedFromAnAccountThatIsNotKnownFromBefore() {
+    var cluster = new TestCluster(1, 6, 2);
+    createTenant(cluster, 1, "older", 4_711);
     new LostCatalog(cluster).acceptTheLosses();
+    List.of(1, 2).forEach(cluster::wipe);
+    cluster.start(1, 2);
+    cluster.simulation.runFor(20_000);
+
+    LostCatalog.acceptTheLosses(cluster);
 
     var admin = cluster.node(4).backend(0).admin();
-    assertThat(admin.mayHaveLeftOrphans(key.account())).isFalse();
-    assertThat(admin.mayHaveLeftOrphans(4_712)).isTrue();
-    var newer = new TenantKey("newer", Bytes.utf8("sealed"), 4_712, Scope.ALL, 0, TenantKey.NEVER);
-    cluster.on(4, node -> node.tenants().create(new Tenant("newer", newer.account()), newer));
-    assertThat(admin.mayHaveLeftOrphans(newer.account())).isTrue();
+    assertThat(admin.mayHaveInherited(4_713, 4_711)).isFalse();
+    assertThat(admin.mayHaveInherited(4_713, 4_712)).isTrue();
+    createTenant(cluster, 4, "newer", 4_712);
+    assertThat(admin.mayHaveInherited(4_713, 4_712)).isTrue();
+  }
+
+  private static void createTenant(TestCluster cluster, int via, String name, long account) {
+    var key = new TenantKey(name, Bytes.utf8("sealed"), account, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(via, node -> node.tenants().create(new Tenant(name, account), key));
   }
 
   private static List<Queue> strangersQueues(LostCatalog loss) {

@@ -142,14 +142,14 @@ final class AdminOperations {
               READS_COPY,
               ALWAYS,
               NONE,
-              "shard goneNodes[]",
+              "shard goneNodes[] fromNode",
               NodeActions::previewLoss),
           admin(
               "AcceptLoss",
               CHANGES_NODES,
               ALWAYS,
               STATE,
-              "shard goneNodes[] keep[]",
+              "shard goneNodes[] fromNode keep[]",
               NodeActions::acceptLoss));
 
   private AdminOperations() {}

@@ -77,7 +77,7 @@ final class MessageWriter {
             owner,
             account,
             attributes.open(payload.attributes),
-            exchange.admin()::mayHaveLeftOrphans)) throw PayloadCipher.changed();
+            exchange.admin()::mayHaveInherited)) throw PayloadCipher.changed();
   }
 
   /**

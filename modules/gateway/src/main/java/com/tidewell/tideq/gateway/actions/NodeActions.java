@@ -121,7 +121,7 @@ final class NodeActions {
   static CompletableFuture<Result> previewLoss(Exchange exchange) {
     return exchange
         .admin()
-        .previewLoss(shard(exchange), goneNodes(exchange))
+        .previewLoss(loss(exchange))
         .thenApply(all ->
             out ->
                 out.structures(
@@ -131,9 +131,13 @@ final class NodeActions {
   static CompletableFuture<Result> acceptLoss(Exchange exchange) {
     return exchange
         .admin()
-        .acceptLoss(
-            shard(exchange), goneNodes(exchange), Set.copyOf(exchange.params().texts("keep")))
+        .acceptLoss(loss(exchange), Set.copyOf(exchange.params().texts("keep")))
         .thenApply(kept -> out -> out.numbers("keptNodes", "node", kept));
+  }
+
+  private static Admin.Loss loss(Exchange exchange) {
+    int fromNode = exchange.params().integer("fromNode", 1, Integer.MAX_VALUE, 0);
+    return new Admin.Loss(shard(exchange), goneNodes(exchange), fromNode);
   }
 
   static Set<Integer> goneNodes(Exchange exchange) {

@@ -25,7 +25,6 @@ import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +41,7 @@ public final class PayloadMatcher implements Matcher {
 
   private final Keyring keyring;
   private final Bytes clusterSecret;
-  private final LongPredicate mayHaveLeftOrphans;
+  private final Readers.Heirs heirs;
   private final PayloadCipher cipher;
 
   // Of the payload that is open.
@@ -50,10 +49,10 @@ public final class PayloadMatcher implements Matcher {
   private Encoder decrypted = new Encoder(0);
   private Encoder expanded = new Encoder(0);
 
-  public PayloadMatcher(Keyring keyring, Bytes clusterSecret, LongPredicate mayHaveLeftOrphans) {
+  public PayloadMatcher(Keyring keyring, Bytes clusterSecret, Readers.Heirs heirs) {
     this.keyring = keyring;
     this.clusterSecret = clusterSecret;
-    this.mayHaveLeftOrphans = mayHaveLeftOrphans;
+    this.heirs = heirs;
     cipher = new PayloadCipher(keyring);
   }
 
@@ -104,8 +103,7 @@ public final class PayloadMatcher implements Matcher {
 
   private void checkReader(long owner, long encryptedFor) {
     var attributes = new Attributes().open(payload.attributes);
-    if (!Readers.mayInclude(owner, encryptedFor, attributes, mayHaveLeftOrphans))
-      throw PayloadCipher.changed();
+    if (!Readers.mayInclude(owner, encryptedFor, attributes, heirs)) throw PayloadCipher.changed();
   }
 
   private void close() {

@@ -7,7 +7,6 @@ import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.wire.Slice;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.function.LongPredicate;
 
 /**
  * The other accounts to whose queues a topic's message is addressed. It is encrypted once, for the
@@ -16,6 +15,11 @@ import java.util.function.LongPredicate;
 public final class Readers {
   /** A reserved attribute, which needs version 8. Its value is a run of numbers. */
   public static final Slice ATTRIBUTE = Slice.utf8("~To");
+
+  /** See {@code Admin#mayHaveInherited}. */
+  public interface Heirs {
+    boolean mayHaveInherited(long heir, long former);
+  }
 
   private Readers() {}
 
@@ -32,28 +36,23 @@ public final class Readers {
     return new Slice().set(out);
   }
 
-  /**
-   * Whether a message that was encrypted for one account can have come to another's queue.
-   *
-   * @param mayHaveLeftOrphans whose queues an operator can have given to any tenant
-   */
+  /** Whether a message that was encrypted for one account can have come to another's queue. */
   public static boolean mayInclude(
-      long queuesOwner, long encryptedFor, Attributes ofMessage, LongPredicate mayHaveLeftOrphans) {
-    if (mayHaveLeftOrphans.test(encryptedFor)) return true;
+      long queuesOwner, long encryptedFor, Attributes ofMessage, Heirs heirs) {
+    if (heirs.mayHaveInherited(queuesOwner, encryptedFor)) return true;
     boolean wasPublished = false;
     while (ofMessage.next()) {
-      if (ofMessage.name().is(ATTRIBUTE))
-        return lists(ofMessage.value(), queuesOwner, mayHaveLeftOrphans);
+      if (ofMessage.name().is(ATTRIBUTE)) return lists(ofMessage.value(), queuesOwner, heirs);
       wasPublished |= ofMessage.name().is(Notification.TOPIC);
     }
     return wasPublished;
   }
 
-  private static boolean lists(Slice value, long account, LongPredicate orOneOf) {
+  private static boolean lists(Slice value, long account, Heirs heirs) {
     var in = new Decoder().borrow(value.array(), value.start(), value.length());
     while (in.remaining() > 0) {
       long listed = in.number();
-      if (listed == account || orOneOf.test(listed)) return true;
+      if (listed == account || heirs.mayHaveInherited(account, listed)) return true;
     }
     return false;
   }

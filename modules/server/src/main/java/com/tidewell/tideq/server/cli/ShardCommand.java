@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.server.UserException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -87,15 +88,23 @@ final class ShardCommand extends Subcommand {
                   "Nodes that are down and will never return with their data. Two that do could serve old state.")
           @Nullable List<Integer> gone,
       @Option(
+              names = "--from",
+              paramLabel = "ID",
+              description =
+                  "Go on from this node's replica, even if another holds more or the shard has moved away. It is for reading a diverged replica.")
+          @Nullable Integer from,
+      @Option(
               names = "--node-count",
               paramLabel = "N",
               description =
-                  "For the catalog: how many nodes the cluster has, up or down. It asks if this and --yes are left out.")
+                  "For the catalog: how many nodes the cluster has, up or down. It is needed beside --yes.")
           @Nullable String nodeCount,
       @Mixin Confirmation confirmation,
       @Mixin Output output) {
     List<Integer> goneNodes = Objects.requireNonNullElse(gone, List.of());
-    var preview = tideq().admin("PreviewLoss", Map.of("shard", shard, "goneNodes", goneNodes));
+    var loss = new HashMap<String, Object>(Map.of("shard", shard, "goneNodes", goneNodes));
+    if (from != null) loss.put("fromNode", from);
+    var preview = tideq().admin("PreviewLoss", loss);
     if (shard.equals("catalog"))
       requireNoneForgotten(
           goneNodes,
@@ -117,8 +126,9 @@ final class ShardCommand extends Subcommand {
             .map(replica -> replica.path("mark").asString())
             .toList();
     confirmation.require("may lose acknowledged messages, and bring deleted ones back", shard);
+    loss.put("keep", keep);
     output.print(
-        tideq().admin("AcceptLoss", Map.of("shard", shard, "goneNodes", goneNodes, "keep", keep)),
+        tideq().admin("AcceptLoss", loss),
         answer ->
             "Going on from the replicas on nodes " + Table.joined(answer.path("keptNodes")) + ".");
   }
@@ -140,7 +150,9 @@ final class ShardCommand extends Subcommand {
         forgotten.isEmpty(),
         "Nodes %s are in the cluster file but not in this copy of the catalog, and may have a newer one. Start them and wait until 'tideq nodes list' shows them, or name them as gone."
             .formatted(forgotten));
-    if (nodeCount == null) return;
+    if (nodeCount == null)
+      throw new UserException(
+          "Add --node-count with the number of the cluster's nodes, up or down. One that this copy of the catalog lacks may have a newer one.");
     var count = Ints.tryParse(nodeCount.strip());
     var members = Sets.difference(known, removed);
     UserException.require(

@@ -1,0 +1,46 @@
+package com.tidewell.tideq.cluster.recovery;
+
+import com.google.common.collect.ImmutableSet;
+import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.Tables;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which tenant an operator has given whose orphans. Their messages stay encrypted for the former
+ * account, wherever that tenant moves them.
+ */
+public record Bequests(Catalog catalog) {
+  /** In place of the account of an orphan that names none. */
+  private static final long ANY_ACCOUNT = 0;
+
+  private static final List<Long> FIRST_LOSS = List.of(1L);
+
+  /** What is to be written together with the orphan's entry. */
+  List<Edit> record(long heir, @Nullable Owner former) {
+    long account = former == null ? ANY_ACCOUNT : former.account();
+    if (account == heir || !catalog.version().atLeast(ClusterVersion.V9)) return List.of();
+    var accounts = ImmutableSet.<Long>builder().addAll(to(heir)).add(account).build().asList();
+    return List.of(catalog.tables().bequests.put(heir, accounts));
+  }
+
+  /** See {@code Admin#mayHaveInherited}. */
+  public boolean mayInclude(long heir, long former) {
+    return OrphanSearch.mayLackTenant(catalog, former)
+        && (!areAllKnown() || to(heir).contains(former) || to(heir).contains(ANY_ACCOUNT));
+  }
+
+  /** An earlier version recorded none, and a second loss may have taken some. */
+  private boolean areAllKnown() {
+    return catalog.tables().gaps.sorted().size() == 1
+        && to(Tables.BEQUESTS_SINCE).equals(FIRST_LOSS);
+  }
+
+  private List<Long> to(long heir) {
+    return Objects.requireNonNullElse(catalog.tables().bequests.get(heir), List.of());
+  }
+}
