@@ -104,7 +104,7 @@ Refusing after 0.5 s instead of 1 quadrupled the refusals, and cost a third of t
 
 ## The first figures against the goals
 
-One run each of [`bin/stress`](../docs/internals/benchmarking.md#nine-nodes-under-stress), on nine one-core nodes of a virtual machine whose caches and disk other work shared. The ceiling was 30,600 to 35,500 messages a second, and every message was checked.
+One run each of [`bin/stress`](../docs/internals/benchmarking.md#nodes-under-stress), on nine one-core nodes of a virtual machine whose caches and disk other work shared. The ceiling was 30,600 to 35,500 messages a second, and every message was checked.
 
 | Case | Result | Goal |
 |---|---|---|

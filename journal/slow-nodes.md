@@ -73,7 +73,7 @@ Offered twice the ceiling for 15 s, the fifth row's build moved no lead.
 
 ## One slow node of nine
 
-On one shared machine, by [`bin/stress --rate 16000`](../docs/internals/benchmarking.md#nine-nodes-under-stress), with a core a node and faults of 15 s. Each figure is one run: the last row's with its data in memory, and 0.2.0's on disk.
+On one shared machine, by [`bin/stress --rate 16000`](../docs/internals/benchmarking.md#nodes-under-stress), with a core a node and faults of 15 s. Each figure is one run: the last row's with its data in memory, and 0.2.0's on disk.
 The p99 is of sends and deletes through the other nodes, from the fault's sixth second. The goal is at most twice the calm p99, which is in brackets.
 
 | The node has | p99, ms | It leads nothing after | 0.2.0: p99, ms |

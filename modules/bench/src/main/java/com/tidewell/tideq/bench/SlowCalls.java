@@ -10,9 +10,9 @@ import java.util.stream.Collectors;
 final class SlowCalls {
   static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** In a call's order. The first and the third are the generator's own. */
+  /** In a call's order. */
   enum Phase {
-    /** From its intended time until the generator began it. */
+    /** Not yet begun: the generator was busy, or had all its calls under way. */
     LATE,
     /** Waiting for a free connection of a bounded pool. */
     POOL,
