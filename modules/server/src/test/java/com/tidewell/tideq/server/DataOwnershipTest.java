@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.storage.Migration;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.io.IOException;
@@ -239,6 +240,12 @@ class DataOwnershipTest {
     var archive = "../acceptance/src/test/formats/" + format + ".tar.gz";
     var tar = new ProcessBuilder("tar", "-xf", archive, "-C", dir.toString()).start();
     assertThat(tar.waitFor()).isZero();
+    for (int id = 1; id <= 3; id++) {
+      var nodeDir = dir.resolve("node" + id);
+      try (var disk = NodeServer.openDisk(nodeDir, NodeConfig.read(nodeDir), failures::add)) {
+        assertThat(Migration.run(disk)).isTrue();
+      }
+    }
     return dir;
   }
 }
