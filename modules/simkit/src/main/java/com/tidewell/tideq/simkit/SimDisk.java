@@ -92,6 +92,11 @@ public final class SimDisk {
     foreignBytes = Math.max(0, capacityBytes - usedBytes() - bytes);
   }
 
+  /** As a fill of ext4 by root: nothing is free, whatever the node gives back. */
+  public void withholdRoom() {
+    foreignBytes = capacityBytes;
+  }
+
   /** Removes the other program's files. */
   public void freeUp() {
     foreignBytes = 0;
@@ -150,7 +155,7 @@ public final class SimDisk {
 
   /** The room that the files take. Pages are not counted. */
   public long usedBytes() {
-    return directory.files().values().stream().mapToLong(SimFile::usedBytes).sum();
+    return directory.files().values().stream().mapToLong(SimFile::takenBytes).sum();
   }
 
   /** The files at or below a top-level name, such as "log" or "identity". */

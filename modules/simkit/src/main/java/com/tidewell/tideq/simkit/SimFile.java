@@ -20,6 +20,7 @@ final class SimFile {
   private final List<Overwritten> unsynced = new ArrayList<>();
   private byte[] data = new byte[0];
   private int usedBytes;
+  private int allocatedBytes;
   private int size;
   private int syncedSize;
   private int unreadablePosition = -1;
@@ -44,13 +45,23 @@ final class SimFile {
     return size;
   }
 
-  /** Files are sparse: only the stretch that has been written takes room. */
+  /** Files are sparse: only the stretch that has been written or allocated takes room. */
+  int takenBytes() {
+    return Math.max(usedBytes, allocatedBytes);
+  }
+
+  void allocate(int bytes) {
+    allocatedBytes = Math.max(allocatedBytes, bytes);
+    size = Math.max(size, bytes);
+  }
+
   int usedBytes() {
     return usedBytes;
   }
 
   void resize(int bytes) {
     size = bytes;
+    allocatedBytes = Math.min(allocatedBytes, bytes);
     if (bytes >= usedBytes) return;
     data = Arrays.copyOf(data, bytes);
     usedBytes = bytes;
@@ -108,6 +119,7 @@ final class SimFile {
     var copy = new SimFile(newInode);
     copy.data = Arrays.copyOf(data, usedBytes);
     copy.usedBytes = usedBytes;
+    copy.allocatedBytes = allocatedBytes;
     copy.size = size;
     copy.syncedSize = size;
     return copy;

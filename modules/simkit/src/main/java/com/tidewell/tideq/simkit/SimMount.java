@@ -159,6 +159,13 @@ final class SimMount implements Disk {
     }
 
     @Override
+    public void allocate(long bytes) {
+      step();
+      if (bytes - file.takenBytes() > freeBytes()) throw noSpace();
+      file.allocate(Math.toIntExact(bytes));
+    }
+
+    @Override
     public Bytes read(long position, int bytes) {
       return file.read(position, bytes);
     }
@@ -166,7 +173,7 @@ final class SimMount implements Disk {
     @Override
     public void write(long position, ByteBuffer data) {
       step();
-      long growth = position + data.remaining() - file.usedBytes();
+      long growth = position + data.remaining() - file.takenBytes();
       if (growth > freeBytes()) {
         int fitting = (int) Math.max(0, data.remaining() - (growth - freeBytes()));
         if (fitting > 0) file.write(Math.toIntExact(position), data.slice().limit(fitting));

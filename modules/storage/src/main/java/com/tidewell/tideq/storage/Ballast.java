@@ -8,8 +8,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A file that only holds room. The reserve is a mere figure, which other programs on the device do
- * not heed. When they have taken the rest, this file shrinks, and the node goes on in its place.
+ * A file that only holds room, for what cannot be done in the {@link Reserve}: a start, and the
+ * database's new files. It shrinks when other programs have taken the rest of the device, though the
+ * node may not get what it gives up.
  * Safe for any thread.
  */
 final class Ballast {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.google.common.collect.FluentIterable;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Each group in turn saves and is cut, on its own loop, so no two loops pause together.
  *       Unless something waits for the checkpoint, the cuts are spread out, in the background.
  *   <li>The log is synced past every cut. Otherwise pages could show records that a crash loses.
- *   <li>All cuts and the new head enter the database as one batch, which is flushed.
+ *   <li>All cuts and the new head enter the database as one batch, which is flushed. On a full device it is {@linkplain SpillingPages spilled}.
  *   <li>A note of that is synced in the log, so pages that fall back are noticed.
  *   <li>Only then are waiters told, and segments freed.
  * </ol>
@@ -51,7 +52,7 @@ final class Checkpointer {
   private final Loop worker;
   private final LoopLog log;
   private final LogBuffer buffer;
-  private final PageDatabase database;
+  private final SpillingPages database;
   private final Groups groups;
   private final Reclaimer reclaimer;
   private final Room room;
@@ -102,6 +103,7 @@ final class Checkpointer {
     this.dueAtSyncedBytes = settings.checkpointBytes();
     this.busyGapMillis = settings.checkpointMillis() * TIMES_LONGER_WHEN_BUSY;
     this.lastStartMillis = worker.nowMillis();
+    database.allocateFiles(settings.spillBytes());
   }
 
   /** Safe for any thread. */
@@ -145,6 +147,7 @@ final class Checkpointer {
 
   /** Only on the worker. */
   void tick(boolean shortOfRoom) {
+    database.allocateFiles(settings.spillBytes());
     boolean busy = buffer.syncedBytes() - syncedBytesAtTick >= BUSY_BYTES_PER_TICK;
     syncedBytesAtTick = buffer.syncedBytes();
     long gapMillis = busy ? busyGapMillis : settings.checkpointMillis();
@@ -256,6 +259,7 @@ final class Checkpointer {
       if (onlyUnloads && !isAwaited) {
         head = next;
         owesFlush = true;
+        database.forgetBatches();
         releaseCuts();
         end();
       } else {
@@ -265,8 +269,12 @@ final class Checkpointer {
 
     /** A database that has run out of room takes no writes until much more is free. */
     private void flush() {
-      room.require(settings.smallSegmentBytes() / 2);
-      database.flush();
+      try {
+        room.require(settings.smallSegmentBytes() / 2);
+        database.flush();
+      } catch (NoSpaceException e) {
+        if (!database.spill()) throw e;
+      }
     }
 
     private void flushed(CheckpointHead next) {

@@ -63,7 +63,8 @@ public final class Inspector {
     else if (identity.condition() == Condition.DAMAGED)
       problems.add("an earlier start found damage, and its repair has not finished");
     if (disk.hasPages()) {
-      try (var pages = disk.openPages()) {
+      try (var stored = disk.openPages()) {
+ var pages = new SpillingPages(stored, disk, 0);
         return report(pages, problems);
       } catch (CorruptPagesException e) {
         problems.add("the page database is damaged: " + e.getMessage());
@@ -82,7 +83,8 @@ public final class Inspector {
   public boolean scanSaved(int group, int table, BiPredicate<Bytes, Bytes> visitor) {
     if (!disk.hasPages()) return false;
     int prefix = Keys.PAGE_PREFIX_BYTES;
-    try (var pages = disk.openPages()) {
+    try (var stored = disk.openPages()) {
+ var pages = new SpillingPages(stored, disk, 0);
       pages.scan(
           Keys.table(group, table),
           Keys.table(group, table + 1),

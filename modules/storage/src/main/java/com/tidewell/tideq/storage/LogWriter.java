@@ -47,7 +47,7 @@ final class LogWriter {
   private long fileSegment = -1;
   private int fileBytes;
 
-  /** How far the open segment's file has blocks. Beyond that it is sparse. */
+  /** How far the open segment's file has been written. Beyond that it has holes. */
   private int allocatedBytes;
 
   LogWriter(Disk disk, LogBuffer buffer, Segments segments, Room room, StorageSettings settings) {
@@ -125,11 +125,11 @@ final class LogWriter {
 
   private void beginSegment(LogBuffer.Batch first) {
     closeFile();
-    long spareBytes = segments.spareBytes();
+    if (segments.spareBytes() == 0) segments.stock();
     // Room is left for the checkpoint without which no segment could be freed.
-    if (spareBytes == 0) room.require(settings.workingBytes());
+    if (segments.spareBytes() == 0) room.require(settings.workingBytes());
     fileBytes = Math.max(first.segmentBytes, first.paddedBytes);
-    allocatedBytes = spareBytes == 0 ? 0 : fileBytes;
+    allocatedBytes = segments.nextWasWritten() ? fileBytes : 0;
     file = segments.begin(Addresses.segment(first.start), fileBytes);
     fileSegment = Addresses.segment(first.start);
   }

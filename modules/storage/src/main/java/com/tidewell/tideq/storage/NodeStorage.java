@@ -48,6 +48,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     condition = recovered.identity().condition();
     buffer = new LogBuffer(disk, settings, housekeeper, recovered);
     segments = new Segments(disk, settings, housekeeper);
+    segments.stock();
     setAside = new SetAside(disk);
     room = new Room(settings, maxBytes, buffer, segments, recovered.pages(), ballast, setAside);
     writer = new LogWriter(disk, buffer, segments, room, settings);
@@ -97,7 +98,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     var ballast = new Ballast(disk, fitted);
     // Recovery writes too.
     ballast.releaseIfNeeded();
-    var recovered = Recovery.recover(disk, housekeeper.random());
+    var recovered = Recovery.recover(disk, fitted, housekeeper.random());
     // The device may be enlarged while the node runs.
     LongSupplier maxBytes =
         () -> Math.clamp(disk.totalBytes(), fitted.maxDiskBytes(), settings.maxDiskBytes());

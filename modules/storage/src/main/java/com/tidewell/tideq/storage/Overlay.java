@@ -32,7 +32,7 @@ record Overlay(Changes changes, PageView below) implements PageView {
   }
 
   /** Weaves the changes into the stored pages as those go by. */
-  private static final class Merge {
+  static final class Merge {
     private final PeekingIterator<Change> changes;
     private final BiPredicate<Bytes, Bytes> visitor;
     private boolean goOn = true;

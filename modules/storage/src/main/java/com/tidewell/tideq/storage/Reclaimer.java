@@ -145,6 +145,7 @@ final class Reclaimer {
     }
     damaged.removeIf(segment -> segment < firstUncoveredSegment && !liveBytes.containsKey(segment));
     segments.trimSpares(spareBytesWanted());
+    segments.stock();
     room.measure();
   }
 
@@ -164,14 +165,15 @@ final class Reclaimer {
     return unwanted.reversed();
   }
 
-  /** Enough to last from one checkpoint to the next under load, and one segment otherwise. */
+  /** Enough to last from one checkpoint to the next under load, and only the reserve otherwise. */
   private long spareBytesWanted() {
     if (buffer.syncedBytes() - lastSyncedBytes >= settings.segmentBytes()) {
       lastSyncedBytes = buffer.syncedBytes();
       lastBusyMillis = worker.nowMillis();
     }
     boolean idle = worker.nowMillis() - lastBusyMillis > 2 * settings.checkpointMillis();
-    return idle || room.isShort() ? settings.segmentBytes() : 2 * settings.checkpointBytes();
+    long forLoad = idle || room.isShort() ? 0 : 2 * settings.checkpointBytes();
+    return Math.max(forLoad, (long) Reserve.SEGMENTS * settings.segmentBytes());
   }
 
   /**

@@ -13,7 +13,7 @@ import java.util.SortedMap;
 record Recovered(
     Identity identity,
     ClusterVersion version,
-    PageDatabase pages,
+    SpillingPages pages,
     CheckpointHead head,
     SortedMap<Integer, SavedGroup> groups,
     long logEnd,

@@ -57,11 +57,14 @@ final class Room {
     logBytes = segments.usedBytes(buffer.syncedAddress());
     long deviceBytes = ballast.releaseIfNeeded() + ballast.bytes();
     long allowed = maxBytes.getAsLong() - logBytes - pagesBytes - setAside.bytes();
-    long onDevice = deviceBytes + segments.spareBytes();
+    long onDevice = deviceBytes + segments.ownedBytes(buffer.syncedAddress());
     deviceLimitBytes = writtenBytes + onDevice;
     limitBytes = writtenBytes + Math.min(allowed, onDevice);
     // Only whole segments are freed, so the log must fit into what is left several times over.
-    boolean cramped = deviceBytes < 4L * settings.segmentBytes();
+    boolean cramped =
+        deviceBytes < 4L * settings.segmentBytes()
+            && segments.spareBytes() == 0
+            && !segments.isOpenOneOwned();
     buffer.limitSegments(cramped ? settings.smallSegmentBytes() : settings.segmentBytes());
   }
 

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.storage;
 
+import com.google.common.primitives.Longs;
+import java.util.concurrent.atomic.AtomicLong;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files of the log. A dead segment becomes a spare and then a later segment, since to overwrite
- * blocks is faster than to allocate them. Safe for any thread; no lock is held during I/O.
+ * blocks is faster than to allocate them. There are always {@link Reserve#SEGMENTS} spares while the
+ * device has room, so that the log can go on when it has none. Safe for any thread; no lock is held during I/O.
  */
 final class Segments {
   static final String DIRECTORY = "log";
@@ -24,7 +27,10 @@ final class Segments {
   /** {@code sinceMillis} is when it was begun, or when this run started. */
   record Segment(long number, long bytes, long sinceMillis) {}
 
-  private record Spare(String name, long bytes) {}
+  /** One that is new has its room, but has never been written. */
+  private record Spare(String name, long bytes, boolean isNew) {}
+
+  private static final String NEW_SPARE = Reserve.DIRECTORY + "/log-";
 
   private static final Pattern NAME = Pattern.compile(DIRECTORY + "/(\\d{10})\\.(log|spare)");
 
@@ -43,6 +49,10 @@ final class Segments {
   private final ArrayDeque<Spare> spares = new ArrayDeque<>();
   private long keptSpareBytes;
   private boolean shrinking;
+  private final AtomicLong lastNewSpare = new AtomicLong();
+
+  /** The open segment if it was a spare, and so has all its room. */
+  private @Nullable Segment owned;
 
   Segments(Disk disk, StorageSettings settings, Loop worker) {
     this.disk = disk;
@@ -52,7 +62,13 @@ final class Segments {
       inUse.put(number, new Segment(number, size(disk, name(number)), worker.nowMillis()));
     }
     for (long number : numbers(disk, "spare")) {
-      spares.add(new Spare(spareName(number), size(disk, spareName(number))));
+      spares.add(found(spareName(number), /* isNew= */ false));
+    }
+    for (var name : disk.list(Reserve.DIRECTORY)) {
+      Long number = name.startsWith(NEW_SPARE) ? Longs.tryParse(name.substring(NEW_SPARE.length())) : null;
+      if (number == null) continue;
+      lastNewSpare.accumulateAndGet(number, Math::max);
+      spares.add(found(name, /* isNew= */ true));
     }
   }
 
@@ -73,9 +89,29 @@ final class Segments {
     return highest;
   }
 
+  /** Makes new spares until there are enough, if the device has ample room. */
+  void stock() {
+    while (spareCount() < Reserve.SEGMENTS) {
+      String name = NEW_SPARE + lastNewSpare.incrementAndGet();
+      if (!Reserve.allocate(disk, name, settings.segmentBytes())) {
+        if (size(disk, name) > 0) disk.delete(name);
+        return;
+      }
+      synchronized (this) {
+        spares.add(new Spare(name, settings.segmentBytes(), /* isNew= */ true));
+      }
+    }
+  }
+
+  /** Whether the next segment will overwrite an earlier one. */
+  synchronized boolean nextWasWritten() {
+    return !spares.isEmpty() && !spares.element().isNew;
+  }
+
   /** Makes the file of a new segment, whose name and size are durable. */
   DiskFile begin(long number, int bytes) {
-    var spare = takeSpare();
+    var segment = new Segment(number, bytes, worker.nowMillis());
+    var spare = takeSpareFor(segment);
     String source = spare == null ? spareName(number) : spare.name;
     var file = disk.openToWrite(source, true);
     try {
@@ -84,22 +120,26 @@ final class Segments {
       disk.rename(source, name(number));
     } catch (NoSpaceException e) {
       file.close();
-      disk.delete(source);
+      if (spare == null) disk.delete(source);
+      else putBack(spare);
       throw e;
     }
     disk.syncDirectory(DIRECTORY);
-    inUse.put(number, new Segment(number, bytes, worker.nowMillis()));
+    // Its old name must not outlast a power cut, or the segment would be taken for a spare.
+    if (spare != null && spare.isNew) disk.syncDirectory(Reserve.DIRECTORY);
+    inUse.put(number, segment);
     return file;
   }
 
   /** Needs no sync: should a crash bring the name back, the segment is found dead again. */
   void free(Segment segment) {
     inUse.remove(segment.number);
-    var spare = new Spare(spareName(segment.number), size(disk, name(segment.number)));
-    if (spare.bytes != settings.segmentBytes() || !tryToRename(name(segment.number), spare.name)) {
-      disk.delete(name(segment.number));
+    String name = name(segment.number);
+    if (size(disk, name) != settings.segmentBytes() || !tryToRename(name, spareName(segment.number))) {
+      disk.delete(name);
       return;
     }
+    var spare = found(spareName(segment.number), /* isNew= */ false);
     synchronized (this) {
       spares.add(spare);
     }
@@ -151,6 +191,23 @@ final class Segments {
     return spares.stream().mapToLong(Spare::bytes).sum();
   }
 
+  /** What the log can still write without asking the device for any room. */
+  synchronized long ownedBytes(long syncedAddress) {
+    if (owned == null) return spareBytes();
+    long written = Math.clamp(syncedAddress - Addresses.start(owned.number), 0, owned.bytes);
+    return spareBytes() + owned.bytes - written;
+  }
+
+  synchronized boolean isOpenOneOwned() {
+    return owned != null;
+  }
+
+  /** It may have holes, or have been half shrunk. */
+  private Spare found(String name, boolean isNew) {
+    Reserve.allocate(disk, name, settings.segmentBytes());
+    return new Spare(name, size(disk, name), isNew);
+  }
+
   /** A new name can take a block of the directory. */
   private boolean tryToRename(String from, String to) {
     try {
@@ -177,6 +234,20 @@ final class Segments {
           shrink(name, bytes - SHRINK_STEP_BYTES);
           trimSpares(keptSpareBytes);
         });
+  }
+
+  private synchronized int spareCount() {
+    return spares.size();
+  }
+
+  private synchronized @Nullable Spare takeSpareFor(Segment segment) {
+    owned = spares.isEmpty() ? null : segment;
+    return spares.poll();
+  }
+
+  private synchronized void putBack(Spare spare) {
+    owned = null;
+    spares.addFirst(spare);
   }
 
   private synchronized @Nullable Spare takeSpare() {

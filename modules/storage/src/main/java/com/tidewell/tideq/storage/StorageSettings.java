@@ -134,6 +134,11 @@ public record StorageSettings(
     return Math.min(logCacheBytes / 16, 16 * MIB);
   }
 
+  /** The room of each of the {@link SpillFiles}. */
+  long spillBytes() {
+    return Math.min(unsavedPageBytes, segmentBytes / 4);
+  }
+
   /** See {@link Ballast}. */
   long ballastBytes() {
     return Math.min(2L * segmentBytes, 32 * MIB);

@@ -76,7 +76,6 @@ class FullDeviceTest {
   }
 
   @Test
-  @KnownBug("A program that keeps taking every free byte of a device stalls its node")
   void smallRecordIsSyncedBesideAProgramThatTakesEachByteAsItIsFreed() {
     var synced = new AtomicInteger();
     for (int record = 0; record < 500; record++) {
@@ -89,6 +88,59 @@ class FullDeviceTest {
     }
 
     assertThat(synced).hasValue(500);
+  }
+
+  /** As after a fill by root: the node gets nothing of what it frees, and is then started again. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void checkpointsInOwnedRoomOutlastAPowerCutAndReachTheDatabaseLater(long seed) {
+    var victim = TestNode.started(seed);
+    var random = victim.simulation.random();
+    var history = new Shelf.History();
+    var shelf = new Shelf(victim.group(1), history);
+    while (shelf.size() < 150) add(victim, shelf);
+    victim.simulation.runFor(2_000);
+    victim.disk.withholdRoom();
+
+    long freedSegments = victim.storage.stats().freedSegments();
+    for (int step = random.nextInt(600, 700); step > 0; step--) {
+      if (step % 5 == 0) shelf.remove(random);
+      victim.commit(2, "a delete");
+      victim.simulation.runFor(20);
+    }
+    assertThat(victim.storage.stats().freedSegments()).isGreaterThan(freedSegments + 5);
+
+    victim.disk.crashAfter(random.nextInt(8), random.nextBoolean());
+    victim.group(1).checkpoint(() -> {});
+    victim.simulation.runFor(100);
+    victim.disk.cancelCrash();
+    victim.disk.freeUp();
+    for (int start = 0; start < 2; start++) {
+      victim.cutPowerAndStart();
+      assertThat(victim.storage.condition()).isEqualTo(Storage.Condition.SOUND);
+      var recovered = new Shelf(victim.group(1), history);
+      recovered.verifyRecovered();
+      var unread = recovered.verifyBodies();
+      victim.simulation.runUntil(() -> unread.get() == 0);
+      recovered.add();
+      victim.checkpoint(1);
+    }
+  }
+
+  @Test
+  void pagesThatWereSpilledMeanNothingToADatabaseThatIsMadeAnew() {
+    node.commit(1, "first");
+    node.simulation.runFor(100);
+    node.disk.withholdRoom();
+    node.group(1).pages(16).put(Bytes.utf8("key"), Bytes.utf8("value"));
+    node.checkpoint(1);
+    node.disk.freeUp();
+    node.disk.corruptPages(true);
+
+    node.start();
+
+    assertThat(node.storage.condition()).isEqualTo(Storage.Condition.DAMAGED);
+    assertThat(node.group(1).pages(16).get(Bytes.utf8("key"))).isNull();
   }
 
   @Test

@@ -174,7 +174,7 @@ class LogTest {
     node.simulation.runFor(600_000);
 
     assertThat(node.disk.steps()).isEqualTo(steps);
-    assertThat(node.disk.files("log")).hasSizeLessThanOrEqualTo(2);
+    assertThat(node.disk.files("log")).hasSizeLessThanOrEqualTo(1 + Reserve.SEGMENTS);
   }
 
   @Test

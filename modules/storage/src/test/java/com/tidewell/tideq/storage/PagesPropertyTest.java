@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
-/** Pages behave like a sorted map, whichever of their three layers holds each key. */
+/** Pages behave like a sorted map, whichever of their layers holds each key. */
 class PagesPropertyTest {
   private static final List<Integer> TABLES = List.of(0, 1, 255);
 
@@ -20,6 +20,15 @@ class PagesPropertyTest {
 
   @Property(tries = 150, seed = "1")
   void readsMatchAMapThroughCheckpointsFreezesAndCrashes(@ForAll long seed) {
+    check(seed, /* fillsDevice= */ false);
+  }
+
+  @Property(tries = 150, seed = "1")
+  void soTheyDoWhileRoomComesAndGoes(@ForAll long seed) {
+    check(seed, /* fillsDevice= */ true);
+  }
+
+  private static void check(long seed, boolean fillsDevice) {
     var node = TestNode.started(seed);
     var random = node.simulation.random();
     var model = new TreeMap<Integer, NavigableMap<Bytes, Bytes>>();
@@ -27,6 +36,8 @@ class PagesPropertyTest {
     var snapshots = new ArrayList<Snapshot>();
 
     for (int step = 0; step < 200; step++) {
+      if (fillsDevice && random.nextInt(10) == 0) node.disk.withholdRoom();
+      if (fillsDevice && random.nextInt(50) == 0) node.disk.freeUp();
       int table = TABLES.get(random.nextInt(TABLES.size()));
       var pages = node.group(-1).pages(table);
       var expected = model.get(table);
@@ -38,7 +49,10 @@ class PagesPropertyTest {
         case 4 -> {
           node.checkpoint(-1);
           node.group(-1).pages(table).put(key(random), Bytes.utf8("never saved"));
-          node.cutPowerAndStart();
+          node.disk.cutPower();
+          // A start needs room.
+          node.disk.freeUp();
+          node.start();
           snapshots.clear();
         }
         default -> node.simulation.runFor(random.nextInt(2));

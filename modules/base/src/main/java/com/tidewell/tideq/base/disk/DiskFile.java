@@ -10,6 +10,12 @@ public interface DiskFile extends AutoCloseable {
   /** What is added reads as zeros, and takes no room until it is written. */
   void resize(long bytes);
 
+  /**
+   * Makes it at least that long, and takes the room for that much, so that no later write there
+   * needs any. A file system that copies on write does not keep that promise.
+   */
+  void allocate(long bytes);
+
   /** Gives fewer bytes only where the file ends. */
   Bytes read(long position, int bytes);
 

@@ -172,6 +172,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void rename(String from, String to) {
+    createDirectory(Objects.requireNonNull(root.resolve(to).getParent()));
     move(root.resolve(from), root.resolve(to));
   }
 

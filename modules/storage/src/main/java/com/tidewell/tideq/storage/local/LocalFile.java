@@ -46,6 +46,12 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
+  public void allocate(long bytes) {
+    if (System.getProperty("os.name").equals("Linux")) Fallocate.allocate(path, bytes);
+    if (size() < bytes) resize(bytes);
+  }
+
+  @Override
   public Bytes read(long position, int bytes) {
     return read(position, bytes, Bytes.EMPTY.array());
   }
