@@ -1,7 +1,7 @@
 # Full disks
 
 **Decision.** A shard has the room that a sound majority has. Near the end of that, the tenants that hold the most are refused first. A replica
-without room falls behind, and stops nobody. A write that finds no room is repeated, with a ballast file to work in. A damaged node's old log is
+without room falls behind, and stops nobody. The log and checkpoints go on in [room that the node keeps](#room-that-the-node-keeps), and a write that finds none is repeated. A damaged node's old log is
 deleted as its refill needs the room, while the other replicas are a majority. [Storage format](../docs/internals/budgets.md#a-full-disk) has the thresholds.
 
 ## The problem
@@ -103,3 +103,41 @@ The node could not have used its own copy anyway, but a person might have.
 
 The simulator's new refill failed in 6 of 400 seeds at first. In the two that we read, the node's 1.3 MB of pages were more than all the room that we had left it: simulated pages take none, so deleting the
 old ones gave none. The fault now leaves their size free. It also showed a limit that is real: a checkpoint waits for the log, so a burst larger than all the room that is left stalls the node until space comes from outside.
+
+## Room that the node keeps
+
+**The ballast was not enough.** ext4 keeps 5% of its blocks for root, and a program of root's takes those too. What a plain user frees then only refills that share.
+After one such fill of three volumes of 2 GB, each node had given up its ballast, 48 MiB were free, none of it usable, and 13 of 1,900 messages were received and deleted. On 2 TB, root's share is 100 GB.
+
+**Decision.** The node owns what it needs, and overwrites it in place.
+
+| Needs room | Now |
+|---|---|
+| The open segment, which was sparse | Every segment begins as a spare, and a spare has all its blocks: `fallocate`, so nothing is written twice. |
+| The next segments | Two spares. The open segment may hold live bodies for days, so the other two take turns. |
+| The checkpoint that frees one of those | The changes since RocksDB's last flush stay on the heap as one sorted layer, and are written whole to one of two allocated files. Rows that change again replace themselves, so it grows with the rows touched, and not with time. |
+
+| Option for the checkpoint | Verdict, by reading |
+|---|---|
+| Allocate RocksDB's next files for it | It truncates each file that it opens. |
+| Turn on its log, with recycled files | A file is recycled only after a flush. |
+| Leave the changes in its write buffer, and only copy them to our file | A full buffer flushes by itself, fails, and then takes no more writes. |
+| Keep each group's changes unsealed | No copy on the heap, but a start would have to hand them back to each group. |
+| **A layer over the database** | Chosen. Normal reads pay one volatile load. |
+
+The files are a new stored form, so they are written from version 9. Before that the log still has its two spares.
+
+**Costs.** A default node takes 224 MiB from its first start, where it took what it had written: the open segment, two spares and the two files. The smallest takes 28 MiB. While the device is full, the layer is a second share of changed pages on the heap, and is rewritten every second.
+
+**Two slips.** The first build renamed a spare into a `log/` that did not exist yet, which the simulated disk allows. And it made the reserve at the first tick, so a fill just after the start found none.
+
+**What is left.** None of these was tried on a real device.
+
+- The layer is bounded, by the heap's share and its file. Past that, the log runs to the end of its spares and waits.
+- A node that is pulling a snapshot has [unflushed batches](snapshots-on-a-slow-disk.md) that it can no longer name, and cannot spill until RocksDB has flushed once.
+- A segment's new name can need a new block of `log/`, once that directory has outgrown its first.
+- A start needs new files, for RocksDB and for `identity`. The ballast stays for that.
+- ZFS and Btrfs do not overwrite in place. There the ballast is all that helps, as before.
+
+**Tests.** `FullDeviceTest`, `PagesPropertyTest.soTheyDoWhileRoomComesAndGoes`, and the simulator's full disks, of which one in four now gives nothing back.
+Two tests changed with the design: an idle node has three files in `log/` where it had two, and the writer waits only once its spares are used up.

@@ -32,6 +32,7 @@ final class ClusterArchive {
             "--exclude=node.log",
             "--exclude=tls",
             "--exclude=ballast",
+            "--exclude=reserve",
             "--exclude=founding.yaml",
             "--exclude=LOG*",
             "--exclude=OPTIONS*",

@@ -239,7 +239,10 @@ class ReclaimTest {
   @Test
   void writerWaitsOnADeviceWithNoRoomAndGoesOnWhenThereIsSome() {
     node.disk.setCapacity(node.disk.usedBytes());
-    node.group(1).append(Bytes.utf8("a"), Bytes.EMPTY);
+    int wholeSegment = StorageSettings.tiny().segmentBytes() - 1_000;
+    for (int i = 0; i < Reserve.SEGMENTS; i++)
+      node.group(1).retain(node.commit(1, "takes what the node owns", wholeSegment));
+    node.group(1).append(Bytes.utf8("a"), TestNode.body("a", wholeSegment));
     node.simulation.runFor(1_000);
     assertThat(node.group(1).stalledMillis()).isEqualTo(1_000);
 

@@ -78,10 +78,11 @@ final class Outages {
     world.simulation.afterMillis(duration(), () -> restoreLatency(victim));
   }
 
-  /** Another program takes a part of the node's reserve, or now and then all of it. */
+  /** Another program takes a part of the node's reserve, or now and then all that it frees too. */
   void fillDisk(Machine victim) {
     long reserve = world.shape.storage().reserveBytes();
     victim.disk().leaveFree(reserve * dice.between(dice.oneIn(4) ? 0 : 50, 130) / 100);
+    if (dice.oneIn(4)) victim.disk().withholdRoom();
     world.simulation.afterMillis(
         dice.between(1_000, 8_000),
         () -> {
