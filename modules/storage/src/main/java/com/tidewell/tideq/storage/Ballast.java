@@ -9,9 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file that only holds room, for what cannot be done in the {@link Reserve}: a start, and the
- * database's new files. It shrinks when other programs have taken the rest of the device, though the
- * node may not get what it gives up.
- * Safe for any thread.
+ * database's new files. It shrinks when other programs have taken the rest of the device, though
+ * the node may not get what it gives up. Safe for any thread.
  */
 final class Ballast {
   static final String NAME = "ballast";

@@ -1,10 +1,9 @@
 package com.tidewell.tideq.storage;
 
-import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.google.common.collect.FluentIterable;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.base.disk.PageDatabase;
+import com.tidewell.tideq.base.disk.NoSpaceException;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
@@ -23,7 +22,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Each group in turn saves and is cut, on its own loop, so no two loops pause together.
  *       Unless something waits for the checkpoint, the cuts are spread out, in the background.
  *   <li>The log is synced past every cut. Otherwise pages could show records that a crash loses.
- *   <li>All cuts and the new head enter the database as one batch, which is flushed. On a full device it is {@linkplain SpillingPages spilled}.
+ *   <li>All cuts and the new head enter the database as one batch, which is flushed. On a full
+ *       device it is {@linkplain SpillingPages spilled}.
  *   <li>A note of that is synced in the log, so pages that fall back are noticed.
  *   <li>Only then are waiters told, and segments freed.
  * </ol>

@@ -64,7 +64,7 @@ public final class Inspector {
       problems.add("an earlier start found damage, and its repair has not finished");
     if (disk.hasPages()) {
       try (var stored = disk.openPages()) {
- var pages = new SpillingPages(stored, disk, 0);
+        var pages = new SpillingPages(stored, disk, 0);
         return report(pages, problems);
       } catch (CorruptPagesException e) {
         problems.add("the page database is damaged: " + e.getMessage());
@@ -84,7 +84,7 @@ public final class Inspector {
     if (!disk.hasPages()) return false;
     int prefix = Keys.PAGE_PREFIX_BYTES;
     try (var stored = disk.openPages()) {
- var pages = new SpillingPages(stored, disk, 0);
+      var pages = new SpillingPages(stored, disk, 0);
       pages.scan(
           Keys.table(group, table),
           Keys.table(group, table + 1),

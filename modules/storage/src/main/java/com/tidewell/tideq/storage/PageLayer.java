@@ -67,7 +67,8 @@ final class PageLayer implements Encodable {
   @Override
   public void encode(Encoder out) {
     out.number(cleared.asRanges().size());
-    for (var range : cleared.asRanges()) out.bytes(range.lowerEndpoint()).bytes(range.upperEndpoint());
+    for (var range : cleared.asRanges())
+      out.bytes(range.lowerEndpoint()).bytes(range.upperEndpoint());
     out.number(changes.size());
     for (var change : changes.values()) {
       out.bytes(change.key()).bool(change.value() != null);

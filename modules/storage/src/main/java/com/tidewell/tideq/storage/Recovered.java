@@ -1,7 +1,6 @@
 package com.tidewell.tideq.storage;
 
 import com.tidewell.tideq.base.ClusterVersion;
-import com.tidewell.tideq.base.disk.PageDatabase;
 import java.util.SortedMap;
 
 /**

@@ -11,7 +11,9 @@ import com.tidewell.tideq.base.disk.NoSpaceException;
 final class Reserve {
   static final String DIRECTORY = "reserve";
 
-  /** The open segment may hold live bodies. Then one of these is filled while the other is freed. */
+  /**
+   * The open segment may hold live bodies. Then one of these is filled while the other is freed.
+   */
   static final int SEGMENTS = 2;
 
   /** What must stay free beside a file, in files of its size. */

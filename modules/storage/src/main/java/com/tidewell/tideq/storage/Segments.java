@@ -1,7 +1,6 @@
 package com.tidewell.tideq.storage;
 
 import com.google.common.primitives.Longs;
-import java.util.concurrent.atomic.AtomicLong;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
@@ -13,13 +12,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The files of the log. A dead segment becomes a spare and then a later segment, since to overwrite
- * blocks is faster than to allocate them. There are always {@link Reserve#SEGMENTS} spares while the
- * device has room, so that the log can go on when it has none. Safe for any thread; no lock is held during I/O.
+ * blocks is faster than to allocate them. There are always {@link Reserve#SEGMENTS} spares while
+ * the device has room, so that the log can go on when it has none. Safe for any thread; no lock is
+ * held during I/O.
  */
 final class Segments {
   static final String DIRECTORY = "log";
@@ -65,7 +66,8 @@ final class Segments {
       spares.add(found(spareName(number), /* isNew= */ false));
     }
     for (var name : disk.list(Reserve.DIRECTORY)) {
-      Long number = name.startsWith(NEW_SPARE) ? Longs.tryParse(name.substring(NEW_SPARE.length())) : null;
+      Long number =
+          name.startsWith(NEW_SPARE) ? Longs.tryParse(name.substring(NEW_SPARE.length())) : null;
       if (number == null) continue;
       lastNewSpare.accumulateAndGet(number, Math::max);
       spares.add(found(name, /* isNew= */ true));
@@ -135,7 +137,8 @@ final class Segments {
   void free(Segment segment) {
     inUse.remove(segment.number);
     String name = name(segment.number);
-    if (size(disk, name) != settings.segmentBytes() || !tryToRename(name, spareName(segment.number))) {
+    if (size(disk, name) != settings.segmentBytes()
+        || !tryToRename(name, spareName(segment.number))) {
       disk.delete(name);
       return;
     }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -73,6 +74,15 @@ class FullDeviceTest {
 
     assertThat(node.replay(1)).containsExactly("kept");
     node.commit(1, "a delete");
+  }
+
+  @Test
+  @KnownBug("A node cannot start on a device that root has filled")
+  void nodeStartsOnADeviceThatGivesNothingBack() {
+    node.commit(1, "kept");
+    node.disk.withholdRoom();
+
+    assertThatCode(node::start).doesNotThrowAnyException();
   }
 
   @Test

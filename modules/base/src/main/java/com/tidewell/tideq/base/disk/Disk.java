@@ -37,7 +37,10 @@ public interface Disk extends AutoCloseable {
    */
   DiskFile openToWrite(String name, boolean aligned);
 
-  /** Atomically replaces the target, whose directory is created if missing. Durable after {@link #syncDirectory}. */
+  /**
+   * Atomically replaces the target, whose directory is created if missing. Durable after {@link
+   * #syncDirectory}.
+   */
   void rename(String from, String to);
 
   void delete(String name);
