@@ -129,7 +129,7 @@ The files are a new stored form, so they are written from version 9. Before that
 
 **Costs.** A default node takes 224 MiB from its first start, where it took what it had written: the open segment, two spares and the two files. The smallest takes 28 MiB. While the device is full, the layer is a second share of changed pages on the heap, and is rewritten every second.
 
-**Two slips.** The first build renamed a spare into a `log/` that did not exist yet, which the simulated disk allows. And it made the reserve at the first tick, so a fill just after the start found none.
+**Three slips.** The first build renamed a spare into a `log/` that did not exist yet, which the simulated disk allows. And it made the reserve at the first tick, so a fill just after the start found none. It also counted the spares as room, so a replica took bodies where it had been exhausted before, which `StreamWritesTest` noticed. `ReplicationTest` then saw room fall by a segment a tick late, so a spare is now replaced as it is taken.
 
 **What is left.** None of these was tried on a real device.
 

@@ -30,6 +30,7 @@ The second is the kind: any table of small rows was pulled at a share for each s
 | Write the spare table straight to RocksDB | Its cursor is saved by checkpoints. After a crash the table could hold pages of another snapshot than the cursor's. |
 | **Cut and write as ever, and leave out the flush and its note** | Chosen. RocksDB keeps whole batches in order, so what a crash leaves is still a checkpoint. Only the reclaimer and the waiters must not hear of it yet. |
 
-A whole round still comes when something waits for one, when room is short, after the usual amount of log, and every 20 s.
+A whole round still comes when something waits for one, when room is short, after the usual amount of log, and every 5 s.
+At first that was 20 s, and `SnapshotTest.pullGoesOnWhereItWasAfterARestart` found a pull that began again after a power cut.
 
 **Test.** `BulkPagesTest`.

@@ -75,6 +75,7 @@ final class Checkpointer {
   private boolean owesFlush;
   private boolean running;
   private long lastStartMillis;
+  private long lastFinishMillis;
   private long busyGapMillis;
   private long syncedBytesAtTick;
   private int heldRounds;
@@ -103,6 +104,7 @@ final class Checkpointer {
     this.dueAtSyncedBytes = settings.checkpointBytes();
     this.busyGapMillis = settings.checkpointMillis() * TIMES_LONGER_WHEN_BUSY;
     this.lastStartMillis = worker.nowMillis();
+    this.lastFinishMillis = lastStartMillis;
     database.allocateFiles(settings.spillBytes());
   }
 
@@ -152,7 +154,7 @@ final class Checkpointer {
     syncedBytesAtTick = buffer.syncedBytes();
     long gapMillis = busy ? busyGapMillis : settings.checkpointMillis();
     boolean due = shortOfRoom || worker.nowMillis() - lastStartMillis >= gapMillis;
-    if (due && !running && (changed || oneMoreOwed)) start();
+    if (due && !running && (changed || oneMoreOwed)) start(/* onlyUnloads= */ false);
   }
 
   long number() {
@@ -160,12 +162,11 @@ final class Checkpointer {
   }
 
   private void startIfRequested() {
-    if (!running && requested.get()) start();
+    if (!running && requested.get()) start(bulkCame && !isWholeRoundDue());
   }
 
-  private void start() {
+  private void start(boolean onlyUnloads) {
     running = true;
-    boolean onlyUnloads = bulkCame && !isWholeRoundDue();
     bulkCame = false;
     // The other half is for the flush, so that it ends before the next checkpoint is due.
     long spreadMillis = awaited || onlyUnloads ? 0 : (worker.nowMillis() - lastStartMillis) / 2;
@@ -183,7 +184,7 @@ final class Checkpointer {
     return awaited
         || room.isShort()
         || buffer.syncedBytes() >= dueAtSyncedBytes
-        || worker.nowMillis() - lastStartMillis >= busyGapMillis;
+        || worker.nowMillis() - lastFinishMillis >= settings.checkpointMillis();
   }
 
   private void scheduleNext() {
@@ -284,6 +285,7 @@ final class Checkpointer {
     }
 
     private void finish() {
+      lastFinishMillis = worker.nowMillis();
       releaseCuts();
       reclaimer.checkpointed(head.logStart(), unflushedLiveBytes);
       unflushedLiveBytes.clear();

@@ -125,13 +125,13 @@ final class LogWriter {
 
   private void beginSegment(LogBuffer.Batch first) {
     closeFile();
-    if (segments.spareBytes() == 0) segments.stock();
     // Room is left for the checkpoint without which no segment could be freed.
     if (segments.spareBytes() == 0) room.require(settings.workingBytes());
     fileBytes = Math.max(first.segmentBytes, first.paddedBytes);
     allocatedBytes = segments.nextWasWritten() ? fileBytes : 0;
     file = segments.begin(Addresses.segment(first.start), fileBytes);
     fileSegment = Addresses.segment(first.start);
+    segments.stock();
   }
 
   /** A task of its own, so that a simulated power cut can fall between the write and the sync. */

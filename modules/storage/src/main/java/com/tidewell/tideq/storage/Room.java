@@ -27,6 +27,7 @@ final class Room {
   /** The count of appended bytes at which no room is left, so that a burst is seen at once. */
   private volatile long limitBytes;
 
+  private volatile long copyLimitBytes;
   private volatile long deviceLimitBytes;
 
   private final AtomicInteger waitingSteps = new AtomicInteger();
@@ -59,7 +60,11 @@ final class Room {
     long allowed = maxBytes.getAsLong() - logBytes - pagesBytes - setAside.bytes();
     long onDevice = deviceBytes + segments.ownedBytes(buffer.syncedAddress());
     deviceLimitBytes = writtenBytes + onDevice;
-    limitBytes = writtenBytes + Math.min(allowed, onDevice);
+    copyLimitBytes = writtenBytes + Math.min(allowed, onDevice);
+    // The last spares are for when all else has gone, so no body may count on them.
+    long keptBytes = (long) Reserve.SEGMENTS * settings.segmentBytes();
+    long surplusBytes = Math.max(0, segments.spareBytes() - keptBytes);
+    limitBytes = writtenBytes + Math.min(allowed, deviceBytes + surplusBytes);
     // Only whole segments are freed, so the log must fit into what is left several times over.
     boolean cramped =
         deviceBytes < 4L * settings.segmentBytes()
@@ -71,6 +76,11 @@ final class Room {
   /** What is left, the reserve included. */
   long bytes() {
     return limitBytes - buffer.appendedBytes();
+  }
+
+  /** The same with the {@link Reserve}, for copies that free more than they take. */
+  long bytesForCopies() {
+    return copyLimitBytes - buffer.appendedBytes();
   }
 
   /** The same, were there no limit but the device's. */
