@@ -711,3 +711,13 @@ An independent reading of `CensusCheck` found two gaps, which are older than its
 ## A test of transfers that forbade too much
 
 `aDeadLetterThatOneRunCouldNotListIsNamedByTheNext` forbade listing from the start. Such a key now falls back to counts, so the test forbids it in mid-run. An independent reader saw it still fail with its bug put back. The old case yields a count, and no longer the letter's ID.
+
+## Three tests that met the spare segments
+
+None has had an independent reading yet.
+
+| Test | Why it failed | Now |
+|---|---|---|
+| `LogTest.idleNodeWritesNothing` | An idle node keeps two spares, where it kept one. | It allows three files in `log/`, and still no write. |
+| `ReclaimTest.writerWaitsOnADeviceWithNoRoomAndGoesOnWhenThereIsSome` | The writer no longer waits, since it has spares. | It first fills those with live records. |
+| `RepairTest.anInterruptedSnapshotKeepsWhatItFetchedAndSkipsWhatIsReleasedMeanwhile` | It counted 719 fetched bodies of 1,000. Its storage took every copy made during an evacuation for that evacuation's, and one now overlapped the fetch. | A copy is told by its caller. The test is unchanged. |

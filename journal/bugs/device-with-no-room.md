@@ -1,6 +1,6 @@
 # A device with no room stalls its node
 
-**Open.** Two fixes for the move failed, and were undone. Nothing is lost, and the node goes on when there is room.
+**Fixed** for a running node, and **open** for a start. The node now works in [room that it keeps](../full-disks.md#room-that-the-node-keeps), which also lists what is left. Nothing is lost.
 
 **Found by** the fault tests: see [full disks](../full-disks.md).
 
@@ -8,11 +8,12 @@
 
 A node can also take the last byte itself. It measures its room once a tick, so a move's bodies that come just after another program's write can overrun the ballast. It then keeps that replica until it has room.
 
-**What a fix needs.** The log could overwrite the ballast in place. But no segment is freed without a checkpoint, and RocksDB makes new files for that, as it does at a start. So that would only put the stall off by 32 MiB.
-A file system of its own for `data/` rules it out.
+**Why we waited.** The log could overwrite the ballast in place. But no segment is freed without a checkpoint, and RocksDB makes new files for that, as it does at a start. The fix gives checkpoints files of their own too.
 
-**Test.** `FullDeviceTest.smallRecordIsSyncedBesideAProgramThatTakesEachByteAsItIsFreed` is expected to fail.
-So is `OverrunBallastTest`, for the move: the node kept its replica in 10 of 40 seeds.
+**Tests.** `FullDeviceTest.smallRecordIsSyncedBesideAProgramThatTakesEachByteAsItIsFreed`, and `OverrunBallastTest` for the move, where the node kept its replica in 10 of 40 seeds and now does in none of 100.
+The spare segments take that burst, so one that is larger than they are would still stall the node. `FullDeviceTest.nodeStartsOnADeviceThatGivesNothingBack` is expected to fail.
+
+Two earlier fixes for the move were undone.
 
 | Tried for the move | Seeds of 40 that still failed | Why it was undone |
 |---|--:|---|

@@ -205,7 +205,9 @@ final class Reclaimer {
   /** The reserve suits today's segments. One from before a limit was lowered may never fit it. */
   private long roomFor(Sparse sparse) {
     boolean isOversized = sparse.liveBytes + sparse.deadBytes > settings.segmentBytes();
-    return mayPassLimit || (isOversized && room.isShort()) ? room.deviceBytes() : room.bytesForCopies();
+    return mayPassLimit || (isOversized && room.isShort())
+        ? room.deviceBytes()
+        : room.bytesForCopies();
   }
 
   private @Nullable Sparse nextToMend() {

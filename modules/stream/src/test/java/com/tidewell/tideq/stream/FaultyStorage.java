@@ -40,7 +40,6 @@ final class FaultyStorage implements GroupStorage {
   private final GroupStorage real;
   private final Faults faults;
   private long endAddress;
-  private boolean evacuating;
 
   FaultyStorage(GroupStorage real, Faults faults) {
     this.real = real;
@@ -52,10 +51,16 @@ final class FaultyStorage implements GroupStorage {
     faults.damagedBelow = endAddress;
   }
 
+  /** A snapshot's bodies may come while an evacuation is under way, so the time does not tell. */
+  private static boolean isCalledByEvacuation() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(f -> f.getClassName().equals(Evacuation.class.getName())));
+  }
+
   @Override
   public long append(byte[] source, int offset, int headBytes, int bodyBytes) {
     faults.copies++;
-    if (evacuating) faults.copiesByEvacuation++;
+    if (isCalledByEvacuation()) faults.copiesByEvacuation++;
     return real.append(source, offset, headBytes, bodyBytes);
   }
 
@@ -99,16 +104,7 @@ final class FaultyStorage implements GroupStorage {
 
   @Override
   public void evacuateWith(Evacuator evacuator) {
-    real.evacuateWith((from, to, done) -> {
-      evacuating = true;
-      evacuator.evacuate(
-          from,
-          to,
-          () -> {
-            evacuating = false;
-            done.run();
-          });
-    });
+    real.evacuateWith(evacuator);
   }
 
   @Override

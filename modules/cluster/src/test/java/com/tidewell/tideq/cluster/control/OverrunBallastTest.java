@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,8 +11,6 @@ import org.junit.jupiter.api.Test;
 /** Another program fills a disk just as a move's bodies come, before its node has seen that. */
 class OverrunBallastTest {
   @Test
-  @KnownBug(
-      "A node whose device fills just as a replica moves to it keeps that replica until it has room")
   void theNodeDropsItsReplicaWhileStillFull() {
     assertThat(IntStream.rangeClosed(1, 100).filter(seed -> !dropsItsReplica(seed)).findFirst())
         .isEmpty();
