@@ -58,12 +58,12 @@ public final class Restoration {
     int donor = CopyStamp.bestOf(copies);
     var best = copies.getOrDefault(donor, CopyStamp.NONE);
     long newest = copies.values().stream().mapToLong(CopyStamp::revision).max().orElse(0);
+    boolean recordsBequests = server.replica().version().atLeast(ClusterVersion.V9);
     var survived = server.survived();
     boolean keeps =
         donor == 0
             ? server.revision() > 0 && !server.isHalfRestored()
             : survived != null && survived.holds(best);
-    boolean recordsBequests = server.replica().version().atLeast(ClusterVersion.V9);
     Predicate<CopyStamp> isMet =
         copy -> best.covers(copy) || (keeps && survived != null && survived.holds(copy));
 
