@@ -12,10 +12,8 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)
 - [A replica silently gave up committed entries that its leader lacked](bugs/committed-entries-dropped-silently.md)
 - [A witness that has missed 128 elections drops what only it holds](bugs/witness-missed-128-elections.md)
-- [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
 - [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
-- [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
 - [A purge needs the shard of its name's former queue](bugs/purge-needs-the-former-shard.md)
 - [A repeat was refused before its trace was looked for](bugs/refused-before-its-trace-was-sought.md)
 - [A retried receive on a smaller node gets only some of its messages](bugs/replay-on-a-smaller-node.md)
@@ -31,7 +29,6 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
 - [What the harness and the simulator left out](bugs/harness-blind-spots.md)
 - [`metrics-token` waits in silence for hung nodes](bugs/metrics-token-waits.md)
-- [After a loss, a resend doubles a message that had moved](bugs/resend-after-a-loss.md)
 - [A mass expiry behind a long delay holds up its queue](bugs/mass-expiry-behind-a-long-delay.md)
 - [Markers of deleted queues stay for ever](bugs/markers-stay.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
@@ -69,6 +66,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
+- [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
+- [After a loss, a resend doubled a message that had moved](bugs/resend-after-a-loss.md)
 - [After a loss, expired dedup IDs are live again and drop new sends](bugs/loss-revives-dedup-ids.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
 - [A survivor's old disk made its rebuilt peers doubt their own](bugs/old-survivor-doubts-its-peers.md)

@@ -21,6 +21,8 @@ And a deleted message's record was retired after five minutes, though a replica 
 
 **Cost.** One more write to the state store for each batch of moves or copies, which nobody waits for, kept for five minutes. While a replica is away, moves' notes and records stay until it is back or replaced. None of this was timed.
 
-**What remains,** from reading. A leader that dies between a batch and its note leaves none. A copy that was only leased comes again under a new ID.
+A leader that died between a batch and its note left none, until [the stream began to list them](../missing-evidence.md#arrivals-with-no-note).
+
+**What remains,** from reading. A copy that was only leased comes again under a new ID.
 
 **Tests.** All failed before: `UndoneCopiesTest`, `UndoneMovesTest.whatTheTargetKnowsToBeGoneStaysGoneThoughBothSidesLoseTheMove`, and the three stories of unheard arrivals in `LossBesideAnOutageTest`.

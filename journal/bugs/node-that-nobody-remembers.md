@@ -1,6 +1,6 @@
 # The catalog's loss could be accepted without a node that nobody remembered
 
-**Fixed at a terminal.** A script that passes `--yes` is checked only if it also gives the count.
+**Fixed.**
 
 **Found by** the project's own records, as a caveat.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `accept-loss catalog` asks how many nodes the cluster has, or takes `--node-count`, and refuses if the catalog's copy has another number.
 
-**Tried and undone.** Demanding the count beside `--yes` passes the test below. But it breaks every recovery script that follows 0.3.0's manual, and its owner finds that out in a disaster. A script would also take the count from the same cluster file that lacks the node. That node keeps its data, and [can be brought back](../../docs/operations/recovery.md#a-node-that-the-catalog-has-forgotten).
+**Undone once.** Demanding the count beside `--yes` breaks every recovery script that follows 0.3.0's manual, and its owner finds that out in a disaster. So at first it was left optional. It is now demanded: the message says what to add, which costs a minute, where going on can cost a node's data. A script that takes the count from the cluster file that lacks the node gains nothing. That node keeps its data, and [can be brought back](../../docs/operations/recovery.md#a-node-that-the-catalog-has-forgotten).
 
-**Test.** `GrownClusterTest.catalogIsNotRestoredFromACopyThatLacksANodeOfTheClusterFile` gives a wrong count and the right one. The next test there gives none, and is expected to fail.
+**Test.** `GrownClusterTest.catalogIsNotRestoredFromACopyThatLacksANodeOfTheClusterFile` gives a wrong count and the right one. The next test there gives none, and is refused.

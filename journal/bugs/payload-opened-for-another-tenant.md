@@ -14,16 +14,18 @@ Asking the catalog at the receive was rejected: a copy rightly outlives its subs
 **Two more gaps, since closed.** A publish to over 64 other tenants had no list, to save room. It now has one: by arithmetic, 2,000 tenants add 12 KB to each copy, and 24 MB to the publish.
 And any message passed once the catalog had had a loss. But an orphan goes to another tenant only if its own is not known. So a message now passes only if its account, or one on its list, has no tenant from before the first loss. A search, which checked nothing after a loss, has the same rule.
 
+**The record of orphans.** From version 9 `orphan restore` writes down which account's orphan went to which tenant (`Bequests`), and only that tenant may read that account's messages. The record is the tenant's, not the queue's, since a dead letter keeps its encryption. It counts as whole only if the catalog has had just one loss, under version 9: a second loss may take the record, and its absence would then make rightful messages unreadable for good.
+
 **Still open.** In both cases a rightful message and a moved one are the same bytes in the same queue, so refusing one loses the other.
 
 | Passes | The rightful history |
 |---|---|
 | A message that was published before version 8, until it expires | Its queue was subscribed then, and has left since. |
-| After a loss, a message of a removed or newer tenant | An operator gave its orphan away. 0.3.0 kept no record of that. |
+| After two losses, or one before version 9, a message of a removed or newer tenant | An operator gave its orphan away, and no record of that was kept, or it was lost. |
 
 By reading, such a writer could also put a grant into the catalog's pages, which no key protects.
 
-**Test.** `MovedCopyTest` and `EncryptedQueueTest.anotherTenantsMessageIsServedOnlyIfItsQueueMayHaveBeenAnOrphan`. `norIsAPublishedOneThatListsNoReaders` is expected to fail.
+**Test.** `TailOfTheCatalogTest.onlyTheTenantThatGotAnOrphanInheritsFromItsAccount`, `MovedCopyTest` and `EncryptedQueueTest.anotherTenantsMessageIsServedOnlyIfItsQueueMayHaveBeenAnOrphan`. `norIsAPublishedOneThatListsNoReaders` is expected to fail.
 
 **Cost.** One comparison for each message received. An encrypted publish and each copy are 12 bytes longer, and up to 6 more for each other tenant.
 

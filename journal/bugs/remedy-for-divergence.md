@@ -1,13 +1,13 @@
 # The remedy for a diverged replica dropped its catalog, and could not export every queue
 
-**Fixed, but for a shard that has moved, and the lost side's tenants and settings.**
+**Fixed.**
 
 **Found by** an independent test of the operator's tools, which followed the manual on three real nodes.
 
 **The catalog.** A backup from the diverged node's copy had one tenant of two and one queue of three. The replica is frozen, but its node must keep serving, so the node's copy of the catalog follows the other history. `accept-loss` preferred that, and overwrote the replica.
-The manual now says that the lost side's queues are orphans on the copy, where their messages can be exported. That side's tenants, keys and settings must be made again.
+At first the manual only said that the lost side's queues are orphans on the copy, where their messages can be exported.
 
-**Tried and undone.** `Survived` said that the replica had diverged, and it was then kept if no other node answered. But a live cluster of which only a diverged node is left looks just like a copy. An independent test of that fix saw every change since the divergence undone there, and a revoked key work again. That is worse than the bug. Only the operator can tell the two apart, by an option that was not built.
+**Tried and undone.** `Survived` said that the replica had diverged, and it was then kept if no other node answered. But a live cluster of which only a diverged node is left looks just like a copy. An independent test of that fix saw every change since the divergence undone there, and a revoked key work again. That is worse than the bug. Only the operator can tell the two apart, and now does so with `--from`.
 
 We first tried to say so without a new field, by recording the new term as the log's end. The machine ignores such an entry, as that of a loss which was never mended.
 
@@ -15,6 +15,10 @@ We first tried to say so without a new field, by recording the new term as the l
 
 **The wipe.** After a rollback each group's election picks its own side, so all three nodes had diverged somewhere. The manual had them all emptied, which left no catalog to recover from. It now leaves one node of each group its data.
 
-**Open: a shard that has moved.** Found by reading. If the node was drained, its replicas are kept and reported, but `accept-loss` on the copy looks only at the shard's present hosts. Routing and steering go by the same placement, so the acceptance would have to rewrite it. No fix was tried.
+**A shard that has moved.** Found by reading. If the node was drained, its replicas were kept and reported, but `accept-loss` on the copy looked only at the shard's present hosts. `--from NODE` surveys that node too, and puts it into the placement in the write that takes the loss's number. It is still refused while the present hosts have a sound majority, so it cannot overwrite a live shard.
 
-**Tests.** `divergedCatalogUndoesNoLaterChangeAndItsOwnQueuesAreOrphans` in `DivergedShardTest`, and a known bug there.
+For the catalog we again tried to do without a new field, by recording the greatest position as the log's end. The machine ignored that too, for the same reason as before. `Survived` now has a flag.
+
+The six steps did not become one command. Their safety rests on a machine that can reach no node of the cluster, which no command can check, and only the operator knows which exported lines are finished work.
+
+**Tests.** `divergedCatalogUndoesLaterChangesOnlyIfItsNodeIsNamed`, `theyCanBeReadOnACopy` and `theyReplaceNoShardThatIsSound`, in `DivergedShardTest`.

@@ -1,6 +1,6 @@
-# After a loss, a resend doubles a message that had moved
+# After a loss, a resend doubled a message that had moved
 
-**Open.** Nothing is lost.
+**Fixed,** by [refusing the resend](../missing-evidence.md). Nothing was lost.
 
 **Found by** an independent check of clients' records against the promises, on four real nodes.
 
@@ -23,4 +23,6 @@ A whole fix needs all of these, and none was built:
 
 The last trades a double, after a loss that an operator has accepted, for an outage of sends. And a job that was finished in the lost minutes would still run again on a resend.
 
-**Test.** `TailOfAShardTest.resendOfWhatTheSurvivorNeverSawAndHadMovedAwayIsNotStored` is a `@KnownBug`.
+What we had missed is that the hold need not last for good: every lost key is over within 315 s.
+
+**Tests.** `LostKeysTest`, and `TailOfAShardTest.resendOfWhatTheSurvivorNeverSawAndHadMovedAwayIsNotStored`.

@@ -1,6 +1,6 @@
 # After a loss, a retried send was in its queue and in the dead-letter queue
 
-**Fixed in part:** once the upgrade is finalized, for sends with a dedup ID or a unique invocation ID. The bug lost nothing.
+**Fixed in part:** all but the cases at the end. The bug lost nothing.
 
 **Found by** an independent test of recovery, on five real nodes.
 
@@ -51,9 +51,7 @@ Our first three forms of its test proved nothing. In two the shard had never tra
 
 ## What remains
 
-The first has a `@KnownBug` test in `TailOfAShardTest`, and the others are from reading. Each leaves a double, and loses nothing.
+[Later work](../missing-evidence.md#first-attempts-in-the-tail) closed three gaps: doubtful IDs, tails of over 32,768 sends, and a subscription's dead-letter queue. These are from reading. Each leaves a double, and loses nothing.
 
-- Under a doubtful ID, an SDK's retry cannot be told from a fork's equal message. Only a node's own repeat of one request matches.
 - The retry came more than a window after the first attempt, or shared its hash with another call.
-- The tail has more than 32,768 sends, or was logged before the upgrade was finalized.
-- The copy went to its subscription's dead-letter queue, or the move's target lost its inbox row too.
+- The move's target lost its inbox row too.
