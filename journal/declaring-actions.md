@@ -45,3 +45,9 @@ Seventeen places in eleven files decided that a refusal was in doubt, in three w
 Found and unknown give the same reply today, since a memory that has found its call and can repeat the answer does so before any refusal. They are kept apart for the callers that act on the difference, such as a purge.
 
 **Not done.** The memories in the stream and the state store keep their own outcomes, and are turned into a `Trace` at the gateway. Their number is the same.
+
+## The packages
+
+The actions lay in one folder of some 70 files. They are now in `message`, `queue`, `topic` and `admin`, each with its table, around a core with the exchange, the guards and the routes. `ArchitectureTest` keeps the four free of cycles.
+
+The core still names `message`: an exchange starts the data path's actions itself, and borrows tools from their `Workspace`. An interface between them was considered and not built. It would add an indirect call to every message, and `Peeking` would need a cast to get the workspace back. The other cost is that much of `Exchange` had to become public.

@@ -48,7 +48,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"gateway", "cluster"})
+  @ValueSource(strings = {"gateway", "gateway.actions", "cluster"})
   void packagesDependOneWay(String module) {
     slices()
         .matching(TIDEQ + module + ".(*)..")

@@ -2,6 +2,11 @@ package com.tidewell.tideq.gateway.actions;
 
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
+import com.tidewell.tideq.gateway.actions.admin.AdminOperations;
+import com.tidewell.tideq.gateway.actions.message.MessageActionType;
+import com.tidewell.tideq.gateway.actions.message.MessageOperations;
+import com.tidewell.tideq.gateway.actions.queue.QueueOperations;
+import com.tidewell.tideq.gateway.actions.topic.TopicOperations;
 import com.tidewell.tideq.gateway.topic.SnsErrors;
 import com.tidewell.tideq.gateway.wire.Members;
 import com.tidewell.tideq.gateway.wire.SqsError;
@@ -13,7 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** The operations that run on futures, in their guards: all but {@link MessageActionType}'s. */
 public final class Actions {
   private static final Map<String, Row> BY_TARGET =
-      Stream.of(SqsOperations.ALL, SnsOperations.ALL, List.of(Identity.ROW), AdminOperations.ALL)
+      Stream.of(
+              MessageOperations.ALL,
+              QueueOperations.ALL,
+              TopicOperations.ALL,
+              List.of(Identity.ROW),
+              AdminOperations.ALL)
           .flatMap(List::stream)
           .collect(toImmutableMap(row -> row.operation().target(), Guards::around));
 

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What this node has learnt of the attempts at one request, its own among them. */
-final class Attempts {
+public final class Attempts {
   /** The route of the latest call that writes, or of the first that is in doubt. */
   private @Nullable Queue route;
 
@@ -29,7 +29,7 @@ final class Attempts {
   }
 
   /** Call it before a step that may have to look for another route. */
-  void beganAt(long revision) {
+  public void beganAt(long revision) {
     sinceRevision = Math.min(sinceRevision, revision);
   }
 
@@ -42,12 +42,12 @@ final class Attempts {
     return trace;
   }
 
-  void learn(Trace found) {
+  public void learn(Trace found) {
     trace = trace.or(found);
   }
 
   /** For a call that is its step's only one, and so fails if its step does. */
-  void writesTo(Queue queue) {
+  public void writesTo(Queue queue) {
     if (trace == Trace.ABSENT) route = queue;
   }
 

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * that can destroy messages or share them. The first is there in case the node stops between them.
  * An action is run only once that line has been written, and if its tenant has the budget for both.
  */
-final class Audit {
+public final class Audit {
   private static final String POLICY = "Policy";
 
   /** The queue attributes that decide how long messages last, and who can reach them. */
@@ -170,7 +170,7 @@ final class Audit {
    * Counts the messages that are about to be destroyed. A count that is slow or fails is left out.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
-  static CompletableFuture<Result> withCount(
+  public static CompletableFuture<Result> withCount(
       Exchange exchange, Queue queue, Supplier<CompletableFuture<Result>> destroy) {
     var counted = new CompletableFuture<Optional<Reply.Counts>>();
     WideCalls.count(exchange.shards(), queue)
@@ -191,7 +191,7 @@ final class Audit {
   }
 
   /** For what only an answer shows. */
-  static void keyIssued(TenantKey key) {
+  public static void keyIssued(TenantKey key) {
     write(
         "\"action\":\"KeyIssued\",\"accessKey\":"
             + quote(key.id())

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.actions;
 import com.google.common.base.CharMatcher;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.actions.message.Workspace;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.http.AnswerLine;
 import com.tidewell.tideq.gateway.http.TrustedProxies;

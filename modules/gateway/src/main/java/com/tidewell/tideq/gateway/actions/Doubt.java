@@ -85,7 +85,7 @@ public final class Doubt {
   }
 
   /** Of this node's own attempts, what its memory has answered, and what the client says. */
-  static Trace ofAttempts(Exchange exchange) {
+  public static Trace ofAttempts(Exchange exchange) {
     return exchange.onlyLooks()
         ? Trace.ABSENT
         : exchange.attempts().trace().or(unknownIf(exchange.invocation().isRetry()));

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * Fetches messages from one part, within the node's memory for answers. It asks with the small
  * allowance that any call is promised. If the shard has more, it reserves room and asks again.
  */
-final class Fetching {
+public final class Fetching {
   /** A shard first gives the stored size. Most bodies that are compressed need this much more. */
   private static final int HEADROOM = 2;
 
@@ -52,7 +52,7 @@ final class Fetching {
   }
 
   /** Goes on from a first call that was made with the promised allowance, and needs more. */
-  static CompletableFuture<Reply.Messages> resume(
+  public static CompletableFuture<Reply.Messages> resume(
       Exchange exchange,
       Queue queue,
       Part part,

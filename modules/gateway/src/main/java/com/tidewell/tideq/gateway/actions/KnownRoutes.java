@@ -10,16 +10,16 @@ import com.tidewell.tideq.gateway.wire.Slice;
 import org.jspecify.annotations.Nullable;
 
 /** What this node's copy of the catalog says of a request's queue, with no wait. */
-final class KnownRoutes {
+public final class KnownRoutes {
   private KnownRoutes() {}
 
   /** The route, if this node's copy gives it at once. */
-  static @Nullable Queue queue(Exchange exchange, QueueName name) {
+  public static @Nullable Queue queue(Exchange exchange, QueueName name) {
     return exchange.backend().directory().known(name.account(), name.name());
   }
 
   /** The same for the queue that the request names, from its URL's bytes. */
-  static @Nullable QueueRoute route(Exchange exchange, Params parsed) {
+  public static @Nullable QueueRoute route(Exchange exchange, Params parsed) {
     if (exchange.publishes()) {
       var topic = exchange.queueName(parsed);
       var entry = Slice.utf8(topic.name());
@@ -37,11 +37,11 @@ final class KnownRoutes {
   }
 
   /** Whether the call has been held up, and may have arrived when the name had another queue. */
-  static boolean mayBeOlderThan(Exchange exchange, QueueRoute route) {
+  public static boolean mayBeOlderThan(Exchange exchange, QueueRoute route) {
     return isHeldUp(exchange) && mayBeOlderThan(exchange, route.queue());
   }
 
-  static boolean mayBeOlderThan(Exchange exchange, Queue queue) {
+  public static boolean mayBeOlderThan(Exchange exchange, Queue queue) {
     var directory = exchange.backend().directory();
     return !exchange.onlyLooks()
         && (isHeldUp(exchange)

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** The headers that name each node's ID and endpoint, made once. It belongs to one loop. */
-final class LeaderHeaders {
+public final class LeaderHeaders {
   /** Has a load balancer forget the leader of a queue that has been widened. */
   static final Bytes NO_ONE_LEADER = nodeHeader(0);
 

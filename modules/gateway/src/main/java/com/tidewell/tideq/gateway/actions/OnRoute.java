@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The step of an action that needs its queue's route. It may be run again with a newer one. */
 @FunctionalInterface
-interface OnRoute<T> {
+public interface OnRoute<T> {
   /** May throw a refusal that rests on the route alone; {@link Routes} has it confirmed. */
   CompletableFuture<T> run(Queue queue);
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param members those that it takes. Null for an action of AWS, which ignores all others.
  * @param onlyManagesPolicy whether a request does no more than read or set the policy
  */
-record Operation(
+public record Operation(
     Api api,
     String name,
     Needs needs,
@@ -25,7 +25,7 @@ record Operation(
     Predicate<Exchange> onlyManagesPolicy) {
 
   /** What stands before the dot in an action's full name. */
-  enum Api {
+  public enum Api {
     SQS(Service.SQS.target()),
     SNS(Service.SNS.target()),
     STS(Service.STS.target()),
@@ -39,7 +39,7 @@ record Operation(
   }
 
   /** The key that may call it. */
-  enum Needs {
+  public enum Needs {
     /** Any tenant's key, since libraries look around before they send or receive. */
     ANY(null),
     SEND(Scope.Right.SEND),
@@ -55,7 +55,7 @@ record Operation(
   }
 
   /** What it reads or changes. That decides who vouches for its key, and what it waits for. */
-  enum Effect {
+  public enum Effect {
     /** It works on a node that has never heard from the catalog. */
     READS_NODE,
     /** It goes by this node's copy, and so works while the catalog has no majority. */
@@ -81,7 +81,7 @@ record Operation(
   }
 
   /** Which of its calls the audit log shows. */
-  enum Audited {
+  public enum Audited {
     NEVER,
     ALWAYS,
     IF_IT_SETS_A_POLICY,
@@ -90,7 +90,7 @@ record Operation(
   }
 
   /** Where an attempt leaves the trace by which another attempt at its call knows of it. */
-  enum Memory {
+  public enum Memory {
     /** It changes nothing. */
     NONE,
     /** It leaves no trace. A repeat goes by how things are. */
@@ -111,7 +111,7 @@ record Operation(
     NOTES
   }
 
-  Operation {
+  public Operation {
     Invariant.check(
         effect.onlyReads() == (memory == Memory.NONE),
         "an action has a memory of retries exactly if it changes something");
@@ -121,13 +121,13 @@ record Operation(
   }
 
   /** One that AWS has too. */
-  static Operation ofAws(
+  public static Operation ofAws(
       Api api, String name, Needs needs, Effect effect, Audited audited, Memory memory) {
     return new Operation(api, name, needs, effect, audited, memory, null, _ -> false);
   }
 
   /** One of our own, which refuses every member but these. */
-  static Operation ofOurs(
+  public static Operation ofOurs(
       Api api,
       String name,
       Needs needs,
@@ -140,12 +140,12 @@ record Operation(
   }
 
   /** No policy denies its owner such a request, or one mistake would lock a queue for good. */
-  Operation managingPolicyIf(Predicate<Exchange> request) {
+  public Operation managingPolicyIf(Predicate<Exchange> request) {
     return new Operation(api, name, needs, effect, audited, memory, members, request);
   }
 
   /** Such as {@code AmazonSQS.SendMessage}. */
-  String target() {
+  public String target() {
     return api.prefix + name;
   }
 }

@@ -13,12 +13,12 @@ import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 
 /** Holds calls to their queue's policy. Each check throws if the call may not go on. */
-final class QueueAccess {
+public final class QueueAccess {
   private QueueAccess() {}
 
   /** For the data path. The route remembers what its owner may do, so few calls read the policy. */
   @SuppressWarnings("EnumOrdinal") // It is never stored.
-  static void check(Exchange exchange, QueueRoute route, Permission needed) {
+  public static void check(Exchange exchange, QueueRoute route, Permission needed) {
     if (route.account() != exchange.account()) {
       check(exchange, route.queue(), needed.action());
     } else if (route.hasDocuments()) {
@@ -30,7 +30,7 @@ final class QueueAccess {
   }
 
   /** Another tenant's call also needs the owner to be in good standing. */
-  static void check(Exchange exchange, Queue queue, String action) {
+  public static void check(Exchange exchange, Queue queue, String action) {
     boolean isGuest = queue.account() != exchange.account();
     if (isGuest && !Policy.of(queue.settings()).grantsTo(exchange.account()))
       throw QueueName.notFound();
@@ -38,7 +38,7 @@ final class QueueAccess {
     checkStandingOf(exchange, queue.account());
   }
 
-  static void check(Exchange exchange, QueueSettings settings, long owner, String action) {
+  public static void check(Exchange exchange, QueueSettings settings, long owner, String action) {
     var request = AccessRequest.byAccount(exchange.account(), action, exchange.isSecure());
     if (Policy.of(settings).permits(request, owner)) return;
     if (owner == exchange.account() && managesOnlyThePolicy(exchange)) return;
@@ -46,7 +46,7 @@ final class QueueAccess {
   }
 
   /** For a call on a subscription. Its parties need no grant, but are bound by all the rest. */
-  static void checkParty(Exchange exchange, QueueSettings topic, long owner) {
+  public static void checkParty(Exchange exchange, QueueSettings topic, long owner) {
 
     var request =
         AccessRequest.byAccount(exchange.account(), exchange.action(), exchange.isSecure());
@@ -56,7 +56,7 @@ final class QueueAccess {
   }
 
   /** For every use of a queue or topic, whatever allows it. */
-  static void checkStandingOf(Exchange exchange, long owner) {
+  public static void checkStandingOf(Exchange exchange, long owner) {
     if (owner != exchange.account()) exchange.useGrantOf(owner);
   }
 
@@ -65,7 +65,7 @@ final class QueueAccess {
   }
 
   /** For an action that only an owner can call. */
-  static void checkOwner(Exchange exchange, QueueSettings settings) {
+  public static void checkOwner(Exchange exchange, QueueSettings settings) {
     check(exchange, settings, exchange.account(), exchange.action());
   }
 

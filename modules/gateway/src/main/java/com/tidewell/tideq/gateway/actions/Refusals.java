@@ -15,7 +15,7 @@ import java.util.concurrent.CompletionException;
 
 /** Turns the cluster's refusals into the errors of the API. */
 public final class Refusals {
-  static final String MAY_BE_RETRY =
+  public static final String MAY_BE_RETRY =
       "This call cannot be told from the retry of a recent one, and could destroy what is newer."
           + " Make it again now with a new amz-sdk-invocation-id, or in 60 seconds (315 for the AWS CLI, boto3 and JavaScript 2).";
 
@@ -85,7 +85,7 @@ public final class Refusals {
   }
 
   /** This node's own word. */
-  static SqsException suspended() {
+  public static SqsException suspended() {
     return SqsError.ACCESS_DENIED.because("The tenant is suspended.");
   }
 
@@ -119,21 +119,21 @@ public final class Refusals {
   }
 
   /** For actions that name a queue by ARN, which have other errors for one that is absent. */
-  static <T> CompletableFuture<T> replacingNotFound(
+  public static <T> CompletableFuture<T> replacingNotFound(
       CompletableFuture<T> future, SqsException replacement) {
     return future.exceptionallyCompose(
         failure -> failedFuture(isNotFound(failure) ? replacement : failure));
   }
 
   /** Whether it can rest on the queue's absence, policy or settings. A quota looks for itself. */
-  static boolean mayFollowAChange(Throwable failure) {
+  public static boolean mayFollowAChange(Throwable failure) {
     return isNotFound(failure)
         || (unwrap(failure) instanceof SqsException known
             && known.error().isSendersFault()
             && known.error() != SqsError.OVER_LIMIT);
   }
 
-  static boolean isNotFound(Throwable failure) {
+  public static boolean isNotFound(Throwable failure) {
     return is(failure, Refusal.NO_SUCH_QUEUE) || isError(failure, SqsError.QUEUE_DOES_NOT_EXIST);
   }
 

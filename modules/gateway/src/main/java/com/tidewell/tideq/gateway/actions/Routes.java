@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import static com.tidewell.tideq.gateway.actions.Operation.Needs.RECEIVE;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.Part;
@@ -7,12 +8,14 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Looks a queue up, checks the caller's access, and runs a step until its route was current. */
-final class Routes {
+public final class Routes {
   /**
    * Each further try needs another change to the queue, so few calls ever need a third. A long poll
    * meets every change, and so gets as many again for each second that it has waited.
@@ -22,13 +25,14 @@ final class Routes {
   private Routes() {}
 
   /** For a queue of the caller's, or one whose policy grants the caller this permission. */
-  static <T> CompletableFuture<T> shared(
+  public static <T> CompletableFuture<T> shared(
       Exchange exchange, QueueName name, Permission needed, OnRoute<T> step) {
     return run(exchange, name, granted(exchange, needed, step), 1);
   }
 
   /** The same, where the permission has the name of the caller's action. */
-  static <T> CompletableFuture<T> permitted(Exchange exchange, QueueName name, OnRoute<T> step) {
+  public static <T> CompletableFuture<T> permitted(
+      Exchange exchange, QueueName name, OnRoute<T> step) {
     return unchecked(
         exchange,
         name,
@@ -39,18 +43,19 @@ final class Routes {
   }
 
   /** For a step that decides itself who may do it. */
-  static <T> CompletableFuture<T> unchecked(Exchange exchange, QueueName name, OnRoute<T> step) {
+  public static <T> CompletableFuture<T> unchecked(
+      Exchange exchange, QueueName name, OnRoute<T> step) {
     return run(exchange, name, step, 1);
   }
 
   /** As {@link #shared}, for a step that has failed under its first route. */
-  static <T> CompletableFuture<T> resume(
+  public static <T> CompletableFuture<T> resume(
       Exchange exchange, QueueName name, Permission needed, OnRoute<T> step, Throwable failure) {
     return retry(exchange, name, granted(exchange, needed, step), 1, failure);
   }
 
   /** For a queue of the caller's whose policy does not deny the caller's action. */
-  static <T> CompletableFuture<T> owned(Exchange exchange, QueueName name, OnRoute<T> step) {
+  public static <T> CompletableFuture<T> owned(Exchange exchange, QueueName name, OnRoute<T> step) {
     return ofCaller(
         exchange,
         name,
@@ -61,13 +66,14 @@ final class Routes {
   }
 
   /** The confirmed route to a second queue of the caller's, with its own error if there is none. */
-  static CompletableFuture<Queue> other(Exchange exchange, QueueName name, SqsException ifAbsent) {
+  public static CompletableFuture<Queue> other(
+      Exchange exchange, QueueName name, SqsException ifAbsent) {
     return Refusals.replacingNotFound(
         ofCaller(exchange, name, queue -> exchange.shards().confirmed(queue, queue)), ifAbsent);
   }
 
   /** The queue's part with this subject, if it has one. This is what ties a handle to its queue. */
-  static @Nullable Part partOf(Queue queue, long subject) {
+  public static @Nullable Part partOf(Queue queue, long subject) {
     for (var part : queue.parts()) {
       if (part.subject() == subject) return part;
     }
@@ -132,5 +138,10 @@ final class Routes {
           .confirmed(queue, refusal)
           .thenCompose(CompletableFuture::failedFuture);
     }
+  }
+
+  /** An action that reads its parameters once, and then runs on the queue that they name. */
+  public static Action onQueue(Permission permission, Function<Exchange, OnRoute<Result>> reader) {
+    return exchange -> shared(exchange, exchange.queueName(), permission, reader.apply(exchange));
   }
 }

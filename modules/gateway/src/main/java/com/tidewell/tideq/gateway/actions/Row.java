@@ -1,4 +1,4 @@
 package com.tidewell.tideq.gateway.actions;
 
 /** An operation that runs on futures, and what runs it once its guards have passed. */
-record Row(Operation operation, Action action) {}
+public record Row(Operation operation, Action action) {}

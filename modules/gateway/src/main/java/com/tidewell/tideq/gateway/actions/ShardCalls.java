@@ -15,10 +15,10 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /** An {@link Exchange}'s calls to shards, as records and futures. The data path makes its own. */
-final class ShardCalls implements Queues {
+public final class ShardCalls implements Queues {
   private final Exchange exchange;
 
-  ShardCalls(Exchange exchange) {
+  public ShardCalls(Exchange exchange) {
     this.exchange = exchange;
   }
 
@@ -55,7 +55,7 @@ final class ShardCalls implements Queues {
   }
 
   /** Hands back messages that were claimed just as their key stopped working, and throws. */
-  void refuseClaimed(Queue queue, Part part, Reply.Messages claimed) {
+  public void refuseClaimed(Queue queue, Part part, Reply.Messages claimed) {
     var changes =
         claimed.messages().stream()
             .map(message -> new Call.Change(new Receipt(message.sequence(), message.claim()), 0))
@@ -69,7 +69,7 @@ final class ShardCalls implements Queues {
   }
 
   /** Waits for a turn at some part of a wide queue, for no longer than the client does. */
-  CompletableFuture<Optional<WidePolls.Turn>> awaitTurn(Queue queue, int waitMillis) {
+  public CompletableFuture<Optional<WidePolls.Turn>> awaitTurn(Queue queue, int waitMillis) {
     if (exchange.isAbandoned()) return failedFuture(new CancellationException());
     var turn = exchange.context().widePolls().await(queue, waitMillis);
     exchange.onEndOfWait(() -> turn.cancel(false), true);
@@ -77,7 +77,7 @@ final class ShardCalls implements Queues {
   }
 
   /** Gives an answer that was made from the route alone, once a quorum has confirmed the route. */
-  <T> CompletableFuture<T> confirmed(Queue queue, T answer) {
+  public <T> CompletableFuture<T> confirmed(Queue queue, T answer) {
     return call(queue, queue.parts().getFirst(), new Call.Check()).thenApply(_ -> answer);
   }
 

@@ -8,10 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Spreads a call's {@link CostlyWork} over turns of its loop. */
-final class Turns {
+public final class Turns {
   private Turns() {}
 
-  static <T, R> CompletableFuture<List<R>> map(
+  public static <T, R> CompletableFuture<List<R>> map(
       Exchange exchange, List<T> items, Function<T, R> costly) {
     var results = new ArrayList<R>(items.size());
     if (items.isEmpty()) return CompletableFuture.completedFuture(results);
@@ -25,7 +25,7 @@ final class Turns {
   }
 
   /** It fails if a step throws, or the client goes. */
-  static CompletableFuture<Void> run(Exchange exchange, CostlyWork.Steps steps) {
+  public static CompletableFuture<Void> run(Exchange exchange, CostlyWork.Steps steps) {
     var done = new CompletableFuture<Void>();
     exchange
         .costlyWork()

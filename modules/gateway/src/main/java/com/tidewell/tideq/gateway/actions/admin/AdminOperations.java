@@ -1,0 +1,165 @@
+package com.tidewell.tideq.gateway.actions.admin;
+
+import static com.tidewell.tideq.gateway.actions.Operation.Audited.ALWAYS;
+import static com.tidewell.tideq.gateway.actions.Operation.Audited.NEVER;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_CATALOG;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_EVERY_NODE;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_MESSAGES;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_NODES;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.ENDS_KEYS;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_CATALOG;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_COPY;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_NODE;
+import static com.tidewell.tideq.gateway.actions.Operation.Memory.NONE;
+import static com.tidewell.tideq.gateway.actions.Operation.Memory.NOTE;
+import static com.tidewell.tideq.gateway.actions.Operation.Memory.STATE;
+
+import com.tidewell.tideq.gateway.actions.Action;
+import com.tidewell.tideq.gateway.actions.Operation;
+import com.tidewell.tideq.gateway.actions.Operation.Api;
+import com.tidewell.tideq.gateway.actions.Operation.Audited;
+import com.tidewell.tideq.gateway.actions.Operation.Effect;
+import com.tidewell.tideq.gateway.actions.Operation.Memory;
+import com.tidewell.tideq.gateway.actions.Operation.Needs;
+import com.tidewell.tideq.gateway.actions.Row;
+import java.util.List;
+
+/** The actions of the admin API, each with the members that it takes. */
+public final class AdminOperations {
+  public static final List<Row> ALL =
+      List.of(
+          admin(
+              "CreateTenant",
+              CHANGES_CATALOG,
+              ALWAYS,
+              NOTE,
+              "name accountId",
+              TenantActions::create),
+          admin("ListTenants", READS_CATALOG, NEVER, NONE, "after max", TenantActions::list),
+          admin("DescribeTenant", READS_CATALOG, NEVER, NONE, "name", TenantActions::describe),
+          admin(
+              "SuspendTenant",
+              CHANGES_EVERY_NODE,
+              ALWAYS,
+              NOTE,
+              "name goneNodes[]",
+              TenantActions::suspend),
+          admin("ResumeTenant", CHANGES_CATALOG, ALWAYS, NOTE, "name", TenantActions::resume),
+          admin("RemoveTenant", ENDS_KEYS, ALWAYS, NOTE, "name goneNodes[]", TenantActions::remove),
+          admin(
+              "SetQuotas",
+              CHANGES_CATALOG,
+              ALWAYS,
+              NOTE,
+              "name requestsPerSecond connections queues storedMb",
+              TenantActions::setQuotas),
+          admin(
+              "CreateKey",
+              CHANGES_CATALOG,
+              ALWAYS,
+              NOTE,
+              "tenant rights[] prefix",
+              TenantActions::createKey),
+          admin(
+              "RotateKey",
+              ENDS_KEYS,
+              ALWAYS,
+              NOTE,
+              "accessKey graceSeconds goneNodes[]",
+              TenantActions::rotateKey),
+          admin(
+              "RevokeKey",
+              ENDS_KEYS,
+              ALWAYS,
+              NOTE,
+              "accessKey orConfirm goneNodes[]",
+              TenantActions::revokeKey),
+          admin("CreateAdminKey", CHANGES_CATALOG, ALWAYS, NOTE, "", AdminKeyActions::create),
+          admin(
+              "ExpireOtherAdminKeys",
+              CHANGES_EVERY_NODE,
+              ALWAYS,
+              NOTE,
+              "graceSeconds goneNodes[]",
+              AdminKeyActions::expireOthers),
+          admin("ListAdminKeys", READS_CATALOG, NEVER, NONE, "", AdminKeyActions::list),
+          admin("ListMasterKeys", READS_CATALOG, NEVER, NONE, "", MasterKeyActions::list),
+          admin(
+              "UseMasterKey",
+              CHANGES_EVERY_NODE,
+              ALWAYS,
+              NOTE,
+              "keyId goneNodes[]",
+              MasterKeyActions::use),
+          admin("Status", READS_NODE, NEVER, NONE, "", AdminActions::status),
+          admin("NodeInfo", READS_NODE, NEVER, NONE, "", AdminActions::nodeInfo),
+          admin("QueueInfo", READS_CATALOG, NEVER, NONE, "tenant name", AdminActions::queueInfo),
+          admin("ListNodes", READS_COPY, NEVER, NONE, "", NodeActions::list),
+          admin(
+              "AddNode",
+              CHANGES_CATALOG,
+              ALWAYS,
+              STATE,
+              "peer endpoint zone machine id",
+              NodeActions::add),
+          admin("DrainNode", CHANGES_CATALOG, ALWAYS, NOTE, "id", NodeActions::drain),
+          admin("UndrainNode", CHANGES_CATALOG, ALWAYS, NOTE, "id", NodeActions::undrain),
+          admin("RemoveNode", CHANGES_CATALOG, ALWAYS, STATE, "id", NodeActions::remove),
+          admin("VouchForDisk", CHANGES_NODES, ALWAYS, STATE, "id", NodeActions::vouch),
+          admin("CanStopNode", READS_COPY, NEVER, NONE, "id", NodeActions::canStop),
+          admin(
+              "FinalizeUpgrade",
+              CHANGES_NODES,
+              ALWAYS,
+              STATE,
+              "goneNodes[]",
+              NodeActions::finalizeUpgrade),
+          admin("VerifyShard", READS_COPY, ALWAYS, NONE, "shard", NodeActions::verify),
+          admin("BackUpCatalog", READS_COPY, ALWAYS, NONE, "after", BackupActions::save),
+          admin(
+              "RestoreCatalog",
+              CHANGES_CATALOG,
+              ALWAYS,
+              STATE,
+              "page pageToScreen upload pageBytes offset piece vaultKey tenant stage rehearse"
+                  + " keepGrantsOf barActive",
+              BackupActions::restore),
+          admin("ListOrphans", READS_CATALOG, NEVER, NONE, "", OrphanActions::list),
+          admin(
+              "RestoreOrphan",
+              CHANGES_CATALOG,
+              ALWAYS,
+              STATE,
+              "id name tenant",
+              OrphanActions::restore),
+          admin("DeleteOrphan", CHANGES_CATALOG, ALWAYS, STATE, "id", OrphanActions::delete),
+          admin(
+              "DeleteLostMessages",
+              CHANGES_MESSAGES,
+              ALWAYS,
+              STATE,
+              "shard",
+              NodeActions::deleteLostMessages),
+          admin(
+              "PreviewLoss",
+              READS_COPY,
+              ALWAYS,
+              NONE,
+              "shard goneNodes[] fromNode",
+              NodeActions::previewLoss),
+          admin(
+              "AcceptLoss",
+              CHANGES_NODES,
+              ALWAYS,
+              STATE,
+              "shard goneNodes[] fromNode keep[]",
+              NodeActions::acceptLoss));
+
+  private AdminOperations() {}
+
+  private static Row admin(
+      String name, Effect effect, Audited audited, Memory memory, String members, Action action) {
+    return new Row(
+        Operation.ofOurs(Api.ADMIN, name, Needs.ADMIN, effect, audited, memory, members), action);
+  }
+}

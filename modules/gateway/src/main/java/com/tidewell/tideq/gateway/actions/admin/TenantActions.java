@@ -1,0 +1,278 @@
+package com.tidewell.tideq.gateway.actions.admin;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import com.tidewell.tideq.api.Quotas;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RejectedException;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.retry.CallStamp;
+import com.tidewell.tideq.api.retry.Trace;
+import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.gateway.actions.Audit;
+import com.tidewell.tideq.gateway.actions.Exchange;
+import com.tidewell.tideq.gateway.actions.Refusals;
+import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.settings.Limits;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Result;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** What operators can do to tenants, their keys and their quotas. */
+final class TenantActions {
+  private static final int DEFAULT_GRACE_SECONDS = 3_600;
+  private static final int MAX_REQUESTS_PER_SECOND = 100_000_000;
+
+  private TenantActions() {}
+
+  static CompletableFuture<Result> create(Exchange exchange) {
+    String name = exchange.params().text("name");
+    if (!QueueName.isWord(name))
+      throw Params.invalid("name", "It has from 1 to 80 letters, digits, hyphens and underscores.");
+    String accountId = exchange.params().optionalText("accountId");
+    long account = accountId == null ? Credentials.newAccount() : QueueName.parseAccount(accountId);
+    if (account <= 0)
+      throw Params.invalid("accountId", "It must be twelve digits, not all of them zero.");
+    var stamp = issuing(exchange, name);
+    var made = tenants(exchange).withName(name);
+    if (made != null
+        && (accountId == null || made.account() == account)
+        && repeatsASuccess(exchange, stamp)) return addKey(exchange, made, Scope.ALL);
+    return issue(
+        exchange,
+        account,
+        Scope.ALL,
+        key ->
+            tenants(exchange)
+                .create(
+                    new Tenant(name, account),
+                    key,
+                    settings -> Sharing.favours(settings, account),
+                    stamp));
+  }
+
+  /** Under an ID that may be a copy, the tenant could be that of another process. */
+  private static boolean repeatsASuccess(Exchange exchange, @Nullable CallStamp stamp) {
+    var call = exchange.invocation();
+    return stamp != null
+        && call.unique()
+        && call.isRetry()
+        && tenants(exchange).traceOf(stamp) != Trace.ABSENT;
+  }
+
+  static CompletableFuture<Result> list(Exchange exchange) {
+    int max = exchange.params().integer("max", 1, Limits.MAX_PAGE_SIZE, Limits.MAX_PAGE_SIZE);
+    return tenants(exchange)
+        .list(Strings.nullToEmpty(exchange.params().optionalText("after")), max)
+        .thenApply(page ->
+            out ->
+                out.structures(
+                    "tenants", "tenant", page.stream().map(TenantActions::show).toList()));
+  }
+
+  static CompletableFuture<Result> describe(Exchange exchange) {
+    return tenants(exchange)
+        .describe(exchange.params().text("name"))
+        .thenApply(details ->
+            out -> {
+              show(details.tenant()).write(out);
+              out.number("queueCount", details.queues());
+              out.structures(
+                  "keys", "key", details.keys().stream().map(TenantActions::show).toList());
+            });
+  }
+
+  static CompletableFuture<Result> suspend(Exchange exchange) {
+    return update(exchange, "", tenant -> tenant.with(Tenant.State.SUSPENDED));
+  }
+
+  static CompletableFuture<Result> resume(Exchange exchange) {
+    return update(exchange, "", tenant -> tenant.with(Tenant.State.ACTIVE));
+  }
+
+  static CompletableFuture<Result> remove(Exchange exchange) {
+    String name = exchange.params().text("name");
+    return tenants(exchange).remove(name, exchange.stamp(name, "")).thenApply(TenantActions::show);
+  }
+
+  static CompletableFuture<Result> setQuotas(Exchange exchange) {
+    var params = exchange.params();
+    UnaryOperator<Quotas> change =
+        old ->
+            new Quotas(
+                params.integer(
+                    "requestsPerSecond", 1, MAX_REQUESTS_PER_SECOND, old.requestsPerSecond()),
+                params.integer("connections", 1, Integer.MAX_VALUE, old.connections()),
+                params.integer("queues", 0, Integer.MAX_VALUE, old.queues()),
+                params.integer("storedMb", 0, Integer.MAX_VALUE, old.storedMb()));
+    // A bad value is refused here, since the change itself must not throw.
+    String details = change.apply(Quotas.DEFAULT).toString();
+    return update(exchange, details, tenant -> tenant.with(change.apply(tenant.quotas())));
+  }
+
+  static CompletableFuture<Result> createKey(Exchange exchange) {
+    var scope = scope(exchange.params());
+    return tenants(exchange)
+        .describe(exchange.params().text("tenant"))
+        .thenCompose(details -> addKey(exchange, details.tenant(), scope));
+  }
+
+  private static CompletableFuture<Result> addKey(Exchange exchange, Tenant tenant, Scope scope) {
+    String name = tenant.name();
+    return issue(
+        exchange,
+        tenant.account(),
+        scope,
+        key ->
+            tenants(exchange)
+                .addKey(key, owner -> owner.name().equals(name), issuing(exchange, name)));
+  }
+
+  static CompletableFuture<Result> rotateKey(Exchange exchange) {
+    String oldId = exchange.params().text("accessKey");
+    int grace = graceSeconds(exchange);
+    return tenants(exchange)
+        .find(oldId)
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                Refusals.is(failure, Refusal.NO_SUCH_KEY)
+                    ? new RejectedException("There is no key " + oldId + ".")
+                    : failure))
+        .thenCompose(old ->
+            issue(
+                exchange,
+                old.key().account(),
+                old.key().scope(),
+                key ->
+                    tenants(exchange)
+                        .rotateKey(
+                            key, oldId, key.createdSeconds() + grace, issuing(exchange, oldId))));
+  }
+
+  /**
+   * With {@code orConfirm}, a key that this node saw revoked is no error, so every node is asked
+   * again.
+   */
+  static CompletableFuture<Result> revokeKey(Exchange exchange) {
+    String id = exchange.params().text("accessKey");
+    boolean orConfirm = exchange.params().integer("orConfirm", 0, 1, 0) == 1;
+    return tenants(exchange)
+        .revokeKey(id, exchange.stamp(id, ""))
+        .exceptionallyCompose(failure ->
+            orConfirm
+                    && Refusals.unwrap(failure) instanceof RejectedException
+                    && tenants(exchange).known(id) == null
+                    && tenants(exchange).revokedSeconds(id) != 0
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : CompletableFuture.failedFuture(failure))
+        .thenApply(key -> key.map(TenantActions::show).orElse(out -> out.text("accessKey", id)));
+  }
+
+  static int graceSeconds(Exchange exchange) {
+    return exchange.params().integer("graceSeconds", 0, Integer.MAX_VALUE, DEFAULT_GRACE_SECONDS);
+  }
+
+  /**
+   * The stamp of a call that makes a key. Its retry must make another, as no secret is given twice,
+   * so its attempts are told apart by their numbers. With no ID there are none.
+   */
+  static @Nullable CallStamp issuing(Exchange exchange, String name) {
+    var call = exchange.invocation();
+    if (!call.hasId()) return null;
+    int number = Math.clamp(call.attempt(), 1, AttemptTag.LAST_NUMBER);
+    return exchange.stamp(name, "").withAttempt(AttemptTag.doubtful(number, call.request()));
+  }
+
+  /** The one answer that holds a tenant's secret. */
+  private static CompletableFuture<Result> issue(
+      Exchange exchange,
+      long account,
+      Scope scope,
+      Function<TenantKey, CompletableFuture<?>> store) {
+    var clear = Credentials.forTenant(account);
+    var key = exchange.context().vault().seal(clear, scope, exchange.wallSeconds());
+    return store
+        .apply(key)
+        .thenApply(_ -> {
+          Audit.keyIssued(key);
+          return out -> {
+            out.text("accessKey", clear.id());
+            out.text("secretKey", clear.secret());
+            out.text("accountId", QueueName.accountId(account));
+          };
+        });
+  }
+
+  private static Scope scope(Params params) {
+    String prefix = Strings.nullToEmpty(params.optionalText("prefix"));
+    if (!prefix.isEmpty() && !QueueName.isValid(prefix))
+      throw Params.invalid("prefix", "No queue's name can start with it.");
+    if (!params.has("rights")) return new Scope(Scope.ALL.rights(), prefix);
+    var names = Set.copyOf(params.texts("rights"));
+    var rights = Scope.ALL.rights().stream().filter(right -> names.contains(word(right))).toList();
+    if (rights.isEmpty() || rights.size() != names.size())
+      throw Params.invalid("rights", "It lists one or more of send, receive and manage.");
+    return new Scope(rights, prefix);
+  }
+
+  private static CompletableFuture<Result> update(
+      Exchange exchange, String details, UnaryOperator<Tenant> change) {
+    String name = exchange.params().text("name");
+    return tenants(exchange)
+        .update(name, change, exchange.stamp(name, details))
+        .thenApply(TenantActions::show);
+  }
+
+  private static Result show(Tenant tenant) {
+    return out -> {
+      out.text("name", tenant.name());
+      out.text("accountId", QueueName.accountId(tenant.account()));
+      out.text("state", word(tenant.state()));
+      out.bool("full", tenant.full());
+      out.structure(
+          "quotas",
+          quotas -> {
+            quotas.number("requestsPerSecond", tenant.quotas().requestsPerSecond());
+            quotas.number("connections", tenant.quotas().connections());
+            quotas.number("queues", tenant.quotas().queues());
+            quotas.number("storedMb", tenant.quotas().storedMb());
+          });
+    };
+  }
+
+  private static Result show(TenantKey key) {
+    return out -> {
+      life(key).write(out);
+      out.texts("rights", "right", key.scope().rights().stream().map(TenantActions::word).toList());
+      out.text("prefix", key.scope().prefix());
+    };
+  }
+
+  static Result life(TenantKey key) {
+    return out -> {
+      out.text("accessKey", key.id());
+      out.number("createdSeconds", key.createdSeconds());
+      if (key.expiresSeconds() != TenantKey.NEVER)
+        out.number("expiresSeconds", key.expiresSeconds());
+    };
+  }
+
+  private static String word(Enum<?> constant) {
+    return Ascii.toLowerCase(constant.name());
+  }
+
+  private static Tenants tenants(Exchange exchange) {
+    return exchange.context().backend().tenants();
+  }
+}
