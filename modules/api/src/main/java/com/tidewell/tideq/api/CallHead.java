@@ -149,7 +149,7 @@ public final class CallHead {
   }
 
   public boolean mayWrite() {
-    return !isWatch() && Effects.mayWrite(kind);
+    return !isWatch() && kind.effect() != CallKind.Effect.READS;
   }
 
   /**

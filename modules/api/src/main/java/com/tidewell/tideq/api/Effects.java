@@ -10,36 +10,6 @@ public final class Effects {
     return new CallHead().read(new Decoder(call.toBytes())).mayWrite();
   }
 
-  static boolean mayWrite(CallKind kind) {
-    return switch (kind) {
-      case COUNT,
-          LIST_MESSAGES,
-          SEARCH,
-          GET,
-          FIND_DEAD_LETTER,
-          FIND_SENDS,
-          FIND_PURGE,
-          FIND_RECORDED_PURGE,
-          FIND_CLAIM,
-          FIND_MOVES,
-          CONFIRM_MOVES,
-          LIST_MOVES,
-          LIST_OWED,
-          LIST_TAILS,
-          CHECK_LEVEL,
-          FIND_MOVE_FLOOR,
-          CHECK,
-          MEASURE,
-          READ_FIGURES,
-          READ_HISTORY,
-          LIST_SUBJECTS,
-          LIST_BACKLOGS,
-          LIST_REDRIVES ->
-          false;
-      default -> true;
-    };
-  }
-
   /** False if the reply shows that a call which may write has done nothing that a client sees. */
   public static boolean mayHaveActed(Call<?> call, Reply reply) {
     return switch (reply) {

@@ -147,6 +147,9 @@ public interface Engine {
    */
   void discard(long subject, List<Long> sequences, Consumer<Discarded> done);
 
+  /** What {@link Names#hasLossAfter} says of its shard may have changed. */
+  void lossesChanged();
+
   /** Whether this replica has yet to see the end of a recovery. Safe for any thread. */
   boolean isRecovering();
 

@@ -80,12 +80,12 @@ public final class QueueEngine implements Engine {
     var head = work.head.read(call);
     var quota =
         head.kind() == CallKind.RECEIVE ? shard.leases().openReceives() : shard.openOtherCalls();
-    if (!shard.leads() || shard.missesALoss() || awaitsRecovery(head.kind(), subject)) {
-      responder.reply(new Reply.Retry(stores.state().replica().leader()));
-      return null;
-    }
-    if (shard.awaitsCopy(subject) && !needsNoView(head.kind())) {
-      responder.reply(new Reply.Refused(Refusal.STALE_ROUTE));
+    var obstacle =
+        shard.leads()
+            ? shard.gate().obstacleTo(head.kind(), subject)
+            : new Reply.Retry(stores.state().replica().leader());
+    if (obstacle != null) {
+      responder.reply(obstacle);
       return null;
     }
     if (quota.isSpent()) {
@@ -167,6 +167,11 @@ public final class QueueEngine implements Engine {
   }
 
   @Override
+  public void lossesChanged() {
+    shard.gate().review();
+  }
+
+  @Override
   public boolean isRecovering() {
     return shard.views().areSuspended();
   }
@@ -184,18 +189,6 @@ public final class QueueEngine implements Engine {
   @Override
   public void close() {
     shard.close();
-  }
-
-  /** A recovery itself configures and drops subjects. */
-  private boolean awaitsRecovery(CallKind kind, long subject) {
-    return (shard.views().areSuspended() || shard.recall().holdsBack(kind, subject))
-        && kind != CallKind.CONFIGURE
-        && !needsNoView(kind);
-  }
-
-  /** The calls that a subject takes even while it is closed. */
-  private static boolean needsNoView(CallKind kind) {
-    return kind == CallKind.DROP || kind == CallKind.FIND_ARRIVALS;
   }
 
   private void dispatch(ShardExchange exchange, Call<?> rare) {

@@ -21,6 +21,7 @@ import com.tidewell.tideq.queue.move.OpenBatches;
 import com.tidewell.tideq.queue.move.Settler;
 import com.tidewell.tideq.queue.recovery.ArrivalNoter;
 import com.tidewell.tideq.queue.recovery.Recall;
+import com.tidewell.tideq.queue.recovery.ShardGate;
 import com.tidewell.tideq.queue.recovery.StrandedLeases;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.task.Redriver;
@@ -38,6 +39,7 @@ public final class Shard implements Views.Observer {
   private final Engine.Names names;
   private final Quota openOtherCalls;
   private final Views views;
+  private final ShardGate gate = new ShardGate(this);
   private final ShardCore core;
   private final Leases leases;
   private final Workspace workspace;
@@ -77,15 +79,7 @@ public final class Shard implements Views.Observer {
     views = new Views(stores, this, limits, subject -> names.awaitsCopy(id, subject));
     var retention = new Retention(stores);
     doorstep = new Doorstep(this);
-    core =
-        new ShardCore(
-            stores,
-            views,
-            retention,
-            admission,
-            doorstep,
-            (subject, attempt) ->
-                recall().mayLackKey(subject, attempt) ? recall().refusalOfLostKey() : null);
+    core = new ShardCore(stores, views, retention, admission, doorstep, gate);
     sweeper =
         new Sweeper(
             stores,
@@ -124,6 +118,7 @@ public final class Shard implements Views.Observer {
   void start() {
     views.start();
     stores.stream().listen(arrivalNoter);
+    stores.stream().replica().onLeaderChange(gate::review);
     stores.state().replica().onLeaderChange(this::leaderChanged);
     leaderChanged();
   }
@@ -140,6 +135,15 @@ public final class Shard implements Views.Observer {
   /** See {@link Stores#areAheadOf}. */
   public boolean missesALoss() {
     return stores.areAheadOf(names, id);
+  }
+
+  /** Whether {@link #missesALoss} or {@link #awaitsCopy} can be true before the lead changes. */
+  public boolean mayHaveOldLoss() {
+    return names.hasLossAfter(id, 0) || stores.mayHaveOldLoss();
+  }
+
+  public ShardGate gate() {
+    return gate;
   }
 
   /** See {@link Engine.Names#awaitsCopy}. */
@@ -288,6 +292,11 @@ public final class Shard implements Views.Observer {
       strandedLeases.sweep(view.subject());
     }
     changed(view);
+  }
+
+  @Override
+  public void suspended() {
+    gate.review();
   }
 
   @Override

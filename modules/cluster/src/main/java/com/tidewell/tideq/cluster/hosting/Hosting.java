@@ -91,6 +91,11 @@ public final class Hosting {
           var lane = lane(Groups.shardOf(group));
           lane.loop().execute(() -> lane.heedEras(Groups.shardOf(group)));
         });
+    catalog
+        .tables()
+        .losses
+        .listen(
+            (shard, _, _) -> lane(shard).loop().execute(() -> lane(shard).lossesChanged(shard)));
     lanes.forEach(lane -> lane.loop().execute(lane::tick));
     review();
     awaitReadiness();

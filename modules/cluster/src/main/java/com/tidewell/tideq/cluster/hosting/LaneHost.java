@@ -106,6 +106,11 @@ public final class LaneHost {
     standInsEndMillis = loop.nowMillis() + forMillis;
   }
 
+  void lossesChanged(int shard) {
+    var found = hosted.get(shard);
+    if (found != null && found.local != null) found.local.engine().lossesChanged();
+  }
+
   void heedEras(int shard) {
     var found = hosted.get(shard);
     if (found != null) found.replicas.forEach(eras::heed);

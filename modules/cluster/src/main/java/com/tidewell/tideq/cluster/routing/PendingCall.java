@@ -190,7 +190,7 @@ final class PendingCall implements Calls.Ticket {
       CallHead.again(encoded, keyBytes, waitMillis, attempts > 0);
     if (isNamed)
       CallHead.setHeld(encoded, keyBytes, (int) (clock.monotonicMillis() - namedStartMillis));
-    if (kind.isPurge() || isNamed)
+    if (kind.isDatedInLogTime() || isNamed)
       CallHead.date(encoded, keyBytes, lead.streamMillis + arrivedMillis - lead.heardMillis);
     else if (kind.isDated()) CallHead.date(encoded, keyBytes, clock.shared(arrivedMillis));
     attempts++;

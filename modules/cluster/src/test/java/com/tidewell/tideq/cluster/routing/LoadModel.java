@@ -282,6 +282,9 @@ final class LoadModel {
     private final CallHead head = new CallHead();
 
     @Override
+    public void lossesChanged() {}
+
+    @Override
     public @Nullable Pending handle(
         long subject, long version, long stream, long state, Decoder call, Responder responder) {
       handled++;

@@ -84,6 +84,10 @@ public final class ArrivalNoter implements Stream.Listener {
     notes.add(arrivals, _ -> {});
   }
 
+  boolean isBehind() {
+    return isBehind;
+  }
+
   /** Whether a note has failed, so that none of that queue's messages may end for now. */
   boolean isBehind(long subject) {
     return isBehind && stores.profile(subject).arrivalsFrom() != 0;
@@ -112,7 +116,7 @@ public final class ArrivalNoter implements Stream.Listener {
     long after = proposedThrough;
     var arrivals = inbox.unnotedAfter(after);
     if (arrivals.isEmpty()) {
-      isBehind &= after > writtenThrough;
+      setBehind(isBehind && after > writtenThrough);
       return;
     }
     long through = arrivals.getLast().index();
@@ -121,7 +125,7 @@ public final class ArrivalNoter implements Stream.Listener {
   }
 
   private void ended(boolean isWhole, long through) {
-    isBehind = !isWhole;
+    setBehind(!isWhole);
     if (isWhole) {
       writtenThrough = Math.max(writtenThrough, through);
       clearSoon();
@@ -129,6 +133,12 @@ public final class ArrivalNoter implements Stream.Listener {
       proposedThrough = writtenThrough;
       if (!isWriteDue) writeAfter(RETRY_MILLIS);
     }
+  }
+
+  private void setBehind(boolean behind) {
+    if (behind == isBehind) return;
+    isBehind = behind;
+    shard.gate().review();
   }
 
   private void clearSoon() {

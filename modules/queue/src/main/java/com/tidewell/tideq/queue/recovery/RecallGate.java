@@ -1,6 +1,5 @@
 package com.tidewell.tideq.queue.recovery;
 
-import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.queue.store.Stores;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -10,7 +9,7 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 
 /**
- * Decides which calls wait for a {@link Recall}.
+ * Knows each queue's {@link Standing} during a {@link Recall}, and so which calls wait for it.
  *
  * <ol>
  *   <li>All wait for its first round of questions, and a while for the moves that are owed.
@@ -77,41 +76,14 @@ final class RecallGate {
         && owed.values().stream().anyMatch(each -> each.test(subject));
   }
 
-  boolean holdsBack(CallKind kind, long subject) {
-    return switch (kind) {
-      // Or two shards would wait for each other.
-      case ADMIT,
-          MOVE,
-          CONFIRM_MOVES,
-          FIND_MOVES,
-          LIST_MOVES,
-          CHECK_LEVEL,
-          REPEAT_MOVES,
-          LIST_OWED ->
-          false;
-      case SEND -> holdsAll() || (mayLackMessages(subject) && isFifoQueue(subject));
-      case RECEIVE, DELETE, CHANGE_VISIBILITY -> mayHaveStaleMessages(subject);
-      case COUNT,
-          LIST_MESSAGES,
-          GET,
-          FIND_DEAD_LETTER,
-          SEARCH,
-          REMOVE,
-          PURGE,
-          RECORDED_PURGE,
-          MEASURE,
-          START_TASK,
-          MOVE_STEP,
-          START_REDRIVE ->
-          mayHaveStaleMessages(subject) || mayLackMessages(subject);
-      // Figures are read for many queues through any one of them.
-      case READ_FIGURES -> !isOpen;
-      default -> holdsAll();
-    };
-  }
-
-  private boolean mayHaveStaleMessages(long subject) {
-    return holdsAll() || (!isOpen && isOld(subject));
+  Standing standingOf(long subject) {
+    if (holdsAll()) return Standing.ASKING;
+    if (!isOld(subject)) return isOpen ? Standing.OPEN : Standing.NEW;
+    boolean isOwed = mayLackMessages(subject);
+    if (isOwed && isFifoQueue(subject))
+      return isOpen ? Standing.OWED_IN_ORDER : Standing.STALE_AND_OWED_IN_ORDER;
+    if (!isOpen) return Standing.STALE;
+    return isOwed ? Standing.OWED : Standing.OPEN;
   }
 
   private boolean isOld(long subject) {

@@ -43,6 +43,9 @@ public final class Views implements Stream.Listener, StateStore.Listener {
     /** The view has been loaded, or this replica has begun to lead. It has changed too. */
     void adopted(QueueView view);
 
+    /** All views have been thrown away, and there are none until {@link #reloading}. */
+    void suspended();
+
     /** All views have been thrown away, and may be loaded again from now on. */
     void reloading();
 
@@ -257,6 +260,7 @@ public final class Views implements Stream.Listener, StateStore.Listener {
     discardAll();
     if (suspended) return;
     suspended = true;
+    observer.suspended();
     resumeOnceRecovered();
   }
 
