@@ -202,6 +202,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## The code
 
+- [Clearing the common path: one gate, named states, and what a lease may see](clearing-the-common-path.md)
 - [One row for an action, and one verdict on doubt](declaring-actions.md)
 - [Packages that show the parts](packages.md)
 

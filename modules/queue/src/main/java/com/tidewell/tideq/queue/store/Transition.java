@@ -51,7 +51,7 @@ enum Transition {
   }
 
   MessageState applyTo(MessageState state) {
-    if (!leaves(state)) throw Invariant.broken("a message that is " + state + " cannot " + this);
+    if (!leaves(state)) throw Invariant.broken("a message that is %s cannot %s", state, this);
     return to;
   }
 

@@ -35,6 +35,14 @@ class MessageRecordTest {
     assertThat(stored(returned.renew(400, 0)).isReturned()).isFalse();
   }
 
+  @Test
+  void aLeaseThatEndsAsItBeginsIsNotReadAsReturned() {
+    var released = stored(stored(new MessageRecord().clear(0).lease(100, 200, 9, 0)).renew(100, 0));
+
+    assertThat(released.isReturned()).isFalse();
+    assertThat(released.untilMillis()).isLessThanOrEqualTo(100);
+  }
+
   private static MessageRecord stored(MessageRecord record) {
     return new MessageRecord().decode(record.revision() + 1, new Decoder(record.toBytes()));
   }
