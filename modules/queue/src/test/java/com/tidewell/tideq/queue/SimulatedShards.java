@@ -213,6 +213,8 @@ public final class SimulatedShards {
               return List.of(build(node, 0, limits, work), build(node, 1, limits, work));
             });
     simulation = nodes.simulation();
+    // These nodes have no witnesses, and lose power faster than a leader can vouch for them.
+    nodes.ids().forEach(node -> nodes.disk(node).setNeverGoesBack(true));
   }
 
   /** The most that any node has charged. */
