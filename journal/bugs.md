@@ -438,6 +438,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [An unnumbered repeat of a purge emptied the name's next queue](bugs/unnumbered-purge-hit-next-queue.md)
 - [A directory that could not be read was taken for missing](bugs/unreadable-directory-taken-for-missing.md)
 - [Shards stayed closed after their volumes came back](bugs/volumes-brought-back.md)
+- [Witnesses passed a node's former disk](bugs/witnesses-passed-a-former-disk.md)
 - [A shard answered a node that was no member](bugs/shard-answered-a-stranger.md)
 - [A rolled-back replica voted before its witness was heard](bugs/vote-before-the-witness.md)
 - [A wide move task began with a burst](bugs/wide-move-task-burst.md)

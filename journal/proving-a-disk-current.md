@@ -45,6 +45,7 @@ The first idea was that a majority which ran throughout, and has seen no more th
 3. **The pair may have been cut off from them.** It must go on serving, so no lease can stop it. But it can note that: once most witnesses are 3 s behind, the node erases the watch from its disk.
 
 So take a snapshot that lacks a promise. If most witnesses heard of that promise, one of them is in any majority, and its greeting refutes the disk before its answer is read. If the snapshot is from over 3 s after a promise that they never heard of, it has no watch.
+A greeting says less about a run on another disk, so [a witness forgets the watch of a disk that its node has left](bugs/witnesses-passed-a-former-disk.md).
 
 A proof returns a replica to where a crash would have left it. It holds a roll call, and a peer that has seen more can still make it lost. The same holds for an operator's word.
 

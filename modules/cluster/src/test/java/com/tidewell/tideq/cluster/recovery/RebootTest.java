@@ -184,6 +184,25 @@ class RebootTest {
     });
   }
 
+  /** Only 2 and 3 know in which groups it was rebuilt, and 3 could not save that. */
+  @Test
+  void norForAFormerDiskOnceTheNodeHasRunOnAnother() {
+    found(1, 9, 1);
+    cluster.passLead(0, 2);
+    cluster.simulation.runFor(5_000);
+    cluster.kill(1);
+    var former = cluster.disk(1).image();
+    cluster.disk(1).wipe();
+    cluster.disk(3).stall(5_000);
+    cluster.start(1);
+    cluster.simulation.runFor(4_000);
+    cluster.cutPower(3);
+    cluster.send(1, queues.getFirst(), "later");
+    cluster.simulation.runFor(5_000);
+
+    returnWithout2(() -> cluster.disk(1).rollBack(former));
+  }
+
   private void returnWithout2(Runnable meanwhile) {
     assertThat(cluster.hosts(0)).containsExactly(1, 2);
     cluster.kill(2);

@@ -8,30 +8,31 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
  * The other end of {@link Witnesses}: the watches that this process has kept over its peers. They
  * are never saved, since a node that was down cannot know what it has missed.
+ *
+ * <p>A new watch ends all others but the one on its caller's disk. They belong to disks that the
+ * node has left, and a greeting refutes such a disk only in the groups that its sender hosts.
  */
 final class Testimony {
-  private static final int WATCHES_PER_PEER = 8;
-
   /**
    * A node's call to a witness.
    *
    * @param calledMillis by the caller's own clock
    * @param sharedMillis the same moment by the cluster's
-   * @param appealed an earlier watch that it asks about, or 0
+   * @param held the watch that it asks about, or else the one on its disk, or 0
    */
-  record Question(long watch, long calledMillis, long sharedMillis, long appealed)
+  record Question(long watch, long calledMillis, long sharedMillis, long held)
       implements Encodable {
     @Override
     public void encode(Encoder out) {
-      out.bool(true).fixed64(watch).fixed64(calledMillis).fixed64(sharedMillis).fixed64(appealed);
+      out.bool(true).fixed64(watch).fixed64(calledMillis).fixed64(sharedMillis).fixed64(held);
     }
   }
 
@@ -46,7 +47,7 @@ final class Testimony {
   private final ClusterClock clock;
   private final Peers peers;
   private final BiConsumer<Integer, Answer> onAnswer;
-  private final Map<Integer, SequencedSet<Long>> watches = new HashMap<>();
+  private final Map<Integer, Set<Long>> watches = new HashMap<>();
   private int longLeaps;
 
   Testimony(Loop loop, Peers peers, BiConsumer<Integer, Answer> onAnswer) {
@@ -69,16 +70,16 @@ final class Testimony {
     // This machine has not run throughout.
     if (longLeaps != clock.longLeaps()) watches.clear();
     longLeaps = clock.longLeaps();
-    var kept = watches.computeIfAbsent(node, _ -> new LinkedHashSet<>());
+    var kept = watches.computeIfAbsent(node, _ -> new HashSet<>());
+    if (!kept.contains(question.watch)) kept.removeIf(watch -> watch != question.held);
     // A caller that was restored with its memory names a watch that may be long over.
     long lateMillis = clock.shared(clock.nowMillis()) - question.sharedMillis;
     boolean isWatching = Math.abs(lateMillis) < Witnesses.LAPSE_MILLIS;
-    if (isWatching && kept.add(question.watch) && kept.size() > WATCHES_PER_PEER)
-      kept.removeFirst();
+    if (isWatching) kept.add(question.watch);
     peers.sendUrgent(
         node,
         Ports.WITNESS,
         new Answer(
-            question.watch, question.calledMillis, isWatching, kept.contains(question.appealed)));
+            question.watch, question.calledMillis, isWatching, kept.contains(question.held)));
   }
 }

@@ -126,9 +126,9 @@ final class Witnesses {
     if (saved != null && saved.copies == offered.copies && now - watchedMillis >= LAPSE_MILLIS)
       endWatch();
     var clock = loop.clusterClock();
+    var held = appealed == null ? saved : appealed;
     var question =
-        new Question(
-            offered.id, now, clock.shared(clock.nowMillis()), appealed == null ? 0 : appealed.id);
+        new Question(offered.id, now, clock.shared(clock.nowMillis()), held == null ? 0 : held.id);
     var called = new TreeSet<>(offered.nodes);
     if (appealed != null) called.addAll(appealed.nodes);
     long dueMillis = Math.max(stampedMillis, now - IDLE_CALL_MILLIS);
