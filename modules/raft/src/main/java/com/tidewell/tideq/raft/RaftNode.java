@@ -15,6 +15,7 @@ import com.tidewell.tideq.raft.recovery.RollbackDetector;
 import com.tidewell.tideq.raft.replica.Group;
 import com.tidewell.tideq.raft.replica.RaftReplica;
 import com.tidewell.tideq.raft.replica.Scratch;
+import com.tidewell.tideq.raft.replication.CatchUpLine;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Inspector;
 import com.tidewell.tideq.storage.Storage;
@@ -36,6 +37,7 @@ public final class RaftNode {
   private final Semaphore spareWindowEntries;
   private final Map<Loop, Ticker> tickers = new ConcurrentHashMap<>();
   private final Map<Loop, Scratch> scratches = new ConcurrentHashMap<>();
+  private final CatchUpLine catchUpLine = new CatchUpLine();
   private final SharedQuota pendingBytes;
   private volatile long rebuildingUntilMillis = Long.MIN_VALUE;
 
@@ -116,6 +118,10 @@ public final class RaftNode {
   /** Only ever tried, never waited for. */
   public Semaphore snapshotSlots() {
     return snapshotSlots;
+  }
+
+  public CatchUpLine catchUpLine() {
+    return catchUpLine;
   }
 
   public Quota newPendingQuota() {

@@ -27,7 +27,7 @@ public final class Ack implements Message.ToLeader {
   /** What new messages may still take of that disk. */
   public long roomBytes;
 
-  /** Whether half of that disk's reserve is gone too. */
+  /** Whether half of that disk's reserve is gone too, or what is left goes to other groups. */
   public boolean exhausted;
 
   /**

@@ -26,7 +26,7 @@ public sealed interface Message extends Encodable {
 
   /** Only the leader of its term sends it. */
   sealed interface FromLeader extends Message
-      permits Append, Heartbeat, Commit, TakeOver, Vouch, Refusal, ReadReply, Offer, Chunk {}
+      permits Append, Heartbeat, Commit, TakeOver, Vouch, Refusal, ReadReply, Offer, Owed, Chunk {}
 
   /** It means nothing to a replica that does not lead. */
   sealed interface ToLeader extends Message permits Ack, Reject, Submit, ReadRequest, Pull {}
@@ -103,6 +103,14 @@ public sealed interface Message extends Encodable {
    */
   record Offer(long term, long neededIndex, boolean urgent) implements FromLeader {}
 
+  /**
+   * What a stream's follower is behind by. From version 9.
+   *
+   * @param whole whether it needs a snapshot, and the bytes are all that the leader retains
+   * @param urgent whether commits wait for it
+   */
+  record Owed(long term, long bytes, boolean whole, boolean urgent) implements FromLeader {}
+
   /** A donor that does not hold that snapshot answers with the start of another. */
   record Pull(long term, long snapshotId, Bytes fromKey) implements ToLeader {}
 
@@ -148,6 +156,7 @@ public sealed interface Message extends Encodable {
       case ReadRequest m -> begin(out, 13).fixed64(m.id);
       case ReadReply m -> begin(out, 14).fixed64(m.id).number(m.index);
       case Offer m -> begin(out, 15).number(m.neededIndex).bool(m.urgent);
+      case Owed m -> begin(out, 25).number(m.bytes).bool(m.whole).bool(m.urgent);
       case Pull m -> begin(out, 16).fixed64(m.snapshotId).bytes(m.fromKey);
       case Chunk m -> begin(out, 17).fixed64(m.snapshotId).value(m.point).value(m.batch);
       case DigestRequest m -> begin(out, 18).number(m.index);
@@ -208,6 +217,7 @@ public sealed interface Message extends Encodable {
           new Present(
               term, in.number(), in.number(), Trust.decode(in), LogClock.Reading.decode(in));
       case 24 -> new Ancestry(term, in.number(), Lineage.decode(in));
+      case 25 -> new Owed(term, in.number(), in.bool(), in.bool());
       default -> throw new MalformedException("unknown Raft message " + kind);
     };
   }

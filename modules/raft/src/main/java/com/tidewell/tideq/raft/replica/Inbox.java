@@ -15,6 +15,7 @@ import com.tidewell.tideq.raft.message.Message.Hail;
 import com.tidewell.tideq.raft.message.Message.Heartbeat;
 import com.tidewell.tideq.raft.message.Message.NewerTerm;
 import com.tidewell.tideq.raft.message.Message.Offer;
+import com.tidewell.tideq.raft.message.Message.Owed;
 import com.tidewell.tideq.raft.message.Message.Present;
 import com.tidewell.tideq.raft.message.Message.ReadReply;
 import com.tidewell.tideq.raft.message.Message.Refusal;
@@ -149,6 +150,7 @@ final class Inbox {
       case Refusal refusal -> core.proposals.onRefusal(refusal);
       case TakeOver _ -> core.election.onTakeOver();
       case Vouch vouch -> core.suspicion.onVouch(leader, vouch);
+      case Owed owed -> core.following.onOwed(owed);
       case Offer offer -> core.puller.onOffer(offer);
       case Chunk chunk -> core.puller.onChunk(leader, chunk);
     }

@@ -6,6 +6,7 @@ import com.tidewell.tideq.raft.log.RaftLog;
 import com.tidewell.tideq.raft.message.Ack;
 import com.tidewell.tideq.raft.message.Append;
 import com.tidewell.tideq.raft.message.Message.Heartbeat;
+import com.tidewell.tideq.raft.message.Message.Owed;
 import com.tidewell.tideq.raft.message.Message.Reject;
 import com.tidewell.tideq.raft.replica.Core;
 import com.tidewell.tideq.raft.replica.Group;
@@ -35,6 +36,9 @@ public final class Following {
 
   /** Whether a round that it had answered has been repeated since the last tick. */
   private boolean owesAck;
+
+  /** Until when it has a place in the node's {@link CatchUpLine}. */
+  private long inLineUntilMillis = Long.MIN_VALUE;
 
   public Following(Core<?> core) {
     this.core = core;
@@ -117,6 +121,21 @@ public final class Following {
     if (!wrote || !mayGather()) applyCommitted();
   }
 
+  public void onOwed(Owed owed) {
+    long lackedBytes =
+        owed.whole() ? Math.max(0, owed.bytes() - group.storage.retainedBytes()) : owed.bytes();
+    inLineUntilMillis = group.loop.nowMillis() + group.settings.electionMillis();
+    group.node.catchUpLine().enter(group.id, lackedBytes, owed.urgent(), inLineUntilMillis);
+  }
+
+  /** Whether the node's room goes to other groups. This one then counts as on a spent disk. */
+  public boolean waitsForRoom() {
+    if (inLineUntilMillis == Long.MIN_VALUE) return false;
+    long nowMillis = group.loop.nowMillis();
+    if (nowMillis >= inLineUntilMillis) inLineUntilMillis = Long.MIN_VALUE;
+    return group.node.catchUpLine().mustWait(group.id, group.storage.unspentBytes(), nowMillis);
+  }
+
   /** Takes it as known that this log equals the leader's up to that index. */
   public void agree(long index) {
     agreedIndex = Math.max(agreedIndex, index);
@@ -136,7 +155,7 @@ public final class Following {
 
   /** The leader goes by the last acknowledgement, and may have sent more since than fits. */
   private boolean hasRoomToCatchUp() {
-    return !core.machine.retainsCommands() || group.storage.unspentBytes() > 0;
+    return !core.machine.retainsCommands() || (group.storage.unspentBytes() > 0 && !waitsForRoom());
   }
 
   /** An index and a term name one entry, unless their leader forgot that it had written one. */
@@ -177,9 +196,10 @@ public final class Following {
     ack.agreed = agreedIndex;
     ack.synced = syncedIndex();
     ack.roomBytes = group.storage.roomBytes();
-    ack.exhausted = group.storage.isExhausted();
+    boolean waits = waitsForRoom();
+    ack.exhausted = waits || group.storage.isExhausted();
     if (ack.exhausted) {
-      ack.unspentBytes = group.storage.unspentBytes();
+      ack.unspentBytes = waits ? 0 : group.storage.unspentBytes();
       ack.retainedBytes = group.storage.retainedBytes();
     }
     return ack;

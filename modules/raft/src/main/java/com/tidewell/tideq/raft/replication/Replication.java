@@ -1,11 +1,13 @@
 package com.tidewell.tideq.raft.replication;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.raft.Terms;
 import com.tidewell.tideq.raft.election.Succession;
 import com.tidewell.tideq.raft.log.RaftLog;
 import com.tidewell.tideq.raft.message.Message.Commit;
 import com.tidewell.tideq.raft.message.Message.Offer;
+import com.tidewell.tideq.raft.message.Message.Owed;
 import com.tidewell.tideq.raft.message.Message.Reject;
 import com.tidewell.tideq.raft.recovery.Divergence;
 import com.tidewell.tideq.raft.replica.Core;
@@ -127,6 +129,7 @@ final class Replication {
               && follower.nextIndex <= log.appliedIndex()
               && isLeftOut(follower);
       follower.starvedTicks = starved ? follower.starvedTicks + 1 : 0;
+      if (follower.mode == Mode.STREAMING) tellOwed(follower);
       if (follower.silentTicks >= group.electionTicks()) {
         suspend(follower);
         follower.respiteEndMillis = group.loop.nowMillis() + RESPITE_MILLIS;
@@ -153,6 +156,7 @@ final class Replication {
   /** It queues behind what was sent before, so it is refused only if some of that was lost. */
   void probe(Progress follower) {
     follower.nextIndex = Math.max(follower.nextIndex, log.baseIndex() + 1);
+    if (follower.mode == Mode.PROBING) tellOwed(follower);
     send(follower);
   }
 
@@ -176,10 +180,26 @@ final class Replication {
     if (retainsCommands && follower.incarnation == 0) return false;
     if (!follower.exhausted || !retainsCommands) return true;
     long lackedBytes =
-        follower.mode != Mode.SNAPSHOT && follower.nextIndex > log.baseIndex()
+        isFedFromLog(follower)
             ? log.window().bytesBetween(follower.nextIndex - 1, log.lastIndex())
             : group.storage.retainedBytes() - follower.retainedBytes;
     return Math.max(0, lackedBytes) < follower.unspentBytes;
+  }
+
+  private boolean isFedFromLog(Progress follower) {
+    return follower.mode != Mode.SNAPSHOT && follower.nextIndex > log.baseIndex();
+  }
+
+  /** Only the follower sees all of its groups, so it shares out its room: {@link CatchUpLine}. */
+  private void tellOwed(Progress follower) {
+    if (!retainsCommands || !group.node.version().atLeast(ClusterVersion.V9)) return;
+    boolean whole = !isFedFromLog(follower);
+    if (!whole && follower.nextIndex > log.appliedIndex()) return;
+    long bytes =
+        whole
+            ? group.storage.retainedBytes()
+            : log.window().bytesBetween(follower.nextIndex - 1, log.lastIndex());
+    group.send(follower.node, new Owed(term, bytes, whole, isUrgent()));
   }
 
   void end() {
@@ -301,6 +321,7 @@ final class Replication {
     // A refusal can come before the first acknowledgement, and says nothing of the follower's disk.
     boolean urgent = follower.incarnation != 0 && isUrgent() && canBecomeLevel(follower);
     if (Terms.lossesAccepted(term) > 0) divergence.tell(follower.node);
+    tellOwed(follower);
     group.send(follower.node, new Offer(term, neededIndex, urgent));
   }
 }

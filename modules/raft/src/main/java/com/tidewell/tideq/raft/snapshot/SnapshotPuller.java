@@ -81,6 +81,7 @@ public final class SnapshotPuller {
 
   /** See {@code Replica.hasRoomForSnapshot}. */
   public boolean hasRoom() {
+    if (core.following.waitsForRoom()) return false;
     return urgent ? group.storage.unspentBytes() > 0 : !group.storage.isExhausted();
   }
 
