@@ -11,6 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Pages come as a snapshot's do: as fast as they leave the heap. */
 class BulkPagesTest {
   private static final int PAGES = 50_000;
+  private static final Bytes HALF_A_SHARE =
+      Bytes.wrap(new byte[(int) StorageSettings.tiny().unsavedPageBytes() / 2]);
 
   @Test
   void manySharesOfSmallPagesTakeFewSyncsAndAreDurableSoonAfter() {
@@ -41,6 +43,7 @@ class BulkPagesTest {
       var puller = load.node.group(3);
       for (int steps = load.node.simulation.random().nextInt(300); steps > 0; steps--) {
         puller.noteBulkPages();
+        puller.pages(16).put(key(0), HALF_A_SHARE);
         load.run(1);
       }
       load.node.disk.cutPower();
