@@ -20,7 +20,6 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [Calls for a shard that had just died filled a node's memory](bugs/dead-shard-filled-memory.md)
 - [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
 - [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](bugs/long-recall.md)
-- [Shards shared a small follower's room, and none got level](bugs/catch-ups-shared-a-small-disk.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [An accepted loss took messages that had moved before the upgrade was finalized](bugs/former-moves-were-lost.md), which is left for bodies that were freed, and moves that their source lost
@@ -66,6 +65,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [Shards shared a small follower's room, and none got level](bugs/catch-ups-shared-a-small-disk.md)
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
 - [After a loss, a resend doubled a message that had moved](bugs/resend-after-a-loss.md)

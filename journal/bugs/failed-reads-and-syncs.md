@@ -35,3 +35,7 @@ We played that rule by swapping the disks of three nodes with the real log and R
 
 A follower saves what it has seen of the empty run within a second. Before that, this is [a return to an old disk](restored-with-memory.md) with no witness, which the node would now make by itself.
 Never to go back is the fix that we undid. So a node that does not start remains the side that loses nothing.
+
+**What a fourth way would need.** It has not been built. A disk now counts only once it is shown to be current, but the old directory's mark in the machine's memory would still show that after the empty run had voted.
+So the empty run must make its takeover durable before its first group is vouched for, and only then. Even so, on more than three nodes one group can be rebuilt while another's other replicas are unreadable too, and that one would then need an operator where today it only waits.
+The takeover must therefore wait for a sound majority of every group that the node had, which only the catalog can name.
