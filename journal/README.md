@@ -124,6 +124,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [One voter takes no message](one-voter.md)
 - [Moves across an accepted loss](moves-across-losses.md)
 - [Any number of moves across a loss](chains-of-moves.md)
+- [Missing evidence after a loss](missing-evidence.md)
 - [Finishing a salvage that 0.2 left after several losses](finishing-an-old-salvage.md)
 - [Breaking the recovery](breaking-the-recovery.md)
 - [A shard knows whose queue a subject is](whose-queue-a-subject-is.md)

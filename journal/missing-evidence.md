@@ -55,4 +55,7 @@ The leader writes its notes from that list, repeats those that fail, and clears 
 
 ## Tests
 
-`LostKeysTest`, `UndoneCopiesTest.copyThatIsGoneStaysGoneThoughItsLeaderDiedAsItCame`, `TailOfAShardTest` and `SendTracesTest`. The simulator resends after each loss. The fault harness accepts no loss, so its checker had no excuse to end.
+`LostKeysTest`, `UndoneCopiesTest.copyThatIsGoneStaysGoneThoughItsLeaderDiedAsItCame`, `TailOfAShardTest` and `SendTracesTest`. With the list of arrivals turned off, only the stories with a purge failed; those with a delete passed.
+
+The simulator's ledgers now send first attempts, since waiting out a refusal left their survivor behind for five minutes. Beside those they send messages with dedup IDs, and resend them after each loss. With the refusal taken out, that failed 1 seed of 60. Two early runs of this check failed with the refusal in. One was [a receipt that waited](leads.md#stalls-and-refusals). In the other a message came twice; its seeds moved before it was traced, and it has not recurred in 300 seeds since the ledger stopped holding such messages.
+ The fault harness accepts no loss, so its checker had no excuse to end.
