@@ -57,5 +57,5 @@ The leader writes its notes from that list, repeats those that fail, and clears 
 
 `LostKeysTest`, `UndoneCopiesTest.copyThatIsGoneStaysGoneThoughItsLeaderDiedAsItCame`, `TailOfAShardTest` and `SendTracesTest`. With the list of arrivals turned off, only the stories with a purge failed; those with a delete passed.
 
-The simulator's ledgers now send first attempts, since waiting out a refusal left their survivor behind for five minutes. Beside those they send messages with dedup IDs, and resend them after each loss. With the refusal taken out, that failed 1 seed of 60. Two early runs of this check failed with the refusal in. One was [a receipt that waited](leads.md#stalls-and-refusals). In the other a message came twice; its seeds moved before it was traced, and it has not recurred in 300 seeds since the ledger stopped holding such messages.
+The simulator's ledgers now send first attempts, since waiting out a refusal left their survivor behind for five minutes. Beside those they send messages with dedup IDs, and resend them after each loss. With the refusal taken out, that failed 1 seed of 60. Two early runs of this check failed with the refusal in. One was [a receipt that waited](leads.md#stalls-and-refusals). In the other the ledger counted a message twice. We traced 7 such seeds of 100. In each, a worker held a message that the loss then took, and that had moved nowhere. Its resend was stored anew, as that of any lost send is, and the old receipt still got an OK. So the queue has it once, but the job runs twice. To refuse that resend would lose the job if the worker fails. The ledger now deletes such messages in place of holding them.
  The fault harness accepts no loss, so its checker had no excuse to end.
