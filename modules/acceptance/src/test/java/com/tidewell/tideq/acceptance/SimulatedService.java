@@ -2,6 +2,7 @@ package com.tidewell.tideq.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import ch.qos.logback.classic.Logger;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Bytes;
@@ -49,6 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -66,6 +68,11 @@ final class SimulatedService {
 
   private static final Bytes SECRET = Bytes.utf8("a secret for tests");
   static final AccessKey ADMIN_KEY = Gateway.adminKey(SECRET);
+
+  static {
+    // The server's log answers from a thread of its own, which must not touch a simulation.
+    ((Logger) LoggerFactory.getLogger("audit")).setAdditive(false);
+  }
 
   record Answer(int status, String body) {}
 
