@@ -140,6 +140,9 @@ public interface Replica<W extends Waiter> {
    */
   boolean awaitsProof();
 
+  /** Whether its disk was behind the mark, so that only its peers can help. Safe for any thread. */
+  boolean hasGoneBack();
+
   /** As much of its past as it knows, by which divergence is judged. */
   Lineage lineage();
 

@@ -187,6 +187,10 @@ final class Repairs {
       job.reject("Node %d does not answer. Start it first.", node);
     } else if (waiting == 0) {
       job.succeed(0L);
+    } else if (survey.vital(node, NodeStatus.DISK_WENT_BACK) > 0) {
+      job.reject(
+          "Node %d's disk has gone back: it lacks what the node wrote since. Start the other nodes of its shards. If their data is gone, see 'tideq shard accept-loss --help'.",
+          node);
     } else {
       control.order(
           job,

@@ -146,6 +146,11 @@ public final class Hosting {
         .count();
   }
 
+  /** Whether one of those is known to have gone back. */
+  public boolean waitsWithAnOldDisk() {
+    return replicas().values().stream().anyMatch(each -> each.awaitsProof() && each.hasGoneBack());
+  }
+
   /** Works on a replica on its own loop, and gives the result on the home loop. */
   public <R> void withReplica(
       int group, R ifAbsent, BiConsumer<Replica<?>, Consumer<R>> work, Consumer<R> done) {

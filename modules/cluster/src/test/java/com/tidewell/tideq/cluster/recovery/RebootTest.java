@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.Queue;
@@ -123,7 +124,7 @@ class RebootTest {
   }
 
   @Test
-  void oldDiskIsReportedAsSuchIfItsMachineHasNotRebooted() {
+  void diskThatItsMarkShowedToBeOldIsReportedAndTakesNobodysWordUntilItIsMadeGood() {
     found(1, 3);
     loseZone();
     var image = cluster.disk(1).image();
@@ -133,8 +134,21 @@ class RebootTest {
 
     cluster.start(1, 3);
 
+    for (int reboots = 0; reboots < 2; reboots++) {
+      assertWaits(1);
+      assertThat(vitals(1).vitals()).containsKey(NodeStatus.DISK_WENT_BACK);
+      assertThatThrownBy(() -> vouch(1)).hasMessageContaining("has gone back");
+      reboot(1);
+    }
+    cluster.start(2);
+    cluster.awaitReady();
+    cluster.simulation.runFor(5_000);
+    cluster.kill(2);
+    reboot(1);
     assertWaits(1);
-    assertThat(vitals(1).vitals()).containsKey(NodeStatus.DISK_WENT_BACK);
+    assertThat(vouch(1)).isEqualTo(4);
+    cluster.simulation.runFor(8_000);
+    assertThat(cluster.drain(1, queues.getFirst())).containsExactly("order", "later");
   }
 
   /** Shard 0 is on 1, 2 and 3. The other six hold no replica of it. */
@@ -247,7 +261,7 @@ class RebootTest {
   }
 
   private long vouch(int node) {
-    return cluster.on(2, each -> each.admin().vouchForDisk(node));
+    return cluster.on(1, each -> each.admin().vouchForDisk(node));
   }
 
   private NodeStatus vitals(int node) {

@@ -3,9 +3,11 @@ package com.tidewell.tideq.raft.recovery;
 import static com.tidewell.tideq.raft.recovery.Notebook.DOUBTS;
 import static com.tidewell.tideq.raft.recovery.Notebook.GROUP_DOUBTS;
 import static com.tidewell.tideq.raft.recovery.Notebook.HISTORY;
+import static com.tidewell.tideq.raft.recovery.Notebook.WENT_BACK;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterClock;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -65,8 +67,10 @@ public final class RollbackDetector implements Greeter {
   private final Sightings sightings;
   private final Witnesses witnesses;
   private final Mark mark;
-  private final Age age;
   private final ClusterClock clock;
+
+  /** The {@link Doubts#copies} of the last start at which the disk was behind its mark, or 0. */
+  private final int wentBackAtCopies;
 
   /**
    * The synced address as of Raft's last promise. The plain synced address would move with every
@@ -116,7 +120,7 @@ public final class RollbackDetector implements Greeter {
     longLeaps = clock.longLeaps();
     witnesses = new Witnesses(this, notebook, loop);
     mark = storage.mark();
-    age = Age.of(history, mark);
+    var age = Age.of(history, mark);
     if (age == Age.CURRENT) mark.promise(history.previousBoot(), recoveredAddress);
     if (age == Age.UNKNOWN) mark.erase();
     mark.begin(boot);
@@ -142,7 +146,21 @@ public final class RollbackDetector implements Greeter {
               + " nodes have shown that it is current");
       raise(Doubts::afterCopy);
     }
+    wentBackAtCopies = age == Age.OLD ? recordWentBack() : readWentBack();
     bootRecordAddress = notebook.write(HISTORY, history).address();
+  }
+
+  /** The mark tells it only once, since this run or a reboot replaces that. */
+  private int recordWentBack() {
+    int copies = doubts.copies();
+    if (storage.version().atLeast(ClusterVersion.V9))
+      notebook.write(WENT_BACK, out -> out.number(copies));
+    return copies;
+  }
+
+  private int readWentBack() {
+    var saved = notebook.read(WENT_BACK);
+    return saved == null ? 0 : saved.smallNumber();
   }
 
   /** Call it on the housekeeping loop. It is given the nodes that are to watch this one. */
@@ -150,15 +168,15 @@ public final class RollbackDetector implements Greeter {
     witnesses.start(peers, storage.version(), choice);
   }
 
-  /** Takes an operator's word that the disk is current. What is known to be lost stays so. */
+  /** Takes an operator's word that the disk is current. What is known to be old stays so. */
   public void vouch() {
     LOG.warn("An operator has vouched for this node's disk");
-    accept(new Proof(0, doubts().copies()));
+    accept(new Proof(wentBackAtCopies, doubts().copies()));
   }
 
-  /** Whether the mark showed at this start that the disk lacks something. */
-  public boolean hasGoneBack() {
-    return age == Age.OLD;
+  /** Whether the mark has shown the disk to lack something since a replica was cleared so. */
+  boolean hasGoneBackSince(Doubts cleared) {
+    return cleared.copies() < wentBackAtCopies;
   }
 
   synchronized void accept(Proof given) {

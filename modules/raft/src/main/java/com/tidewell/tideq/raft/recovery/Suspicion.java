@@ -19,6 +19,7 @@ public final class Suspicion {
   private Doubts doubts;
   private long incarnation;
   private volatile boolean awaitsProof;
+  private volatile boolean hasGoneBack;
 
   /** What it was before a clearing that is not yet synced. */
   private Trust untilSynced = Trust.TRUSTED;
@@ -38,12 +39,18 @@ public final class Suspicion {
   }
 
   public void tick() {
+    hasGoneBack = group.rollbackDetector.hasGoneBackSince(core.hardStateLog.cleared());
     awaitsProof = core.leader() == 0 && trust() == Trust.COPIED;
   }
 
   /** See {@code Replica.awaitsProof}. As of the last tick, and safe for any thread. */
   public boolean awaitsProof() {
     return awaitsProof && !core.divergence.hasDiverged();
+  }
+
+  /** See {@code Replica.hasGoneBack}. As of the last tick, and safe for any thread. */
+  public boolean hasGoneBack() {
+    return hasGoneBack;
   }
 
   private void takeUp(Doubts raised) {

@@ -234,6 +234,11 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public boolean hasGoneBack() {
+    return core.suspicion.hasGoneBack();
+  }
+
+  @Override
   public boolean isSpare(List<Integer> hosts) {
     if (core.divergence.isSpare(hosts)) return true;
     if (!hasDiverged()) hosts.forEach(core.rollCall::askForAncestry);

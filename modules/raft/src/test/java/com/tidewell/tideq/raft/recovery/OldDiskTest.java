@@ -72,6 +72,7 @@ class OldDiskTest {
     int old = trio.follower(0);
     int behind = trio.follower(1);
     int witness = loseWritesOfNode(trio, old);
+    trio.nodes.disk(old).reboot();
     trio.nodes.restart(old);
     trio.nodes.vouch(old);
     trio.simulation.runFor(1_000);
@@ -81,6 +82,20 @@ class OldDiskTest {
     trio.simulation.runFor(1_000);
     trio.nodes.crash(witness);
     trio.nodes.restart(behind);
+    trio.nodes.vouch(old);
+
+    assertWaitsFor(trio, witness, 20);
+  }
+
+  @Story
+  void operatorsWordDoesNotCoverADiskThatWasBehindItsMark(long seed) {
+    var trio = calmTrio(seed);
+    int old = trio.follower(0);
+    int behind = trio.follower(1);
+    int witness = loseWritesOfNode(trio, old);
+    List.of(old, behind).forEach(trio.nodes::restart);
+    trio.simulation.runFor(1_000);
+
     trio.nodes.vouch(old);
 
     assertWaitsFor(trio, witness, 20);
