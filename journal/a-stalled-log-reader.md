@@ -6,7 +6,7 @@ An audited call begins only once its first line has been written, and gets 503 i
 ## The problem
 
 Loops wrote their own lines to standard output. Docker's remote log drivers block by default, so one collector's outage reaches every node.
-With the pipes of three nodes unread, each froze after about 112 purges, and 0 of another tenant's 12 sends succeeded. Now all 12 do, and each node refuses the 114th purge.
+With the pipes of three nodes unread, each froze after about 112 purges, and 0 of another tenant's 12 sends succeeded. Now all 12 do, and each node refuses purges from about the 113th.
 
 ## Options
 

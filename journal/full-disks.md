@@ -127,6 +127,8 @@ After one such fill of three volumes of 2 GB, each node had given up its ballast
 
 The files are a new stored form, so they are written from version 9. Before that the log still has its two spares.
 
+**Measured** on the same three volumes: all 1,900 messages and the purge, in two runs. In a longer one, 9,000 were received and deleted over several turns of the spares, and all nodes were killed while full. Once there was room, exactly the other 1,000 came.
+
 **Costs.** A default node takes 224 MiB from its first start, where it took what it had written: the open segment, two spares and the two files. The smallest takes 28 MiB. While the device is full, the layer is a second share of changed pages on the heap, and is rewritten every second.
 
 **Three slips.** The first build renamed a spare into a `log/` that did not exist yet, which the simulated disk allows. And it made the reserve at the first tick, so a fill just after the start found none. It also counted the spares as room, so a replica took bodies where it had been exhausted before, which `StreamWritesTest` noticed. `ReplicationTest` then saw room fall by a segment a tick late, so a spare is now replaced as it is taken.

@@ -33,4 +33,11 @@ The second is the kind: any table of small rows was pulled at a share for each s
 A whole round still comes when something waits for one, when room is short, after the usual amount of log, and every 5 s.
 At first that was 20 s, and `SnapshotTest.pullGoesOnWhereItWasAfterARestart` found a pull that began again after a power cut.
 
+## Measured
+
+The first story passed twice, and once on `641eee0c` too, since it depends on which streams elect. So we restarted both other nodes first, which gives every message a trace.
+One run each, on three busy cores and not under the same load: `641eee0c` had installed three snapshots after 150 s, and this build was level after 95 s. That is still slow, and we did not look for the next limit.
+
+**Not explained.** In one of 15 set-ups of that story on this build, sends stopped for good after 8,190 messages, with 503 for want of a majority. Node 3 was down, and 1 and 2 had each been killed and started. The logs were not kept.
+
 **Test.** `BulkPagesTest`.
