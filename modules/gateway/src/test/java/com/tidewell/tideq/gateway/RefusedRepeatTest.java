@@ -390,6 +390,48 @@ class RefusedRepeatTest {
     assertThat(node.shards.callsOf(Call.Receive.class)).isEqualTo(made);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SendMessage", "ReceiveMessage"})
+  void aPartnersCallLooksForItsTraceOnceTheOwnerIsSuspended(String action) {
+    node.call(
+        "AddPermission",
+        "{'QueueUrl':'jobs','Label':'a','AWSAccountIds':['444455556666'],'Actions':['*']}");
+    String call =
+        node.request(
+            FakeCatalog.STRANGER,
+            "AmazonSQS." + action,
+            "{'QueueUrl':'http://host/111122223333/jobs','MessageBody':'hello'}",
+            attempt(BOTO, 1));
+    assertThat(node.exchange(call).status()).isEqualTo(200);
+    suspend();
+
+    assertThat(node.exchange(call).status()).as("with no trace").isEqualTo(403);
+    node.catalog.formerSends = node.shards.sentKeys();
+    node.shards.callsOf(Call.Receive.class).forEach(made -> node.catalog.claimant = made.attempt());
+    assertThat(node.exchange(call).status()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SetTopicAttributes", "TagResource", "UntagResource", "DeleteTopic"})
+  void aPartnersChangeOfATopicLooksForItsNoteOnceTheTopicHasGone(String action) {
+    String fields =
+        "{'Name':'news','TopicArn':'ARN','ResourceArn':'ARN','AttributeName':'DisplayName','Tags':[{'Key':'a'}],'TagKeys':['a'],'Label':'a','AWSAccountId':['444455556666'],'ActionName':['*']}"
+            .replace("ARN", "arn:aws:sns:us-east-1:111122223333:news");
+    Function<String, Answer> byOwner =
+        name -> node.exchange(node.request(FakeCatalog.TENANT, "AmazonSNS." + name, fields));
+    assertThat(byOwner.apply("CreateTopic").status()).isEqualTo(200);
+    assertThat(byOwner.apply("AddPermission").status()).isEqualTo(200);
+    String change =
+        node.request(FakeCatalog.STRANGER, "AmazonSNS." + action, fields, attempt(BOTO, 1));
+    assertThat(node.exchange(change).status()).isEqualTo(200);
+    var made = List.of(node.catalog.stamps.getLast());
+    assertThat(byOwner.apply("DeleteTopic").status()).isEqualTo(200);
+
+    assertThat(node.exchange(change).status()).as("with no note").isEqualTo(404);
+    node.tenants.noted = made;
+    assertThat(node.exchange(change).status()).isEqualTo(503);
+  }
+
   @Test
   void aSuspendedTenantDeletesNoQueue() {
     suspend();

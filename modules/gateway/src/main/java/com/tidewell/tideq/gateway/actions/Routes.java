@@ -125,9 +125,13 @@ public final class Routes {
   }
 
   private static <T> CompletableFuture<T> runOnce(Exchange exchange, Queue queue, OnRoute<T> step) {
-    // The node may have caught up for this route, and a shard trusts one that is as current as
-    // itself.
-    exchange.checkStanding();
+    try {
+      // The node may have caught up for this route, and a shard trusts one as current as itself.
+      exchange.checkStanding();
+    } catch (SqsException lapsed) {
+      // Thrown, it would pass by the callers that look for another attempt's trace.
+      return failedFuture(lapsed);
+    }
     if (exchange.attempts().mayHaveReachedAnother(queue)
         || KnownRoutes.mayBeOlderThan(exchange, queue)) return failedFuture(Refusals.madeAgain());
     try {

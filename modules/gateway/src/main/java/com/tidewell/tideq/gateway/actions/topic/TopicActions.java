@@ -97,6 +97,7 @@ final class TopicActions {
   static CompletableFuture<Result> delete(Exchange exchange) {
     var topic = named(exchange, "TopicArn");
     var entry = topic.entry();
+    exchange.expectChange(topic.arn(""), "");
     var allowed =
         Routes.permitted(exchange, entry, route -> exchange.shards().confirmed(route, true));
     return (topic.account() == exchange.account() ? orElseIfGone(allowed, false) : allowed)
@@ -211,6 +212,7 @@ final class TopicActions {
   /** A stranger is turned away before the call takes a turn among the owner's changes. */
   static CompletableFuture<Queue> edit(
       Exchange exchange, TopicName topic, Object details, UnaryOperator<QueueSettings> change) {
+    exchange.expectChange(topic.arn(""), details.toString());
     var admitted =
         topic.account() == exchange.account()
             ? completedFuture(true)
