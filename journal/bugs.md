@@ -65,6 +65,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [Amid an upgrade, commands were answered by the last release](bugs/commands-reached-the-last-release.md)
 - [Shards shared a small follower's room, and none got level](bugs/catch-ups-shared-a-small-disk.md)
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +54,18 @@ class MigrateTest {
         .contains("does not exist");
   }
 
+  @Test
+  void rootLeavesAnotherUsersDataAlone(@TempDir Path dir) throws Exception {
+    assumeTrue(System.getProperty("user.name").equals("root"), "it may give files away");
+    Program.run("tar", "-xf", archive(7), "-C", dir).succeeds();
+    Program.run("chown", "-R", "nobody", dir).succeeds();
+
+    var migration = Program.run(DevCluster.LAUNCHER, "migrate", dir.resolve("node1"));
+
+    assertThat(Files.getOwner(dir.resolve("node1/data/identity")).getName()).isEqualTo("nobody");
+    assertThat(migration.fails()).contains("sudo -u nobody");
+  }
+
   @ParameterizedTest
   @CsvSource({"6, false", "6, true", "7, false", "7, true"})
   void aMigratedOrEmptyNodeWaitsUntilTheLastReleaseIsFinalized(int format, boolean isEmptied)
@@ -71,7 +85,8 @@ class MigrateTest {
       cluster.stop(3);
       assertThat(versions(cluster)).containsExactly(format, format, 0);
 
-      cluster.run("upgrade", "finalize", "--gone", "3").succeeds();
+      Program.run(previous(), "--cluster", cluster.clusterFile(), "upgrade", "finalize", "--gone=3")
+          .succeeds();
       cluster.restart(3);
       cluster.awaitReady(3);
       DevCluster.await("all have version 8", () -> versions(cluster).equals(List.of(8, 8, 8)));
@@ -80,9 +95,12 @@ class MigrateTest {
   }
 
   private static DevCluster stoppedOn(int format) throws Exception {
-    return ClusterArchive.stopped(
-        DevCluster.ROOT.resolve(
-            "modules/acceptance/src/test/formats/version-" + format + ".tar.gz"));
+    return ClusterArchive.stopped(archive(format));
+  }
+
+  private static Path archive(int format) {
+    return DevCluster.ROOT.resolve(
+        "modules/acceptance/src/test/formats/version-" + format + ".tar.gz");
   }
 
   private static Path previous() throws Exception {

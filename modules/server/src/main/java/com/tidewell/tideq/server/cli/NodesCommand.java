@@ -107,7 +107,7 @@ final class NodesCommand extends Subcommand {
       })
   void vouch(@Parameters(paramLabel = "ID") int id, @Mixin Output output) {
     output.print(
-        tideq().admin("VouchForDisk", Map.of("id", id)),
+        UpgradedNodes.of(tideq()).admin("VouchForDisk", Map.of("id", id)),
         answer -> {
           int replicas = answer.path("replicas").asInt();
           return replicas == 0

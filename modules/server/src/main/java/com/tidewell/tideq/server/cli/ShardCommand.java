@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -104,7 +105,9 @@ final class ShardCommand extends Subcommand {
     List<Integer> goneNodes = Objects.requireNonNullElse(gone, List.of());
     var loss = new HashMap<String, Object>(Map.of("shard", shard, "goneNodes", goneNodes));
     if (from != null) loss.put("fromNode", from);
-    var preview = tideq().admin("PreviewLoss", loss);
+    BiFunction<String, Object, JsonNode> admin =
+        from == null ? tideq()::admin : UpgradedNodes.of(tideq())::admin;
+    var preview = admin.apply("PreviewLoss", loss);
     if (shard.equals("catalog"))
       requireNoneForgotten(
           goneNodes,
@@ -128,7 +131,7 @@ final class ShardCommand extends Subcommand {
     confirmation.require("may lose acknowledged messages, and bring deleted ones back", shard);
     loss.put("keep", keep);
     output.print(
-        tideq().admin("AcceptLoss", loss),
+        admin.apply("AcceptLoss", loss),
         answer ->
             "Going on from the replicas on nodes " + Table.joined(answer.path("keptNodes")) + ".");
   }

@@ -5,7 +5,6 @@ import com.google.common.collect.HashMultiset;
 import com.tidewell.tideq.base.ClusterVersion;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -39,7 +38,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    var status = tideq().admin("Status", Map.of());
+    var status = UpgradedNodes.of(tideq()).status();
     for (String problem : unfitCertificates(status))
       status.withArrayProperty("problems").add(problem);
     // The verdict comes last, where it stays on the screen.

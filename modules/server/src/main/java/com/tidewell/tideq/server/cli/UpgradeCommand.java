@@ -23,7 +23,7 @@ final class UpgradeCommand extends Subcommand {
           @Nullable List<Integer> gone,
       @Mixin Output output) {
     output.print(
-        tideq()
+        UpgradedNodes.of(tideq())
             .admin(
                 "FinalizeUpgrade",
                 Map.of("goneNodes", Objects.requireNonNullElse(gone, List.of()))),
