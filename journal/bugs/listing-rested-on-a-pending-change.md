@@ -1,6 +1,7 @@
 # A listing told of a change that was not yet in force
 
-**Of the two open cases,** the second now needs a change that was pending when its cluster left version 7: [only formats 8 and 9 are written](../migrating-old-data.md). Its test could no longer make one, and is gone.
+**Of the two open cases,** the second now needs a change that was pending when its cluster left version 7: [only formats 8 and 9 are written](../migrating-old-data.md). Its test starts on disks that `641eee0c` wrote: `OldWorkTest.aListWaitsForAChangeThatIsPending`.
+`status` does not list such changes, since one is stored just like a new change with no ties. It need not: each ends unasked once its shard is up, and `status` reports a shard that is not.
 
 **Fixed in part:** for changes that begin on version 8. 0.3.0 has it in both listings.
 

@@ -1,6 +1,6 @@
 # After a loss, a topic's copy that had moved on was in both queues
 
-**Left only for publishes from before format 8,** which `status` reports while they wait: [only formats 8 and 9 are written](../migrating-old-data.md) now.
+**Left only for publishes from before format 8,** which `status` reports while they wait: [only formats 8 and 9 are written](../migrating-old-data.md) now. `UndoneFormerCopiesTest` shows the rest, on disks that `641eee0c` wrote.
 
 **Fixed,** for copies that arrive once the upgrade is finalized.
 

@@ -69,6 +69,8 @@ final class MakeOldDisks extends LostShardScenario {
     new MakeOldDisks().orphanWithoutId();
     new MakeOldDisks().waitingPublish();
     new MakeOldDisks().movesToADeadShard();
+    new MakeOldDisks().copyMovedOn();
+    new MakeOldDisks().pendingChange();
   }
 
   /** Node 1 misses moves, and then the other two lose their disks. */
@@ -230,6 +232,31 @@ final class MakeOldDisks extends LostShardScenario {
     var body = out.raw(Bytes.utf8("paid")).toBytes();
     call(topic, new Call.Send(List.of(new Call.Outgoing(key, tag, body))));
     save("waiting-publish", 6, 2);
+  }
+
+  /** On version 7, node 1 misses a topic's copy and its move. Then its shard's others are lost. */
+  private void copyMovedOn() throws Exception {
+    use(TestCluster.onVersion(7, 71, 5, 2));
+    notes.putAll(Map.of("source", lost, "target", healthy));
+    var topic = queueOn(0, Topics.entryName("events"), SETTINGS);
+    starveNodeOne(Groups.stream(SHARD), Groups.state(SHARD));
+    call(topic, publish("event", lost));
+    awaitVisible(lost, 1);
+    move(lost, healthy, false, 1);
+    cluster.wipe(4);
+    cluster.wipe(5);
+    save("copy-moved-on", 5, 2);
+  }
+
+  /** On version 7, a queue is given a dead-letter queue while its own shard is down. */
+  private void pendingChange() throws Exception {
+    use(TestCluster.onVersion(7, 1, 6, 2));
+    notes.putAll(Map.of("source", lost, "target", healthy));
+    var rule = new Rules.DeadLetter(queue(healthy).parts().getFirst(), 1);
+    cluster.kill(4, 5, 6);
+    cluster.refusal(
+        1, node -> node.directory().update(ACCOUNT, lost, old -> old.withDeadLetter(healthy, rule)));
+    save("pending-change", 6, 2);
   }
 
   private void starveStreams() {
