@@ -9,6 +9,7 @@ import com.tidewell.tideq.client.CallFailedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -74,6 +75,32 @@ class AuditLogTest {
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void aClientsOwnHeaderDoesNotHideTheLineThatAProxyAdded() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1");
+        var tenant = new Tenant(cluster)) {
+      Files.writeString(
+          cluster.nodeDir(1).resolve("node.yaml"),
+          "trustedProxies: [127.0.0.1]\n",
+          StandardOpenOption.APPEND);
+      cluster.kill(1);
+      cluster.restart(1);
+      cluster.awaitReady(1);
+      String url = tenant.createQueue("payroll");
+
+      tenant
+          .sqs(1)
+          .purgeQueue(r ->
+              r.queueUrl(url)
+                  .overrideConfiguration(
+                      c -> c.putHeader("X-Forwarded-For", List.of("192.0.2.1", "192.0.2.7"))));
+
+      DevCluster.await("the line is written", () -> !done(cluster, tenant).isEmpty());
+      assertThat(done(cluster, tenant).getFirst().path("forwardedFor").asString())
+          .isEqualTo("192.0.2.7");
     }
   }
 

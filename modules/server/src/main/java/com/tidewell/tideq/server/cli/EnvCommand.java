@@ -43,10 +43,7 @@ final class EnvCommand extends Subcommand implements Callable<Integer> {
       variables.put("TIDEQ_ACCESS_KEY", key.accessKey()).put("TIDEQ_SECRET_KEY", key.secretKey());
     } else {
       // Any region suits Tideq.
-      String region =
-          System.getenv()
-              .getOrDefault(
-                  "AWS_REGION", System.getenv().getOrDefault("AWS_DEFAULT_REGION", "us-east-1"));
+      String region = OtherEndpoint.regionIn(System.getenv());
       variables
           .put("AWS_ENDPOINT_URL_STS", url.toString())
           .put("AWS_ACCESS_KEY_ID", key.accessKey())

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A queue outside this cluster, under the key that the AWS CLI's variables give. */
 final class OtherEndpoint {
@@ -60,7 +61,15 @@ final class OtherEndpoint {
   static String region(String url, Map<String, String> environment) {
     if (url.contains(FIRST_HOST)) return "us-east-1";
     var named = REGION.matcher(url);
-    String usual = environment.getOrDefault("AWS_DEFAULT_REGION", Credentials.DEFAULT_REGION);
-    return named.find() ? named.group() : environment.getOrDefault("AWS_REGION", usual);
+    return named.find() ? named.group() : regionIn(environment);
+  }
+
+  /** Compose and CI runners pass on a variable that nobody has set as an empty one. */
+  static String regionIn(Map<String, String> environment) {
+    return Stream.of("AWS_REGION", "AWS_DEFAULT_REGION")
+        .map(name -> environment.getOrDefault(name, ""))
+        .filter(region -> !region.isEmpty())
+        .findFirst()
+        .orElse(Credentials.DEFAULT_REGION);
   }
 }

@@ -3,10 +3,20 @@ package com.tidewell.tideq.server.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OtherEndpointTest {
+  @Test
+  void anEmptyVariableNamesNoRegion() {
+    String url = "http://localhost/1/jobs";
+    assertThat(
+            OtherEndpoint.region(url, Map.of("AWS_REGION", "", "AWS_DEFAULT_REGION", "eu-west-2")))
+        .isEqualTo("eu-west-2");
+    assertThat(OtherEndpoint.region(url, Map.of("AWS_DEFAULT_REGION", ""))).isEqualTo("us-east-1");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "https://sqs.eu-west-2.example.invalid/1/jobs, eu-west-2",

@@ -73,7 +73,8 @@ record RestoreScreen(
               .formatted(String.join(", ", kept), barsActive ? " before you resume them" : ""));
     String alias = QueueEncryption.operatorsAliasIn(saved.settings().documents());
     if (alias != null && !hasKey.test(alias))
-      remarks.add("It refuses sends until 'tideq encryption use' gives " + alias + " a key.");
+      remarks.add(
+          "It refuses sends until a restore or 'tideq encryption use' gives " + alias + " a key.");
     return new Backups.Screened(settings, String.join(" ", remarks), formerHoldersOf(kept));
   }
 
