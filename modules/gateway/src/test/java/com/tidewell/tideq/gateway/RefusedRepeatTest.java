@@ -309,13 +309,29 @@ class RefusedRepeatTest {
 
   @Test
   @KnownBug("A proxy's repeat can get a 4xx though its first copy took effect")
-  void aRepeatIsInDoubtThoughItsClockIsAheadOfTheRevocation() {
+  void aRepeatIsInDoubtThoughItIsAsLateAsItsClockIsAhead() {
+    node.clientAheadMillis = 5_000;
     String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
     node.exchange(send);
     revoke();
-    node.tenants.revokedSeconds -= 5;
+    node.loop.runFor(5_000);
 
     assertThat(node.exchange(send).status()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 1", "60, 30", "10, 30", "890, 5"})
+  void aRepeatIsInDoubtIfItsClockIsSeenToBeWrong(int aheadSeconds, int delaySeconds) {
+    node.clientAheadMillis = aheadSeconds * 1_000L;
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    revoke();
+    node.loop.runFor(delaySeconds * 1_000L);
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+    assertThat(node.call("SendMessage", SEND).status()).isEqualTo(403);
+    node.loop.runFor(900_000);
+    assertThat(node.call("SendMessage", SEND, attempt(BOTO, 1)).status()).isEqualTo(403);
   }
 
   @Test

@@ -104,6 +104,8 @@ final class TestNode {
     }
   }
 
+  long clientAheadMillis;
+
   /** What requests are signed for. */
   String region = "eu-west-1";
 
@@ -173,7 +175,9 @@ final class TestNode {
                     .putProperty(AwsV4HttpSigner.REGION_NAME, region)
                     .putProperty(
                         AwsV4HttpSigner.SIGNING_CLOCK,
-                        Clock.fixed(Instant.ofEpochMilli(loop.wallMillis()), ZoneOffset.UTC)))
+                        Clock.fixed(
+                            Instant.ofEpochMilli(loop.wallMillis() + clientAheadMillis),
+                            ZoneOffset.UTC)))
             .request();
     var text = new StringBuilder(signed.method() + " " + signed.encodedPath());
     signed.encodedQueryParameters().ifPresent(query -> text.append('?').append(query));

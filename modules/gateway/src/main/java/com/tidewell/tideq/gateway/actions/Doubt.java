@@ -63,7 +63,7 @@ public final class Doubt {
             ? !Service.STS.isNamedIn(call.headers())
             : Refusals.isUnknownKey(failure)
                 && !Credentials.namesAdmin(signature.keyId())
-                && signature.signedSeconds() <= lastSecondsOf(signature.keyId(), tenants);
+                && signature.earliestSeconds() <= lastSecondsOf(signature.keyId(), tenants);
     return unknownIf(mayHaveWorked && RequestIds.mayHaveOne(call))
         .or(ofTurnedAway(call.headers(), failure));
   }

@@ -11,6 +11,9 @@ public final class Signature {
 
   static final int TIMESTAMP_LENGTH = "20270105T132613Z".length();
 
+  /** Room for the way here, and for two clocks that are right but cut to whole seconds. */
+  private static final long PROMPT_SECONDS = 2;
+
   final RequestHead head;
   Service service = Service.SQS;
   int keyIdStart;
@@ -25,6 +28,9 @@ public final class Signature {
   int timestampStart;
 
   long signedSeconds;
+
+  /** How long before this node's time of day that was, when its head was read. */
+  long ageSeconds;
 
   /** Whether it is in the query, as in a presigned URL, and not in a header. */
   boolean isInQuery;
@@ -55,6 +61,16 @@ public final class Signature {
 
   public long signedSeconds() {
     return signedSeconds;
+  }
+
+  /**
+   * The earliest that a copy of this request can have been taken, by the cluster's clocks. A
+   * signature of just now is taken at its word. Any other may be from a clock that is ahead.
+   */
+  public long earliestSeconds() {
+    return Math.abs(ageSeconds) <= PROMPT_SECONDS
+        ? signedSeconds
+        : signedSeconds - SignatureReader.MAX_SKEW_SECONDS;
   }
 
   int scopeStart() {

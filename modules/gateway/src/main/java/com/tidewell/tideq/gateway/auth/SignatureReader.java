@@ -20,7 +20,7 @@ import java.util.Locale;
 public final class SignatureReader {
   private static final int MAX_KEY_ID_LENGTH = 128;
   private static final int MAX_REGION_LENGTH = 64;
-  private static final long MAX_SKEW_SECONDS = 15 * 60;
+  static final long MAX_SKEW_SECONDS = 15 * 60;
   private static final DateTimeFormatter TIMESTAMP = inUtc("uuuuMMdd'T'HHmmss'Z'");
 
   /** The usual form, and the two obsolete ones that RFC 9110 has a server take. */
@@ -54,6 +54,7 @@ public final class SignatureReader {
     signature.timestampStart = findTimestamp(head);
     signature.signedSeconds = seconds(head.array(), signature.timestampStart);
     long ageSeconds = wallMillis / 1000 - signature.signedSeconds;
+    signature.ageSeconds = ageSeconds;
     // What recognises a late request counts on this bound, so a presigned URL cannot extend it.
     if (Math.abs(ageSeconds) > MAX_SKEW_SECONDS)
       throw expired(signature, "is more than 15 minutes from this server's time.");
