@@ -25,6 +25,8 @@ public final class Reusers {
   /** The sends that were refused in doubt though no outage explains it. */
   private final List<String> needlessDoubts = new ArrayList<>();
 
+  private final List<String> swallowed = new ArrayList<>();
+
   private boolean isResting;
   private long troubleEndedNanos;
 
@@ -71,6 +73,8 @@ public final class Reusers {
     var verdict = Checker.check(client.history().events());
     if (!verdict.passed())
       throw new AssertionError("reused IDs: " + verdict.broken() + "\n" + verdict);
+    if (!swallowed.isEmpty())
+      throw new AssertionError("reused IDs: a new send gets no old message's ID: " + swallowed);
     if (!needlessDoubts.isEmpty())
       throw new AssertionError("reused IDs: a send is refused only in doubt: " + needlessDoubts);
   }
@@ -118,6 +122,11 @@ public final class Reusers {
                   History.call(queue, answer), id, answer.ok() ? answer.get().sequence(0) : 0));
       if (answer.refusal() == Refusal.OVERTAKEN) judgeDoubt(answer);
       else unansweredNanos = Math.min(unansweredNanos, answer.startNanos());
+      // The checker leaves room for real clocks' rates, which is 3 s here.
+      if (answer.ok()
+          && answer.get().sequence(0) == serial
+          && answer.startNanos() > storedByNanos + WINDOW_NANOS)
+        swallowed.add("ID " + id + " of " + storedByNanos + ": " + answer);
       if (answer.ok() && answer.get().sequence(0) != serial) {
         serial = answer.get().sequence(0);
         storedFromNanos = unansweredNanos;
@@ -137,10 +146,10 @@ public final class Reusers {
     private void judgeDoubt(Answer<Reply.Sent> answer) {
       world.trace.count("dedup IDs in doubt", 1);
       boolean isSurelyWithin = answer.endNanos() < storedFromNanos + WINDOW_NANOS - DOUBT_NANOS;
+      long agesFromNanos = Math.max(storedByNanos, troubleEndedNanos);
       boolean isSurelyPast =
-          storedFromNanos > troubleEndedNanos
-              && unansweredNanos == Long.MAX_VALUE
-              && answer.startNanos() > storedByNanos + WINDOW_NANOS + DOUBT_NANOS;
+          unansweredNanos == Long.MAX_VALUE
+              && answer.startNanos() - WINDOW_NANOS - DOUBT_NANOS > agesFromNanos;
       if (isSurelyWithin || isSurelyPast)
         needlessDoubts.add("ID " + id + " of " + storedByNanos + ": " + answer);
     }
