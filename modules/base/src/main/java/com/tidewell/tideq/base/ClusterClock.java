@@ -152,13 +152,15 @@ public final class ClusterClock {
 
   /**
    * The {@link #shared} time since which this node would have seen a sleep of all machines in their
-   * {@link WallClocks}, and has seen none.
+   * {@link WallClocks}, and has seen none. A gap ends it too: the count may be that of a sleeper,
+   * which has met only nodes that started meanwhile.
    */
   public long steadySinceMillis() {
     var known = count;
     if (known.zeroMillis == NEVER) return nowMillis();
     long at = known.at(monotonicMillis.getAsLong());
-    return (known.origin << COUNT_BITS) + wallClocks.steadySinceMillis(known.origin, at);
+    long steadyMillis = Math.max(known.gapMillis, wallClocks.steadySinceMillis(known.origin, at));
+    return (known.origin << COUNT_BITS) + steadyMillis;
   }
 
   public boolean isBeforeGap(long momentMillis) {

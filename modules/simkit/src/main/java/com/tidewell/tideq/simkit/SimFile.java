@@ -25,6 +25,9 @@ final class SimFile {
   private int syncedSize;
   private int unreadablePosition = -1;
 
+  /** Unknown, and so as late as can be, in a file that another build has left. */
+  long writtenWallMillis = Long.MAX_VALUE;
+
   SimFile(long inode) {
     this.inode = inode;
   }
@@ -122,6 +125,7 @@ final class SimFile {
     copy.allocatedBytes = allocatedBytes;
     copy.size = size;
     copy.syncedSize = size;
+    copy.writtenWallMillis = writtenWallMillis;
     return copy;
   }
 

@@ -153,6 +153,11 @@ final class SimMount implements Disk {
     }
 
     @Override
+    public long writtenWallMillis() {
+      return file.writtenWallMillis;
+    }
+
+    @Override
     public void resize(long bytes) {
       step();
       file.resize(Math.toIntExact(bytes));
@@ -173,6 +178,7 @@ final class SimMount implements Disk {
     @Override
     public void write(long position, ByteBuffer data) {
       step();
+      file.writtenWallMillis = process.wallMillis();
       long growth = position + data.remaining() - file.takenBytes();
       if (growth > freeBytes()) {
         int fitting = (int) Math.max(0, data.remaining() - (growth - freeBytes()));

@@ -18,7 +18,8 @@ final class Group implements GroupStorage {
       ColdReads coldReads,
       PageDatabase database,
       Checkpointer checkpointer,
-      Room room) {}
+      Room room,
+      long stoppedWallMillis) {}
 
   /** However busy the others are, a group may fill this part of the share of changed pages. */
   private static final int OWN_PAGES_DIVISOR = 32;
@@ -218,6 +219,11 @@ final class Group implements GroupStorage {
   @Override
   public long stalledMillis() {
     return node.buffer.stalledMillis();
+  }
+
+  @Override
+  public long stoppedWallMillis() {
+    return node.stoppedWallMillis;
   }
 
   /** The note orders the drop in the log, so a new replica never replays onto the old pages. */

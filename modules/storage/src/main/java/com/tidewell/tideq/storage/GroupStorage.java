@@ -146,6 +146,12 @@ public interface GroupStorage {
   /** How long the oldest unsynced record of the node has waited. */
   long stalledMillis();
 
+  /**
+   * The time of day at which the node last wrote its log before this start, by the file's own date.
+   * {@link Long#MAX_VALUE} if it has no log.
+   */
+  long stoppedWallMillis();
+
   /** Forgets the group's pages and records, when its replica has left this node. */
   void drop();
 }

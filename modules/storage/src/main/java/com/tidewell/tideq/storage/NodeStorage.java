@@ -63,7 +63,15 @@ public final class NodeStorage implements Storage, AutoCloseable {
     writer.afterEachSync(checkpointer::noteSync);
     scrubber = new PageScrubber(recovered.pages());
     var coldReads = new ColdReads(disk, logId, buffer, settings, reclaimer::noteDamage);
-    shared = new Group.Shared(settings, buffer, coldReads, recovered.pages(), checkpointer, room);
+    shared =
+        new Group.Shared(
+            settings,
+            buffer,
+            coldReads,
+            recovered.pages(),
+            checkpointer,
+            room,
+            recovered.stoppedWallMillis());
   }
 
   /**

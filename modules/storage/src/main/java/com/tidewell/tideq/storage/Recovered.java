@@ -7,6 +7,7 @@ import java.util.SortedMap;
  * The state of a disk after {@link Recovery}.
  *
  * @param logEnd the end of the last sound batch, up to which all is synced
+ * @param stoppedWallMillis see {@link GroupStorage#stoppedWallMillis}
  * @param nextSegment a number that no segment has had
  */
 record Recovered(
@@ -16,4 +17,5 @@ record Recovered(
     CheckpointHead head,
     SortedMap<Integer, SavedGroup> groups,
     long logEnd,
+    long stoppedWallMillis,
     long nextSegment) {}

@@ -102,7 +102,8 @@ final class NamedSends {
         context
             .state()
             .keyClock()
-            .greatestAgeMillis(entry, loop.clusterClock(), replica.timeMillis());
+            .greatestAgeMillis(
+                entry, context.unreadKeys, loop.clusterClock(), replica.timeMillis());
     return ageMillis > Stream.DEDUP_ID_MILLIS + loop.nowMillis() - arrivedMillis;
   }
 }

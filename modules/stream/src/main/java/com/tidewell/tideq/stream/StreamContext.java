@@ -9,6 +9,7 @@ import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.retry.DedupBudget;
+import com.tidewell.tideq.stream.retry.UnreadKeys;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,8 @@ final class StreamContext {
 
   /** The former replicas that have offered their bodies lately. */
   final Map<Integer, Long> donorsUntilMillis = new TreeMap<>();
+
+  final UnreadKeys unreadKeys = new UnreadKeys();
 
   private final BodyStore bodies;
   private final DedupBudget.Share dedupShare;

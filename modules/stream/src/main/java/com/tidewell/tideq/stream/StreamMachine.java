@@ -67,6 +67,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
       @Nullable PendingWrite waiter) {
     var command = Command.decode(bytes, append);
     var outcome = context.state().apply(command, index, timeMillis, address, length);
+    context.unreadKeys.applied(timeMillis, context.loop().clusterClock());
     crowding.applied(
         index,
         command,

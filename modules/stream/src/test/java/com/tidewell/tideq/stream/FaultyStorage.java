@@ -209,6 +209,11 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public long stoppedWallMillis() {
+    return real.stoppedWallMillis();
+  }
+
+  @Override
   public void drop() {
     real.drop();
   }

@@ -7,6 +7,9 @@ import java.nio.ByteBuffer;
 public interface DiskFile extends AutoCloseable {
   long size();
 
+  /** The time of day of its last write. A copy may have the time of the copying. */
+  long writtenWallMillis();
+
   /** What is added reads as zeros, and takes no room until it is written. */
   void resize(long bytes);
 

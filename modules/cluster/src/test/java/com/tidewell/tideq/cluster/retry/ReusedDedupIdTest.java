@@ -160,9 +160,7 @@ class ReusedDedupIdTest {
 
   @Test
   void beforeFinalizingALateSendIsRefusedAndItsKeyCountsAfterwards() {
-    cluster = TestCluster.unfinalized(1, 3, 1);
-    queue = cluster.create(1, "jobs");
-    tag = AttemptTag.ANY;
+    useUnfinalizedCluster();
     long first = sendFirst();
     waitUntil(200_000);
     var other = new DedupKey(9, 9, AttemptTag.ANY);
@@ -177,6 +175,71 @@ class ReusedDedupIdTest {
 
     assertThat(send("resend", new DedupKey(9, 9, tag))).isEqualTo(second);
     assertThat(send("next")).isEqualTo(second + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "restart, false", "majority, false", "pause, false",
+    "restart, true", "majority, true", "pause, true"
+  })
+  void anIdFromBeforeFinalizingThatExpiredInAnOutageIsRefused(String outage, boolean finalizes) {
+    useUnfinalizedCluster();
+    sendFirst();
+    if (finalizes) {
+      cluster.finalizeUpgrade();
+      tag = AttemptTag.NAMED;
+    }
+    suffer(outage, 330_000);
+
+    for (int leader = 1; leader <= 3; leader++) {
+      cluster.passLead(0, leader);
+      assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
+    }
+    cluster.simulation.runFor(315_000);
+    send("next");
+
+    assertThat(cluster.drain(1, queue)).containsExactly("first", "next");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "majority", "pause"})
+  void beforeFinalizingAnOutageNeitherRefusesAResendNorHidesItsEnd(String outage) {
+    useUnfinalizedCluster();
+    long first = sendFirst();
+    cluster.simulation.runFor(15_000);
+    suffer(outage, 200_000);
+    var other = new DedupKey(9, 9, tag);
+    long second = send("second", other);
+
+    waitUntil(279_000);
+    assertThat(send("resend")).isEqualTo(first);
+    waitUntil(300_200);
+    assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
+    waitUntil(515_000);
+    assertThat(send("resend", other)).isEqualTo(second);
+  }
+
+  @Test
+  void aLeaderThatSleptWithItsWallClockWhileTheOthersRestartedCountsTheirTime() {
+    cluster.passLead(0, 1);
+    sendFirst();
+    cluster.process(1).suspend();
+    cluster.kill(2, 3);
+    cluster.simulation.runFor(330_000);
+    cluster.start(2, 3);
+    cluster.process(1).resume();
+    cluster.awaitReady();
+    cluster.simulation.runFor(15_000);
+    cluster.process(1).jumpWallClock(330_000);
+    cluster.passLead(0, 1);
+
+    assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
+  }
+
+  private void useUnfinalizedCluster() {
+    cluster = TestCluster.unfinalized(1, 3, 1);
+    queue = cluster.create(1, "jobs");
+    tag = AttemptTag.ANY;
   }
 
   private void suffer(String outage, long millis) {

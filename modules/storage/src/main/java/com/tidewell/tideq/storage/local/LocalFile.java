@@ -7,6 +7,7 @@ import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A real file. */
@@ -30,6 +31,11 @@ final class LocalFile implements DiskFile {
   @Override
   public long size() {
     return Io.get(path, channel::size);
+  }
+
+  @Override
+  public long writtenWallMillis() {
+    return Io.get(path, () -> Files.getLastModifiedTime(path)).toMillis();
   }
 
   @Override

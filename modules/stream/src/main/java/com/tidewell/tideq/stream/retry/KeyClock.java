@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyClock {
   /** By so much a key may look older than it is. */
-  private static final long DRIFT_MILLIS = 250;
+  static final long DRIFT_MILLIS = 250;
 
   /** How far a node's count may lag that of its peers. */
   private static final long LAG_MILLIS = 100;
@@ -126,12 +126,12 @@ public final class KeyClock {
     table.put(RowKind.CLOCK_READINGS.key(0, 0), new Encoder(64).list(readings).toBytes());
   }
 
-  /** A key from before version 9 has no reading, and only log time to go by. */
-  public long greatestAgeMillis(DedupRows.Entry key, ClusterClock clock, long logMillis) {
+  public long greatestAgeMillis(
+      DedupRows.Entry key, UnreadKeys unread, ClusterClock clock, long logMillis) {
     long leastMillis = logMillis - key.timeMillis();
     var before = lastBefore(key);
     return before == null
-        ? leastMillis
+        ? Math.max(leastMillis, unread.ageMillis(key, clock.nowMillis()))
         : leastMillis + before.missedMillis(clock, logMillis) + LAG_MILLIS;
   }
 
