@@ -15,6 +15,7 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [After a loss, a retried send was in its queue and in the dead-letter queue](bugs/retried-send-in-both-queues.md)
 - [A stored message decrypted in another tenant's queue](bugs/payload-opened-for-another-tenant.md)
 - [A purge needs the shard of its name's former queue](bugs/purge-needs-the-former-shard.md)
+- [Before finalizing, an outage still dropped new sends](bugs/outage-before-finalizing.md)
 - [A repeat was refused before its trace was looked for](bugs/refused-before-its-trace-was-sought.md)
 - [A retried receive on a smaller node gets only some of its messages](bugs/replay-on-a-smaller-node.md)
 - [Calls for a shard that had just died filled a node's memory](bugs/dead-shard-filled-memory.md)
@@ -70,6 +71,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
 - [After a loss, a resend doubled a message that had moved](bugs/resend-after-a-loss.md)
+- [A leader that slept while its peers restarted misjudged the age of dedup IDs](bugs/sleeper-trusted-its-count.md)
 - [After a loss, expired dedup IDs are live again and drop new sends](bugs/loss-revives-dedup-ids.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)
 - [A survivor's old disk made its rebuilt peers doubt their own](bugs/old-survivor-doubts-its-peers.md)

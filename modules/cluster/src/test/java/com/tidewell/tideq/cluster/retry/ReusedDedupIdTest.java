@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -217,6 +218,20 @@ class ReusedDedupIdTest {
     assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
     waitUntil(515_000);
     assertThat(send("resend", other)).isEqualTo(second);
+  }
+
+  @Test
+  @KnownBug("Before finalizing, a second restart can hide an outage from a dedup ID")
+  void beforeFinalizingASecondRestartDoesNotHideAnOutage() {
+    useUnfinalizedCluster();
+    sendFirst();
+    suffer("restart", 330_000);
+    suffer("restart", 1_000);
+
+    var next = begin("next");
+    cluster.simulation.runFor(5_000);
+
+    assertThat(next).isCompletedExceptionally();
   }
 
   @Test
