@@ -63,4 +63,7 @@ The effect on throughput was not measured.
 
 ## Checks
 
+A tester (a model) reused IDs on real processes: in standard, FIFO, content-based and wide queues, batches and a FIFO topic. No send was doubled or swallowed through kills, pauses, a wipe, a drain, widening, single clocks that jumped either way, a sleep of all machines, a lone node's restart, or a roll and its finalizing. In calm the doubt ended by 302 s.
+It found [a sleeper that trusted its count](bugs/sleeper-trusted-its-count.md), and [outages for keys from before finalizing](bugs/outage-before-finalizing.md).
+
 `ReusedDedupIdTest` has each outage and jump. The checker's `ReuseCheck` judges `bin/faults reused-ids` and every eighth simulated seed. With `outage-ages-no-key` planted, 6 of seeds 1 to 120 failed with `NOTHING_LOST`.
