@@ -82,6 +82,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Many long delays among gone messages count as old](bugs/long-delays-among-gone-messages.md)
 - [A misspelt member gave a key every right](bugs/misspelt-member.md)
 - [A retried `CreateKey` got a key of a later tenant](bugs/retried-key-of-a-later-tenant.md)
+- [A partner's repeat was refused though it had taken effect](bugs/partners-repeat-was-refused.md), which is left as a limit where a policy has changed
 - [Every retry of a tenant's creation got 503](bugs/retried-tenant-creation-gets-503.md)
 - [A restore went back to the first master key](bugs/restore-forgot-the-master-key.md)
 - [boto3 did not retry a throttled publish](bugs/throttled-publish.md)
