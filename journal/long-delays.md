@@ -38,6 +38,9 @@ That is a lower bound, so the difference from log time can be added safely. It i
 
 In the first row a restarted node won each election. The likely cause of the third is that a restarted node replayed an older entry, reported its own few seconds first, and so hid the survivor's report. `SleepClockTest` has that case.
 
+**Each failover still lost about 45 ms,** since a follower applies an entry up to a heartbeat after its stamp, and marked it then. The test of twenty failovers allows 1 s, and had passed by its seed's luck: on `641eee0c` twelve seeds were 753 to 1,084 ms late, five of them too late.
+An unrelated change to the fixture showed it. The mark is now set back by the log time that has passed since the entry, which never exceeds real time. The same seeds are 150 to 457 ms late.
+
 **Seed 6801305 woke messages early,** for an outage of 2.1 s was counted twice. The old leader's last entry and the new one's report of the outage had the same log time.
 The old leader then reported its own measurement from that time, which seemed to begin after the outage. A measurement that begins at an outage's last millisecond now overlaps it.
 The price is that an outage just after another may be counted short. Marks by log index would tell the two apart, but change a stored form. The random test had missed it, since no two of its entries shared a time.

@@ -44,7 +44,10 @@ final class SleepClock {
 
   private final List<Long> beginnings = Lists.transform(outages, Outage::sinceMillis);
 
-  /** This replica's own: an entry's log time, or 0, and the loop's time when it was applied. */
+  /**
+   * This replica's own: an entry's log time, or 0, and a loop's time that is no earlier than its
+   * stamp.
+   */
   private long markMillis;
 
   private long markedAtMillis;
@@ -65,7 +68,7 @@ final class SleepClock {
         markMillis, markMillis == 0 ? 0 : loopMillis - markedAtMillis, merges);
   }
 
-  /** Call it once the entry with that time has been applied. */
+  /** Call it once the entry with that time has been applied, with a moment since its stamp. */
   void mark(long logMillis, long loopMillis) {
     markMillis = logMillis;
     markedAtMillis = loopMillis;

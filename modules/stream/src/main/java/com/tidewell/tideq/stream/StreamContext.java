@@ -104,6 +104,11 @@ final class StreamContext {
     return Invariant.present(replica, "the replica").appliedTimeMillis();
   }
 
+  /** Log time never runs ahead of real time. It is unknown while the replica starts. */
+  long leastMillisSince(long logMillis) {
+    return replica == null ? 0 : Math.max(0, replica.timeMillis() - logMillis);
+  }
+
   /** While it is, the body store has bodies and gaps that the index does not list yet. */
   boolean isPreparingSnapshot() {
     return preparingSnapshot;

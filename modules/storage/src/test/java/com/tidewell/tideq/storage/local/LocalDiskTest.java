@@ -12,6 +12,7 @@ import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Inspector;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.LogRecord;
+import com.tidewell.tideq.storage.Migration;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.storage.Storage.Condition;
 import com.tidewell.tideq.storage.StorageSettings;
@@ -89,6 +90,9 @@ class LocalDiskTest {
   @Test
   void directoryOfFormatOneOpensWhole() throws IOException {
     copy(Path.of("src/test/resources/format-1"), data());
+    try (var disk = LocalDisk.open(data(), SETTINGS, _ -> {})) {
+      assertThat(Migration.run(disk)).isTrue();
+    }
 
     try (var node = new RealNode(data(), SETTINGS)) {
       assertThat(node.storage.condition()).isEqualTo(Condition.COPIED);
