@@ -118,15 +118,14 @@ final class Caller {
 
     private void attempt(Call call, int leader, int failedNode) {
       phases.enter(Phase.POOL);
-      pool.take(leader, failedNode, lease -> attemptOn(call, lease));
-    }
-
-    private void attemptOn(Call call, Lease lease) {
-      if (timeline != null) metFaultyNode |= timeline.isFaulty(lease.node());
-      lease.call(call, phases, outcome -> ended(call, lease, outcome));
+      pool.take(
+          leader,
+          failedNode,
+          lease -> lease.call(call, phases, outcome -> ended(call, lease, outcome)));
     }
 
     private void ended(Call call, Lease lease, Outcome outcome) {
+      if (timeline != null) metFaultyNode |= timeline.metFaultyNode(lease.node(), outcome);
       lease.giveBack(outcome instanceof Outcome.Answered);
       if (outcome instanceof Outcome.Answered answer && isFinal(call, answer)) {
         learnFrom(answer, lease);

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.bench;
 
+import com.tidewell.tideq.client.Outcome;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -42,6 +43,7 @@ final class Timeline implements AutoCloseable {
   private final CallTally healthy = new CallTally();
   private final CallTally faulty = new CallTally();
   private volatile BitSet faultyNodes = new BitSet();
+  private volatile Set<Integer> faultyBehindBalancer = Set.of();
   private long lastNanos = System.nanoTime();
   private long lastDone;
   private long lastFailed;
@@ -56,10 +58,18 @@ final class Timeline implements AutoCloseable {
     for (int node = 0; node < ids.size(); node++)
       named.set(node, faultyIds.contains(ids.get(node)));
     faultyNodes = named;
+    faultyBehindBalancer = named.isEmpty() ? Set.copyOf(faultyIds) : Set.of();
   }
 
-  boolean isFaulty(int node) {
+  private boolean isFaulty(int node) {
     return faultyNodes.get(node);
+  }
+
+  /** A balancer names the node of each answer. An attempt that it cuts is laid to the fault. */
+  boolean metFaultyNode(int node, Outcome outcome) {
+    if (faultyBehindBalancer.isEmpty()) return isFaulty(node);
+    return !(outcome instanceof Outcome.Answered answer)
+        || faultyBehindBalancer.contains(answer.viaId());
   }
 
   CallTally through(int node) {

@@ -305,6 +305,18 @@ class BenchCommandTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"7,faulty", "8,healthy"})
+  void behindABalancerItsAnswersTellFaultyCallsApart(int via, String side) throws IOException {
+    var timeline = keysDir.resolve("timeline");
+    cluster.via = via;
+
+    var result = bench("--json --rate 300 --faulty 7 --timeline " + timeline + BRIEFLY);
+
+    assertThat(sum(timeline, "/" + side + "/send/calls"))
+        .isEqualTo(result.number("/counts/messages"));
+  }
+
+  @ParameterizedTest
   @CsvSource({"0,false", "1,true"})
   void onlyAFleetsCallsWaitForAFreeConnectionInAStall(int apps, boolean waits) throws IOException {
     var timeline = keysDir.resolve("timeline");

@@ -37,6 +37,9 @@ final class FakeCluster implements AutoCloseable {
   /** If not 0, the other nodes name this one as every queue's leader. */
   volatile int leader;
 
+  /** If not 0, every answer says that a balancer gave its call to this node. */
+  volatile int via;
+
   final AtomicInteger forwardedCalls = new AtomicInteger();
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -104,6 +107,7 @@ final class FakeCluster implements AutoCloseable {
       }
       Map<String, ?> answer = answers.get(invocation).join();
       byte[] body = Json.MAPPER.writeValueAsBytes(answer);
+      if (via != 0) exchange.getResponseHeaders().set("Tideq-Via", Integer.toString(via));
       if (leader != 0 && action.endsWith("Message")) nameLeader(exchange);
       exchange.sendResponseHeaders(answer.containsKey("__type") ? 400 : 200, body.length);
       exchange.getResponseBody().write(body);

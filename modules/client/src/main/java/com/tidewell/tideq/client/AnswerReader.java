@@ -28,6 +28,7 @@ final class AnswerReader extends SimpleChannelInboundHandler<HttpObject> {
   private boolean keepAlive;
   private @Nullable String leader;
   private int leaderId;
+  private int viaId;
   private byte[] body = {};
   private int length;
 
@@ -44,6 +45,7 @@ final class AnswerReader extends SimpleChannelInboundHandler<HttpObject> {
       status = head.status().code();
       leader = head.headers().get("Tideq-Leader");
       leaderId = head.headers().getInt("Tideq-Node", Outcome.Answered.NO_ID);
+      viaId = head.headers().getInt("Tideq-Via", Outcome.Answered.NO_ID);
       keepAlive = HttpUtil.isKeepAlive(head);
       body = new byte[bounded(HttpUtil.getContentLength(head, 0L))];
       length = 0;
@@ -58,7 +60,7 @@ final class AnswerReader extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (part instanceof LastHttpContent) {
       byte[] whole = length == body.length ? body : Arrays.copyOf(body, length);
-      listener.answered(Outcome.Answered.of(status, whole, leader, leaderId), keepAlive);
+      listener.answered(Outcome.Answered.of(status, whole, leader, leaderId, viaId), keepAlive);
     }
   }
 

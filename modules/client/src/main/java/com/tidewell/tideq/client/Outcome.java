@@ -32,17 +32,21 @@ public sealed interface Outcome {
    *     QueueDoesNotExist}; empty on success or if the body names none
    * @param leader the endpoint of the node that the call was forwarded to, if the answer names it
    * @param leaderId that node's ID, 0 for a wide queue, or {@link #NO_ID} if the answer has none
+   * @param viaId the node that a balancer gave the call to, if it says so in {@code Tideq-Via}
    */
   @SuppressWarnings("ArrayRecordComponent") // Bodies are handed over, never compared or copied.
-  record Answered(int status, String errorCode, byte[] body, @Nullable String leader, int leaderId)
+  record Answered(
+      int status, String errorCode, byte[] body, @Nullable String leader, int leaderId, int viaId)
       implements Outcome {
     public static final int NO_ID = -1;
 
     private static final Pattern XML_CODE = Pattern.compile("<.*?<Code>([^<]*)</Code>");
 
-    public static Answered of(int status, byte[] body, @Nullable String leader, int leaderId) {
+    public static Answered of(
+        int status, byte[] body, @Nullable String leader, int leaderId, int viaId) {
       String type = status == 200 ? "" : errorType(body);
-      return new Answered(status, type.substring(type.indexOf('#') + 1), body, leader, leaderId);
+      return new Answered(
+          status, type.substring(type.indexOf('#') + 1), body, leader, leaderId, viaId);
     }
 
     private static String errorType(byte[] body) {

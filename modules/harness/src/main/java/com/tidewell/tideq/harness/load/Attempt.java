@@ -106,7 +106,8 @@ public final class Attempt implements AutoCloseable {
     if (body.length < length) {
       throw new EOFException();
     }
-    return Answered.of(Integer.parseInt(parts.group(1)), body, null, Answered.NO_ID);
+    return Answered.of(
+        Integer.parseInt(parts.group(1)), body, null, Answered.NO_ID, Answered.NO_ID);
   }
 
   @Override

@@ -22,7 +22,7 @@ final class Balancer implements AutoCloseable {
 
   private static final int PORT = 8443;
 
-  /** That of no node, so that no call counts as having gone through a faulty one. */
+  /** That of no node. Each answer says which node it came through. */
   private static final int ID = 1_000;
 
   private final Path clusterFile;
@@ -38,8 +38,11 @@ final class Balancer implements AutoCloseable {
     String servers =
         nodes.nodes().stream()
             .map(node ->
-                "    server node%d %s\n".formatted(node.id(), node.endpoint().getAuthority()))
-            .collect(Collectors.joining());
+                "    server node%d %s id %1$d\n"
+                    .formatted(node.id(), node.endpoint().getAuthority()))
+            .collect(
+                Collectors.joining(
+                    "", "    http-after-response set-header Tideq-Via %[srv_id]\n", ""));
     String settings =
         Files.readString(launcher.toRealPath().resolveSibling("../deploy/haproxy.cfg"))
             .replace("[::]:443 v4v6", "127.0.0.1:" + PORT)

@@ -26,7 +26,8 @@ class RecordedClientTest {
         int node, Credentials key, String action, Object request, @Nullable Invocation invocation) {
       String error =
           "{\"__type\":\"ServiceUnavailable\",\"message\":\"An equal message is stored\"}";
-      return Outcome.Answered.of(503, error.getBytes(UTF_8), null, Outcome.Answered.NO_ID);
+      return Outcome.Answered.of(
+          503, error.getBytes(UTF_8), null, Outcome.Answered.NO_ID, Outcome.Answered.NO_ID);
     }
 
     @Override
