@@ -79,6 +79,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A paused witness dropped the last copy, or stopped nodes, when it woke](bugs/paused-witness.md)
 - [A message that nobody had got became a dead letter](bugs/unseen-message-dead-lettered.md)
 - [A receive that cannot decrypt voids the last worker's receipt](bugs/failed-receive-voided-a-receipt.md)
+- [An unreadable message failed receives that had others to show](bugs/unreadable-message-failed-its-neighbours.md)
 - [Many long delays among gone messages count as old](bugs/long-delays-among-gone-messages.md)
 - [A misspelt member gave a key every right](bugs/misspelt-member.md)
 - [A retried `CreateKey` got a key of a later tenant](bugs/retried-key-of-a-later-tenant.md)

@@ -34,4 +34,4 @@ The gateway's loop that handed unreadable messages back and asked again is gone:
 
 ## Results
 
-With the change, the same 9 receipts of 9 were accepted, and 6 long polls of 6 got a message across a rotation. `UnreadableMessageTest` has the shard's side, and all its cases failed without the check. An altered payload was not tried on real nodes.
+With the change, the same 9 receipts of 9 were accepted, and 6 long polls of 6 got a message across a rotation. `UnreadableMessageTest` has the shard's side, and all its cases failed without the check. A tester then [tried altered payloads on real nodes](bugs/unreadable-message-failed-its-neighbours.md).

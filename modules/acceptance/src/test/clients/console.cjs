@@ -88,6 +88,17 @@ async function redriveTo(page, destination) {
 }
 
 const stories = {
+  async unknownAge(page) {
+    await intercept(page, /GetQueueAttributes/, async (route) => {
+      const response = await route.fetch();
+      const json = await response.json();
+      delete json.Attributes.ApproximateAgeOfOldestMessage;
+      await route.fulfill({ response, json });
+    });
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("row", { name: /^failed.* 20 0 0 –$/ }).waitFor();
+  },
+
   async valueWithNoName(page) {
     await searchFailed(page, { Text: "load", "Its exact value": "Leeds" });
     await sees(page, "Name the attribute");

@@ -49,6 +49,13 @@ class ConsoleTest {
   }
 
   @Test
+  void anAgeThatIsLeftOutShowsAsADashBesideItsCounts(Tenant tenant) throws Exception {
+    String failed = tenant.createQueue("failed");
+    for (int i = 0; i < 20; i++) tenant.send(failed, "load " + i);
+    play("unknownAge", tenant);
+  }
+
+  @Test
   void queuesArePagedAndSearchedByName(Tenant tenant) throws Exception {
     for (int i = 10; i < 40; i++) tenant.send(tenant.createQueue("depot-" + i), "ping");
     play("search", tenant);

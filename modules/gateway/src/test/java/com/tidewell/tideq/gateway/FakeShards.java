@@ -40,6 +40,12 @@ final class FakeShards implements Queues {
   /** The parts at which every call is held. */
   final Set<Part> down = new HashSet<>();
 
+  /** The parts whose messages cannot be decrypted. */
+  final Set<Part> unreadable = new HashSet<>();
+
+  /** The age that each part's counts give, if it is not 0. */
+  final Map<Part, Long> oldestAgesMillis = new HashMap<>();
+
   /** What every call throws. */
   @Nullable Error failure;
 
@@ -110,6 +116,8 @@ final class FakeShards implements Queues {
     if (!catalog.confirms(queue)) return failedFuture(new RefusedException(Refusal.STALE_ROUTE));
     if (call instanceof Call.FindClaim late && wasRetried(late, part))
       return failedFuture(new RefusedException(Refusal.OVERTAKEN));
+    if (call instanceof Call.Receive && unreadable.contains(part))
+      return failedFuture(new RefusedException(Refusal.PAYLOAD_ALTERED));
     if (call instanceof Call.Receive receive) receivesAt.put(part, receive);
     calls.add(call);
     var reply = new CompletableFuture<Reply>();
@@ -194,7 +202,8 @@ final class FakeShards implements Queues {
       case Call.Search _ -> new Reply.Matches(new Reply.Listing(List.of(), 0, 0), 0, 0);
       case Call.Remove _ -> new Reply.Removal(Reply.Removal.Outcome.GONE);
       case Call.FindDeadLetter _ -> new Reply.Messages(List.of());
-      case Call.Count _ -> new Reply.Counts(messages.size(), 0, 0, 0, 0);
+      case Call.Count _ ->
+          new Reply.Counts(messages.size(), 0, 0, oldestAgesMillis.getOrDefault(part, 0L), 0);
       case Call.Measure _ -> new Reply.Extent(part, messages.size(), messages.size(), false, null);
       case Call.StartTask start -> new Reply.Started(taskDecision, start.request().id());
       case Call.StartRedrive start ->

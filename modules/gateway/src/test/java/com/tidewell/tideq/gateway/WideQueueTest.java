@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.metrics.Figures;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -93,6 +94,40 @@ class WideQueueTest {
     assertThat(node.shards.callsOf(Call.Purge.class))
         .extracting(Call.Purge::mayBegin)
         .containsExactly(true, true, true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"All", "ApproximateAgeOfOldestMessage','ApproximateNumberOfMessages"})
+  void anAgeThatOnePartDoesNotKnowIsLeftOutAndTheCountsAreGiven(String names) {
+    String request = "{'QueueUrl':'wide','AttributeNames':['" + names + "']}";
+    node.shards.partsSentTo().forEach(part -> node.shards.oldestAgesMillis.put(part, 7_000L));
+    assertThat(
+            node.call("GetQueueAttributes", request)
+                .text("/Attributes/ApproximateAgeOfOldestMessage"))
+        .isEqualTo("7");
+    node.shards.oldestAgesMillis.put(node.shards.partsSentTo().iterator().next(), Figures.UNKNOWN);
+
+    var counted = node.call("GetQueueAttributes", request);
+
+    assertThat(counted.text("/Attributes/ApproximateNumberOfMessages")).isEqualTo("" + MESSAGES);
+    assertThat(counted.body()).doesNotContain("ApproximateAgeOfOldestMessage");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void anUnreadablePartFailsNoReceiveUntilTheOthersAreEmpty(int waitSeconds) {
+    var unreadable = node.shards.partsSentTo().iterator().next();
+    node.shards.unreadable.add(unreadable);
+    String receive = "{'QueueUrl':'wide','WaitTimeSeconds':" + waitSeconds + "}";
+
+    for (int i = node.shards.heldBy(unreadable); i < MESSAGES; i++) {
+      var socket = node.connect().write(node.request("ReceiveMessage", receive));
+      node.loop.runFor(waitSeconds * 1_000L);
+      assertThat(socket.read()).isNotNull().matches(answer -> answer.body().contains("MessageId"));
+    }
+
+    assertThat(node.call("ReceiveMessage", "{'QueueUrl':'wide'}").code())
+        .isEqualTo("KMS.InvalidStateException");
   }
 
   @Test

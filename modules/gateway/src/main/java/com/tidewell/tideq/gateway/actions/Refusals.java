@@ -118,6 +118,14 @@ public final class Refusals {
     return unwrap(failure) instanceof RefusedException refused && refused.refusal() == refusal;
   }
 
+  /** Whether a shard has found only messages that could not be decrypted, and has done nothing. */
+  public static boolean isOnlyUnreadable(Throwable failure) {
+    return unwrap(failure) instanceof RefusedException refused
+        && !refused.isInDoubt()
+        && (refused.refusal() == Refusal.KEY_MISSING
+            || refused.refusal() == Refusal.PAYLOAD_ALTERED);
+  }
+
   /** For actions that name a queue by ARN, which have other errors for one that is absent. */
   public static <T> CompletableFuture<T> replacingNotFound(
       CompletableFuture<T> future, SqsException replacement) {

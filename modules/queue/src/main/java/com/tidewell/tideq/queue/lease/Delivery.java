@@ -246,9 +246,10 @@ final class Delivery implements Encodable {
   private void dropUnreadable(Bytes keyIds) {
     var call = receive();
     long wallMillis = core().stores().loop().wallMillis();
-    boolean isFinal = !replay && cannotBeTakenBack();
+    boolean areAllFinal = !replay && noneCanBeTakenBack();
     for (var claim = first; claim != null; claim = claim.next) {
       if (!claim.included) continue;
+      boolean isFinal = areAllFinal || (!replay && claim.record.isLeased());
       boolean hasKey = Recipient.hasKeyFor(claim.payload(bodies, work.payload), keyIds);
       if (hasKey && !isFinal && !call.isWary()) continue;
       var flaw =
@@ -262,11 +263,14 @@ final class Delivery implements Encodable {
     }
   }
 
-  /** Whether a claim would void a receipt, or could make a dead letter before it is back. */
-  private boolean cannotBeTakenBack() {
+  /**
+   * Whether any claim could make a dead letter before it is back, or void a receipt: in a FIFO
+   * queue, those behind it go back with it.
+   */
+  private boolean noneCanBeTakenBack() {
     var deadLetter = view().deadLetter();
     if (deadLetter != null && deadLetter.maxReceiveCount() == 1) return true;
-    for (var claim = first; claim != null; claim = claim.next) {
+    for (var claim = first; claim != null && view().isFifo(); claim = claim.next) {
       if (claim.record.isLeased()) return true;
     }
     return receive().visibilitySeconds() == 0;

@@ -117,6 +117,21 @@ class UnreadableMessageTest {
   }
 
   @Test
+  void aRedeliveryThatItCannotMakeHoldsBackNoFirstDeliveryBesideIt() {
+    send(KEY_NO_LEADER_HAS, "lapsed", 0);
+    assertThat(texts(receive(1, KEY_NO_LEADER_HAS))).containsExactly("lapsed");
+    shards.simulation.runFor(2_000);
+    send(KEY_NO_LEADER_HAS, "waiting", 0);
+
+    var reply = queue.reply(receive(600, KEY_NO_LEADER_HAS));
+
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Reply.Messages.class,
+            found -> assertThat(found.messages()).map(Message::sequence).containsExactly(2L));
+  }
+
+  @Test
   void itHoldsUpItsOwnFifoGroupAndNoOther() {
     queue = shards.queue(SimulatedShards.FIFO);
     send(OLD, "first", 1);

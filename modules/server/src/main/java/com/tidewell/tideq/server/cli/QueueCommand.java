@@ -171,12 +171,12 @@ final class QueueCommand extends Subcommand {
       JsonNode current, int seconds, String queue, Confirmation confirmation) {
     if (seconds >= current.path(RETENTION).asLong() || held(current) == 0) return;
     confirmation.require(
-        "destroys each message in %s that is older than %s, now and later. It holds %s, and the oldest is %s old"
+        "destroys each message in %s that is older than %s, now and later. It holds %s%s"
             .formatted(
                 queue,
                 Terminal.age(seconds),
                 Terminal.counted(held(current), "message"),
-                age(current)),
+                current.has(AGE) ? ", and the oldest is " + age(current) + " old" : ""),
         queue);
   }
 
@@ -199,7 +199,7 @@ final class QueueCommand extends Subcommand {
     return table;
   }
 
-  private static Table table(JsonNode answer) {
+  static Table table(JsonNode answer) {
     var table = new Table("NAME", "VISIBLE", "IN FLIGHT", "DELAYED", "OLDEST");
     for (var queue : answer.path("Queues")) {
       var counts = queue.path("Attributes");

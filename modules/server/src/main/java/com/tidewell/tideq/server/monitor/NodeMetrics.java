@@ -214,7 +214,7 @@ final class NodeMetrics {
     return Math.max(wanted, voters(group).count()) - sound;
   }
 
-  private static void queues(Families out, List<ShardReading> readings) {
+  static void queues(Families out, List<ShardReading> readings) {
     var shards =
         readings.stream().collect(Collectors.toMap(NodeMetrics::labels, Function.identity()));
     out.gauges(

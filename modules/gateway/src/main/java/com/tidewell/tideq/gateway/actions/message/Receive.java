@@ -59,6 +59,9 @@ final class Receive extends MessageAction {
 
   private boolean isWary;
 
+  /** Whether a part of its wide queue has had only messages that cannot be decrypted. */
+  private boolean hasMetUnreadable;
+
   /** See {@link ProvisionalClaims}. */
   private boolean isProvisional;
 
@@ -104,6 +107,7 @@ final class Receive extends MessageAction {
     checkKey(route);
     var context = exchange.context();
     keys = context.backend().version().atLeast(ClusterVersion.V9) ? context.keyring().held() : null;
+    hasMetUnreadable = false;
     isWary = context.keyring().hasMetUnreadable(exchange.wallMillis());
     isProvisional = keys == null && ProvisionalClaims.areNeeded(askedSeconds(), context.backend());
     if (!triedBefore) cameDuringStop = exchange.isNodeStopping();
@@ -227,9 +231,21 @@ final class Receive extends MessageAction {
     if (keys != null) ReceiveFrame.nameRecipient(out, start, route().account(), keys.ids(), isWary);
   }
 
-  /** A long poll can be older than the key of the message that ends it. */
   @Override
   boolean recoversFrom(Throwable failure) {
+    return asksWithNewKeys(failure) || asksOtherParts(failure);
+  }
+
+  private boolean asksOtherParts(Throwable failure) {
+    if (hasMetUnreadable || !Refusals.isOnlyUnreadable(failure) || route().width() == 1)
+      return false;
+    hasMetUnreadable = true;
+    show(wide().askPastUnreadable(Refusals.unwrap(failure), 0L));
+    return true;
+  }
+
+  /** A long poll can be older than the key of the message that ends it. */
+  private boolean asksWithNewKeys(Throwable failure) {
     var held = exchange().context().keyring().held();
     if (!Refusals.is(failure, Refusal.KEY_MISSING) || held.equals(keys)) return false;
     keys = held;

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.gateway.actions.message;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
@@ -12,6 +13,7 @@ import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.wide.WideCalls;
 import com.tidewell.tideq.wide.WidePolls;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -132,6 +134,21 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
   CompletableFuture<Found> askInTurn(int from, long asked) {
     int offset = next(from, asked);
     return ask(partAt(offset), 0).thenCompose(reply -> answerOrAskNext(offset, asked, reply));
+  }
+
+  /** Asks each part once. It fails as one of them did only if none has a message to show. */
+  CompletableFuture<Found> askPastUnreadable(Throwable refusal, long asked) {
+    if (Long.bitCount(asked) == queue.parts().size()) return failedFuture(refusal);
+    int offset = next(0, asked);
+    return ask(partAt(offset), 0)
+        .exceptionallyCompose(failure ->
+            Refusals.isOnlyUnreadable(failure)
+                ? completedFuture(new Reply.Messages(List.of()))
+                : failedFuture(failure))
+        .thenCompose(reply ->
+            reply.messages().isEmpty()
+                ? askPastUnreadable(refusal, asked | 1L << offset)
+                : completedFuture(new Found(partAt(offset), reply)));
   }
 
   /** A receive is empty only after every part was. */
