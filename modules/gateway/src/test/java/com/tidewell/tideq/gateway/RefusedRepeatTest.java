@@ -274,6 +274,26 @@ class RefusedRepeatTest {
     assertThat(refusedByItsShard(withNoId, Refusal.TENANT_SUSPENDED).status()).isEqualTo(403);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false, true", "1, true, true", "2, true, false"})
+  void aBatchInDoubtIsToldOfEachKindOfIdThatItHas(
+      int withDedupId, boolean namesDedupId, boolean namesInvocationId) {
+    String entry = "{'Id':'%1$s','MessageBody':'hello'%2$s}";
+    String fields =
+        "{'QueueUrl':'jobs','Entries':[%s,%s]}"
+            .formatted(
+                entry.formatted("a", withDedupId > 1 ? ",'MessageDeduplicationId':'a'" : ""),
+                entry.formatted("b", withDedupId > 0 ? ",'MessageDeduplicationId':'b'" : ""));
+
+    String told =
+        refusedByItsShard(
+                node.request("SendMessageBatch", fields, attempt(CPP, 2)), Refusal.OVERTAKEN)
+            .toString();
+
+    assertThat(told.contains("this deduplication ID")).isEqualTo(namesDedupId);
+    assertThat(told.contains("this invocation ID")).isEqualTo(namesInvocationId);
+  }
+
   private Answer refusedByItsShard(String request) {
     return refusedByItsShard(request, Refusal.NO_SUCH_KEY);
   }

@@ -31,12 +31,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** SendMessage and SendMessageBatch. */
 sealed class Send extends EntryAction<SendEntry> permits Publish {
   /** A message's key, tags, checksum and length, with room for the call's head. */
   private static final int FRAMING_BYTES = 76;
+
+  private static final String DEDUP_ID_IN_DOUBT =
+      "A message was stored under this deduplication ID, and it is not sure whether that was over 5 minutes"
+          + " ago. Try again: that is settled within seconds, or up to 5 minutes after an outage.";
+
+  private static final String INVOCATION_ID_IN_DOUBT =
+      "An equal message is stored under this invocation ID: by another attempt at this call, unless a forked"
+          + " or restored process shares the ID. Give each message a MessageDeduplicationId, and its retry succeeds.";
 
   private static final Slice NO_ID = new Slice();
 
@@ -291,15 +300,12 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
   @Override
   Throwable explain(Throwable failure) {
     if (!Refusals.is(failure, Refusal.OVERTAKEN)) return failure;
-    for (int i = 0; i < count(); i++) {
-      if (entry(i).hasDedupId)
-        return SqsError.UNAVAILABLE.because(
-            "A message was stored under this deduplication ID, and it is not sure whether that was over 5 minutes"
-                + " ago. Try again: that is settled within seconds, or up to 5 minutes after an outage.");
-    }
+    long named = IntStream.range(0, count()).filter(i -> entry(i).hasDedupId).count();
+    if (named == 0) return SqsError.UNAVAILABLE.because(INVOCATION_ID_IN_DOUBT);
     return SqsError.UNAVAILABLE.because(
-        "An equal message is stored under this invocation ID: by another attempt at this call, unless a forked"
-            + " or restored process shares the ID. Give each message a MessageDeduplicationId, and its retry succeeds.");
+        named == count()
+            ? DEDUP_ID_IN_DOUBT
+            : DEDUP_ID_IN_DOUBT + " Or the cause is an entry with none. " + INVOCATION_ID_IN_DOUBT);
   }
 
   @Override
