@@ -714,10 +714,14 @@ An independent reading of `CensusCheck` found two gaps, which are older than its
 
 ## Three tests that met the spare segments
 
-None has had an independent reading yet.
+A tester (a model) read all three. The second and third are as strict. The first did not count the spares in `reserve/`, and now allows three files in both folders together.
 
 | Test | Why it failed | Now |
 |---|---|---|
 | `LogTest.idleNodeWritesNothing` | An idle node keeps two spares, where it kept one. | It allows three files in `log/`, and still no write. |
 | `ReclaimTest.writerWaitsOnADeviceWithNoRoomAndGoesOnWhenThereIsSome` | The writer no longer waits, since it has spares. | It first fills those with live records. |
 | `RepairTest.anInterruptedSnapshotKeepsWhatItFetchedAndSkipsWhatIsReleasedMeanwhile` | It counted 719 fetched bodies of 1,000. Its storage took every copy made during an evacuation for that evacuation's, and one now overlapped the fetch. | A copy is told by its caller. The test is unchanged. |
+
+A fourth failed, and was not changed: the set-up of `ColdReadRacesTest.redrivesThatBeginTogetherReadNoMoreThanTheirBudget` had its 28th send of 1 MB refused, though each waited for the one before.
+The spares had only shifted the seed, and 1 seed of 100 met it. Both followers had synced the last body before the leader, whose log then counted that one record as a backlog, since it was over half the log's cache.
+Now one such record does not count, and two do: `LogTest.oneRecordIsNoBacklogHoweverLargeButTwoAre`. The log can then spill one more record onto the heap. On real nodes it takes a command of over 4 MiB, and was not seen.

@@ -177,7 +177,7 @@ final class Group implements GroupStorage {
 
   @Override
   public boolean isBackedUp() {
-    return node.buffer.unsyncedBytes() > node.settings.logCacheBytes() / 2 || node.room.isAwaited();
+    return node.buffer.isBackedUp() || node.room.isAwaited();
   }
 
   @Override

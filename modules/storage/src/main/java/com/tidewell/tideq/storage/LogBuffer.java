@@ -62,6 +62,11 @@ final class LogBuffer {
   /** Written only under the lock, so it needs no atomic addition. */
   private final AtomicLong appendedBytes = new AtomicLong();
 
+  /** The newest record that is larger than a whole backlog, and the count of bytes at its end. */
+  private record Outsized(int bytes, long appendedBytes) {}
+
+  private volatile Outsized outsized = new Outsized(0, 0);
+
   /** A run never writes to an earlier run's segment, where the rest of a torn batch may lie. */
   LogBuffer(Disk disk, StorageSettings settings, Loop clock, Recovered recovered) {
     this.logId = recovered.identity().logId();
@@ -83,6 +88,7 @@ final class LogBuffer {
     long address = next;
     put(header.boundTo(logId, address), 0, Frame.HEADER_BYTES);
     put(source, offset, contentBytes);
+    if (contentBytes > backlogBytes()) outsized = new Outsized(contentBytes, appendedBytes());
     return address;
   }
 
@@ -153,6 +159,13 @@ final class LogBuffer {
     return Math.max(0, appendedBytes.get() - syncedBytes);
   }
 
+  /** One record is no backlog, however large: the other replicas may just have synced it first. */
+  boolean isBackedUp() {
+    var record = outsized;
+    long excusedBytes = syncedBytes < record.appendedBytes ? record.bytes : 0;
+    return unsyncedBytes() - excusedBytes > backlogBytes();
+  }
+
   long lastSyncMillis() {
     return lastSyncMillis;
   }
@@ -160,6 +173,10 @@ final class LogBuffer {
   long stalledMillis() {
     long since = unsyncedSinceMillis;
     return since == NONE ? 0 : clock.nowMillis() - since;
+  }
+
+  private long backlogBytes() {
+    return settings.logCacheBytes() / 2;
   }
 
   private void makeRoom(int length) {

@@ -122,6 +122,22 @@ class LogTest {
   }
 
   @Test
+  void oneRecordIsNoBacklogHoweverLargeButTwoAre() {
+    var group = node.group(1);
+    var body = TestNode.body("large", (int) StorageSettings.tiny().logCacheBytes());
+    node.disk.stall(500);
+
+    group.append(Bytes.utf8("first"), body);
+    assertThat(group.isBackedUp()).isFalse();
+    group.append(Bytes.utf8("second"), body);
+    assertThat(group.isBackedUp()).isTrue();
+
+    node.await(group::whenSynced);
+    for (int i = 0; i < 10; i++) group.append(Bytes.utf8("bulk"), TestNode.body("bulk", 4000));
+    assertThat(group.isBackedUp()).as("a synced one excuses no others").isTrue();
+  }
+
+  @Test
   void stalledDiskBacksUpWithoutLosingOrRefusingRecords() {
     var group = node.group(1);
     node.disk.stall(500);
@@ -174,7 +190,8 @@ class LogTest {
     node.simulation.runFor(600_000);
 
     assertThat(node.disk.steps()).isEqualTo(steps);
-    assertThat(node.disk.files("log")).hasSizeLessThanOrEqualTo(1 + Reserve.SEGMENTS);
+    var unwrittenSpares = node.disk.files("reserve").stream().filter(f -> f.contains("/log-"));
+    assertThat(node.disk.files("log").size() + unwrittenSpares.count()).isLessThanOrEqualTo(3);
   }
 
   @Test
