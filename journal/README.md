@@ -209,6 +209,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Testing
 
+- [Tests that passed by their seed](tests-that-passed-by-their-seed.md)
 - [Checking histories by bounds, not by search](checking-histories-by-bounds.md)
 - [Holding every promise to a recorded run](widening-the-recorded-workload.md)
 - [What the simulator found](what-the-simulator-found.md)

@@ -260,6 +260,16 @@ public final class LaneAdmin implements Admin {
         job,
         shard,
         survey -> {
+          Runnable again =
+              () ->
+                  loop.schedule(
+                      COMPARISON_PAUSE_MILLIS,
+                      () -> job.resume(() -> verify(job, shard, tries - 1)));
+          if (!survey.isLed(shard)) {
+            if (tries > 1) again.run();
+            else job.refuse(Refusal.UNAVAILABLE);
+            return;
+          }
           var hosts = topology.placement(shard).hosts();
           Consumer<List<Comparison>> judge =
               found -> {
@@ -268,10 +278,7 @@ public final class LaneAdmin implements Admin {
                         || !hosts.equals(topology.placement(shard).hosts());
                 if (tries > 1
                     && wasCutShort
-                    && found.stream().allMatch(each -> each.different().isEmpty()))
-                  loop.schedule(
-                      COMPARISON_PAUSE_MILLIS,
-                      () -> job.resume(() -> verify(job, shard, tries - 1)));
+                    && found.stream().allMatch(each -> each.different().isEmpty())) again.run();
                 else job.succeed(found);
               };
           repairs.verify(job.part(judge, job::fail), shard, survey);

@@ -23,12 +23,15 @@ final class LostLinks {
     return now - latestMillis < RECENT_MILLIS;
   }
 
-  /** Whether most of those replicas were just lost, and their shard has not answered since. */
+  /**
+   * Whether most of those replicas were just lost while calls waited, and their shard has not
+   * answered since. One that was lost earlier may be back, as in a rolling restart.
+   */
   boolean showDeath(List<Integer> replicas, Responsiveness shard, long now) {
     int lost = 0;
     for (int node : replicas) {
       long millis = lostMillis.getOrDefault(node, LeaderCache.NEVER);
-      if (now - millis < RECENT_MILLIS && !shard.hasServedSince(millis + 1)) lost++;
+      if (now - millis < RECENT_MILLIS && shard.hasLeftCallsWaitingSince(millis)) lost++;
     }
     return 2 * lost > replicas.size();
   }

@@ -71,6 +71,10 @@ final class Responsiveness {
     return prompt == 0 ? 0 : now - Math.max(millis, promptSinceMillis);
   }
 
+  boolean hasLeftCallsWaitingSince(long millis) {
+    return awaitsAnAnswer() && Math.max(servedMillis, promptSinceMillis) <= millis;
+  }
+
   boolean hasServedSince(long millis) {
     return servedMillis >= millis;
   }

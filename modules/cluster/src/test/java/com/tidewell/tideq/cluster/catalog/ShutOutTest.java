@@ -245,7 +245,7 @@ class ShutOutTest {
     cluster.simulation.runFor(500);
 
     cluster.on(2, node -> node.tenants().update("acme", old -> old.with(Tenant.State.SUSPENDED)));
-    cluster.simulation.runFor(50);
+    assertThat(silentNodes(Set.of())).isEmpty();
     cluster.send(2, queue, "an order");
 
     assertThat(cluster.refusal(poll)).isEqualTo(Refusal.TENANT_SUSPENDED);

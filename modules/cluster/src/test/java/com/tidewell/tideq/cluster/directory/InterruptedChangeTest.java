@@ -124,9 +124,11 @@ class InterruptedChangeTest {
             cluster, id -> cluster.on(id, node -> node.directory().delete(ACCOUNT, "spare")))
         .acceptTheLosses();
 
+    // Just after a loss a topic takes nothing that may be a resend.
+    Function<String, Call.Send> first = body -> cluster.firstAttemptAt(ACTOR, body);
     // The first call on each finds its route stale, and a gateway would make it again.
-    cluster.on(ACTOR, node -> scene.publish(node).handle((_, _) -> true));
-    cluster.on(ACTOR, node -> scene.publish(node).thenApply(_ -> true));
+    cluster.on(ACTOR, node -> scene.publish(node, first).handle((_, _) -> true));
+    cluster.on(ACTOR, node -> scene.publish(node, first).thenApply(_ -> true));
     cluster.simulation.runFor(2_000);
     cluster.finish(cluster.call(1, queue, new Call.Check()).handle((_, _) -> true));
 

@@ -89,10 +89,15 @@ final class LinkedQueues {
                     }));
   }
 
-  CompletableFuture<Void> publish(Backend node) {
+  private CompletableFuture<Void> publish(Backend node) {
+    return publish(node, cluster::sendOf);
+  }
+
+  /** It takes its dedup key from the send that {@code like} makes. */
+  CompletableFuture<Void> publish(Backend node, Function<String, Call.Send> like) {
     String body = "published " + calls++;
     boolean isLater = isSeen;
-    return call(node, TOPIC, topic -> addressed(topic.settings(), body))
+    return call(node, TOPIC, topic -> addressed(topic.settings(), body, like.apply(body)))
         .thenRun(() -> {
           acknowledged.add(body);
           if (isLater) publishedLater.add(body);
@@ -100,7 +105,7 @@ final class LinkedQueues {
   }
 
   /** As a gateway does it, if every policy denies the topic. */
-  private Call.Send addressed(QueueSettings topic, String body) {
+  private Call.Send addressed(QueueSettings topic, String body, Call.Send like) {
     var open =
         QueueLink.in(topic).stream()
             .filter(link -> !link.isBroken() && link.policyHash() == 0)
@@ -109,7 +114,7 @@ final class LinkedQueues {
     var addressees = open.size() < 2 ? open : List.of(open.getFirst().withFallback(open.getLast()));
     var out = new Encoder(64);
     Publication.begin(out, 0, addressees);
-    var key = cluster.sendOf(body).messages().getFirst().key();
+    var key = like.messages().getFirst().key();
     return new Call.Send(
         List.of(
             new Call.Outgoing(
