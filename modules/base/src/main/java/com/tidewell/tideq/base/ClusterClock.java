@@ -1,6 +1,7 @@
 package com.tidewell.tideq.base;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
@@ -85,6 +86,10 @@ public final class ClusterClock {
     long at(long ownMillis) {
       return zeroMillis == NEVER ? 0 : ownMillis - zeroMillis;
     }
+
+    long sharedAt(long ownMillis) {
+      return (origin << COUNT_BITS) + at(ownMillis);
+    }
   }
 
   private final LongSupplier monotonicMillis;
@@ -104,6 +109,9 @@ public final class ClusterClock {
 
   private final AtomicInteger breaks = new AtomicInteger();
   private final AtomicInteger longLeaps = new AtomicInteger();
+
+  /** By how much an earlier process found {@link #shared} time ahead of this monotonic clock. */
+  private OptionalLong formerLeadMillis = OptionalLong.empty();
 
   /** About when the last frame came, by the monotonic clock. */
   private volatile long heardMillis;
@@ -140,7 +148,7 @@ public final class ClusterClock {
   public long shared(long momentMillis) {
     var known = count;
     if (known.zeroMillis == NEVER) return momentMillis;
-    return (known.origin << COUNT_BITS) + known.at(momentMillis - offsetMillis);
+    return known.sharedAt(momentMillis - offsetMillis);
   }
 
   /** The time of day by the earlier or the later of the two middle {@link WallClocks}. */
@@ -183,6 +191,19 @@ public final class ClusterClock {
   /** How often a peer has shown that this machine had missed over ten seconds at once. */
   public int longLeaps() {
     return longLeaps.get();
+  }
+
+  /** Whether it has heard from a peer, and so has a count. */
+  public boolean isShared() {
+    return count.zeroMillis != NEVER;
+  }
+
+  /**
+   * Says what {@link #shared} time an earlier process on this machine would have by now. If its
+   * count turns out to be far ahead of that, that is a {@linkplain #longLeaps long leap}.
+   */
+  public synchronized void expect(long sharedMillis) {
+    formerLeadMillis = OptionalLong.of(sharedMillis - monotonicMillis.getAsLong());
   }
 
   /** Take it after the frame's messages were made. */
@@ -285,6 +306,10 @@ public final class ClusterClock {
     var day = timeOfDay.sample(own);
     var next =
         peer.origin == known.origin ? catchUp(known, peer, own) : merge(known, peer, own, day);
+    if (next.origin != known.origin && isFarAheadOfExpected(next, own)) {
+      breaks.incrementAndGet();
+      longLeaps.incrementAndGet();
+    }
     if (next.gapMillis > 0) {
       markGap(Math.min(own, next.zeroMillis + next.gapMillis));
       if (next.origin != known.origin || next.gapMillis != known.gapMillis) {
@@ -297,6 +322,13 @@ public final class ClusterClock {
     if (heardMillis != NEVER && own - heardMillis > CallLimits.PATIENCE_MILLIS) markGap(own);
     count = next;
     heardMillis = own;
+  }
+
+  /** Another count lies years away, and says nothing. */
+  private synchronized boolean isFarAheadOfExpected(Count met, long own) {
+    if (formerLeadMillis.isEmpty()) return false;
+    long aheadMillis = met.sharedAt(own) - own - formerLeadMillis.getAsLong();
+    return aheadMillis > LONG_LEAP_MILLIS && aheadMillis < 1L << (COUNT_BITS - 1);
   }
 
   private synchronized Count catchUp(Count known, Reading peer, long own) {

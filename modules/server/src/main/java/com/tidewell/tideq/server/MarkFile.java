@@ -59,7 +59,10 @@ final class MarkFile {
         throw new IOException(file + " is not on tmpfs, and so could go back with a disk");
       // Where memory is short, a write fails, but a store to a hole would end the process.
       if (channel.size() < Mark.BYTES) channel.write(ByteBuffer.allocate(Mark.BYTES), 0);
-      return Mark.in(channel.map(FileChannel.MapMode.READ_WRITE, 0, Mark.BYTES), file.toString());
+      return Mark.in(
+          channel.map(FileChannel.MapMode.READ_WRITE, 0, Mark.BYTES),
+          () -> System.nanoTime() / 1_000_000,
+          file.toString());
     }
   }
 }

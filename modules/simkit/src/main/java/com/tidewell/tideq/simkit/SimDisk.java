@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.Mark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,17 @@ public final class SimDisk {
     }
   }
 
+  /** What a snapshot of a machine holds besides its disk: the mark, and the machine's clock. */
+  public static final class Memory {
+    private final byte[] mark;
+    private final long clockMillis;
+
+    private Memory(byte[] mark, long clockMillis) {
+      this.mark = mark;
+      this.clockMillis = clockMillis;
+    }
+  }
+
   /** A byte of a file. */
   public record Place(String file, int position) {}
 
@@ -44,7 +56,9 @@ public final class SimDisk {
   private SimDirectory directory = new SimDirectory();
   private @Nullable SimPages pages;
   private @Nullable SimProcess user;
-  private Mark mark = Mark.blank();
+  private byte[] markBytes = new byte[Mark.BYTES];
+  private boolean neverGoesBack;
+  private long missedMillis;
   private long capacityBytes = 1L << 40;
   private long foreignBytes;
   private int minMicros = 30;
@@ -112,12 +126,24 @@ public final class SimDisk {
   /** Kills the process, if there is one, and loses the mark. Unsynced writes survive. */
   public void reboot() {
     if (user != null) user.kill();
-    if (mark.isNeeded()) mark = Mark.blank();
+    markBytes = new byte[Mark.BYTES];
+  }
+
+  public Memory memory() {
+    return new Memory(markBytes.clone(), machineMillis());
+  }
+
+  /** Only for a snapshot that was taken while no process used the disk. */
+  public void restoreMemory(Memory memory) {
+    requireUnused();
+    markBytes = memory.mark.clone();
+    missedMillis = simulation.nowMillis() - memory.clockMillis;
   }
 
   /** Whether the node is told, from its next start on, that this disk never goes back. */
   public void setNeverGoesBack(boolean isTold) {
-    if (isTold == mark.isNeeded()) mark = isTold ? Mark.needless() : Mark.blank();
+    if (isTold != neverGoesBack) markBytes = new byte[Mark.BYTES];
+    neverGoesBack = isTold;
   }
 
   /** Lets this many more steps change the disk, and kills the process in place of the next. */
@@ -235,7 +261,13 @@ public final class SimDisk {
   }
 
   Mark mark() {
-    return mark;
+    return neverGoesBack
+        ? Mark.needless()
+        : Mark.in(ByteBuffer.wrap(markBytes), this::machineMillis, "simulated memory");
+  }
+
+  private long machineMillis() {
+    return simulation.nowMillis() - missedMillis;
   }
 
   SimDirectory directory() {

@@ -2,6 +2,8 @@ package com.tidewell.tideq.base.disk;
 
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
 /**
  * How far a node has promised its disk to be written, kept in memory that outlasts the process but
@@ -10,7 +12,7 @@ import java.nio.ByteBuffer;
  * <p>The process may die between any two stores, so each leaves a mark that the disk reaches.
  */
 public final class Mark {
-  public static final int BYTES = 3 * Long.BYTES;
+  public static final int BYTES = 4 * Long.BYTES;
 
   /** No run: the machine remembers nothing. */
   public static final long NONE = 0;
@@ -21,30 +23,33 @@ public final class Mark {
   private static final int RUN = 0;
   private static final int ADDRESS = Long.BYTES;
   private static final int NEXT_RUN = 2 * Long.BYTES;
+  private static final int CLUSTERS_LEAD = 3 * Long.BYTES;
 
   private final ByteBuffer memory;
+  private final LongSupplier machineMillis;
   private final String place;
   private final boolean isNeeded;
 
-  private Mark(ByteBuffer memory, String place, boolean isNeeded) {
+  private Mark(ByteBuffer memory, LongSupplier machineMillis, String place, boolean isNeeded) {
     this.memory = memory;
+    this.machineMillis = machineMillis;
     this.place = place;
     this.isNeeded = isNeeded;
   }
 
-  /** Zeros are no mark. */
-  public static Mark in(ByteBuffer memory, String place) {
-    return new Mark(memory, "in " + place, true);
+  /** Zeros are no mark. The clock is the machine's monotonic one, which all its processes share. */
+  public static Mark in(ByteBuffer memory, LongSupplier machineMillis, String place) {
+    return new Mark(memory, machineMillis, "in " + place, true);
   }
 
   /** What a reboot leaves. It lasts as long as this object. */
   public static Mark blank() {
-    return in(ByteBuffer.allocate(BYTES), "its process alone");
+    return in(ByteBuffer.allocate(BYTES), () -> 0, "its process alone");
   }
 
   /** That of a disk which is known never to go back. */
   public static Mark needless() {
-    return new Mark(ByteBuffer.allocate(BYTES), "not needed", false);
+    return new Mark(ByteBuffer.allocate(BYTES), () -> 0, "not needed", false);
   }
 
   public boolean isNeeded() {
@@ -64,6 +69,16 @@ public final class Mark {
   /** The last run that began here. The disk may know nothing of it. */
   public long nextRun() {
     return memory.getLong(NEXT_RUN);
+  }
+
+  /** What the cluster's clock should show by now, if this machine has missed no time. */
+  public OptionalLong expectedTime() {
+    long lead = memory.getLong(CLUSTERS_LEAD);
+    return lead == 0 ? OptionalLong.empty() : OptionalLong.of(machineMillis.getAsLong() + lead);
+  }
+
+  public void noteTime(long sharedMillis) {
+    store(CLUSTERS_LEAD, sharedMillis - machineMillis.getAsLong());
   }
 
   public void promise(long run, long address) {

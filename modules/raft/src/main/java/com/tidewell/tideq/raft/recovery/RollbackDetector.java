@@ -39,10 +39,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A machine that seems to have been suspended may have been restored with its memory. So it
  * begins a new run, and what it writes from then on cannot pass for what it has forgotten. After a
- * long absence its mark is no evidence either.
+ * long absence its mark is no evidence either. The mark carries the cluster's time from one process
+ * to the next, so that an absence shows even if the node was stopped just then.
  */
 public final class RollbackDetector implements Greeter {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
+
+  private static final long NOTE_TIME_MILLIS = 1_000;
 
   private record Greeting(long boot, long lossMark, List<Sighting> seen, List<Rebuild> rebuilds)
       implements Encodable {
@@ -122,6 +125,7 @@ public final class RollbackDetector implements Greeter {
     mark = storage.mark();
     var age = Age.of(history, mark);
     if (age == Age.CURRENT) mark.promise(history.previousBoot(), recoveredAddress);
+    if (age == Age.CURRENT) mark.expectedTime().ifPresent(clock::expect);
     if (age == Age.UNKNOWN) mark.erase();
     mark.begin(boot);
     var condition = storage.condition();
@@ -148,6 +152,16 @@ public final class RollbackDetector implements Greeter {
     }
     wentBackAtCopies = age == Age.OLD ? recordWentBack() : readWentBack();
     bootRecordAddress = notebook.write(HISTORY, history).address();
+    loop.execute(this::noteTime);
+  }
+
+  private synchronized void noteTime() {
+    loop.onNextBeat(NOTE_TIME_MILLIS, this::noteTime);
+    if (!clock.isShared()) return;
+    long sharedMillis = clock.shared(clock.nowMillis());
+    // A leap in that reading must end the mark before the mark hides it.
+    doubtAfterLeap();
+    mark.noteTime(sharedMillis);
   }
 
   /** The mark tells it only once, since this run or a reboot replaces that. */

@@ -157,6 +157,42 @@ class OldDiskTest {
     assertWaitsFor(trio, witness, 5);
   }
 
+  /** The new process has no clock that could leap, so the mark keeps the last one's. */
+  @Story
+  void soDoesOneWhoseSnapshotWasTakenWhileItsNodeWasStopped(long seed) {
+    var trio = calmTrio(seed);
+    int witness = trio.leader();
+    int restored = trio.follower(0);
+    trio.nodes.isolate(trio.follower(1));
+    trio.simulation.runFor(2_000);
+    trio.nodes.crash(restored);
+    var image = trio.nodes.image(restored);
+    var memory = trio.nodes.disk(restored).memory();
+    trio.nodes.restart(restored);
+    trio.simulation.runFor(11_000);
+    trio.write(6, 20);
+    trio.nodes.crash(witness);
+
+    trio.nodes.putBack(restored, image);
+    trio.nodes.disk(restored).restoreMemory(memory);
+    trio.nodes.heal();
+    trio.nodes.restart(restored);
+
+    assertWaitsFor(trio, witness, 20);
+  }
+
+  @Story
+  void nodeThatWasStoppedForLongServesBesideADeadOne(long seed) {
+    var trio = calmTrio(seed);
+    trio.simulation.runFor(2_000);
+    List.of(1, 2).forEach(trio.nodes::crash);
+    trio.simulation.runFor(60_000);
+
+    trio.nodes.restart(2);
+
+    assertThat(trio.read(2)).isEqualTo(numbers(1, 5));
+  }
+
   private static Trio calmTrio(long seed) {
     var trio = new Trio(seed);
     trio.write(1, 5);
