@@ -24,6 +24,7 @@ The last cell is the price. There the two nodes really cannot tell a reboot from
 ## The mark
 
 It is three numbers in a mapped file: a run, the log address that the run has promised, and the last run that began. It is written where the stamp for peers is raised, before any acknowledgement. That is two stores a sync, and no system call.
+A fourth number, stored each second, [carries the cluster's time](bugs/restart-hid-a-restored-machine.md) to the next process.
 
 | Choice | Why |
 |---|---|
@@ -47,7 +48,7 @@ The first idea was that a majority which ran throughout, and has seen no more th
 So take a snapshot that lacks a promise. If most witnesses heard of that promise, one of them is in any majority, and its greeting refutes the disk before its answer is read. If the snapshot is from over 3 s after a promise that they never heard of, it has no watch.
 A greeting says less about a run on another disk, so [a witness forgets the watch of a disk that its node has left](bugs/witnesses-passed-a-former-disk.md).
 
-A proof returns a replica to where a crash would have left it. It holds a roll call, and a peer that has seen more can still make it lost. The same holds for an operator's word.
+A proof returns a replica to where a crash would have left it. It holds a roll call, and a peer that has seen more can still make it lost. The same holds for an operator's word, which is [refused for a disk that was behind its mark](bugs/vouched-for-a-known-old-disk.md).
 
 | Not taken | Why |
 |---|---|
@@ -69,9 +70,12 @@ A restored one may still name its old watch to a witness that has restarted sinc
 |---|---|
 | Its machine rebooted, the snapshot is from between the last write that most witnesses heard of and about 4 s after the next, and each peer that knows is away. So the node died within a second of the first write that the disk lacks, or was cut off with its partner. | The node died at the moment of the snapshot. |
 | It was restored with its memory, and no peer's clock shows a leap. | It was cut off beside a dead peer. |
-| The node moved to another machine, and returns to the first, which has not rebooted, with the disk as it left. | It was stopped all that time. |
+| The node ran where it left no mark here (another machine, user or directory, or the release of format 8), and returns with the disk as it left, with no reboot between. | It was stopped all that time. |
 | The disk is not old, but two nodes that were named as gone start again, and neither has rebooted or most of their witnesses are up and have not heard of the loss. | They crashed beside a dead node. |
 | An operator vouches for it, or has set `diskNeverGoesBack`. | |
+
+A tester (a model) showed the first row on five real nodes. The snapshot was of an idle node, 3 s before a cut and 18 s before the first of ten lost sends, and could have been any older.
+Witnesses that were only paused, for 25 to 110 s, found the calls in their sockets, and the disk was refuted.
 
 In each case a peer that has the sends [keeps and reports them](bugs/committed-entries-dropped-silently.md).
 
