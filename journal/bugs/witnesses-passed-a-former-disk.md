@@ -15,6 +15,6 @@ They kept each node's last eight watches, and so still remembered the volume's. 
 | No proof by witnesses once any greeting names a forgotten run | Peers repeat that sighting for four more runs, long after the disk was made good. To tell an old one from a new one takes the wall clock. |
 | Keep only the newest watch | After a reboot the first call names a new one, and asks about the old. |
 
-**Cost.** A volume that returns after a run without it waits for all voters of its shards, whether or not the machine has rebooted.
+**Cost.** A volume that returns after a run without it gets no help from witnesses. Its shards wait for all their voters.
 
 **Test.** `RebootTest.norForAFormerDiskOnceTheNodeHasRunOnAnother`, which failed without the fix.
