@@ -94,6 +94,10 @@ public final class SimHost {
     return process.isAlive();
   }
 
+  boolean isPaused() {
+    return process.isAlive() && !process.isRunning();
+  }
+
   Stamp stamp(SimHost to) {
     long position = greeter.stamp();
     var last = to.connections.get(this);
@@ -102,7 +106,10 @@ public final class SimHost {
   }
 
   void arrive(SimHost from, Stamp stamp, List<Parcel> parcels) {
-    reader.execute(() -> connection(from).take(stamp, parcels));
+    reader.execute(() -> {
+      process.processor().chargeBatch();
+      connection(from).take(stamp, parcels);
+    });
   }
 
   void deliver(int fromNode, List<Parcel> parcels) {
@@ -118,6 +125,7 @@ public final class SimHost {
       return;
     }
     byte[] lent = parcel.message().toArray();
+    process.processor().chargeMessage(lent.length);
     listener.receiver().receive(fromNode, new Decoder().borrow(lent, 0, lent.length));
     Arrays.fill(lent, (byte) 0xDB);
   }
@@ -188,10 +196,16 @@ public final class SimHost {
     }
 
     private void flush() {
-      urgent.forEach((to, parcels) -> network.carry(SimHost.this, to, true, parcels));
-      bulk.forEach((to, parcels) -> network.carry(SimHost.this, to, false, parcels));
+      urgent.forEach((to, parcels) -> carry(to, true, parcels));
+      bulk.forEach((to, parcels) -> carry(to, false, parcels));
       urgent.clear();
       bulk.clear();
+    }
+
+    private void carry(int to, boolean isUrgent, List<Parcel> parcels) {
+      if (to != node) process.processor().chargeBatch();
+      for (var parcel : parcels) process.processor().chargeMessage(parcel.message().length());
+      network.carry(SimHost.this, to, isUrgent, parcels);
     }
   }
 }

@@ -9,24 +9,20 @@ import org.jspecify.annotations.Nullable;
 /** A loop whose turns come after short random delays, so that loops interleave in many ways. */
 final class SimLoop implements Loop {
   private static final int MAX_WAKE_MICROS = 60;
-  private static final double LOAD_MEMORY_MICROS = 250_000;
 
   private final SimProcess process;
   private final Simulation simulation;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> background = new ArrayDeque<>();
+  private final RecentLoad taskLoad;
   private boolean turnDue;
   private long cpuMicros;
-
-  /** The time spent in turns, as it had faded by {@code busyAtMicros}. */
-  private double busyMicros;
-
-  private long busyAtMicros;
 
   SimLoop(SimProcess process) {
     this.process = process;
     this.simulation = process.simulation();
+    taskLoad = new RecentLoad(simulation);
   }
 
   @Override
@@ -73,12 +69,13 @@ final class SimLoop implements Loop {
 
   @Override
   public double load() {
-    return Math.min(1, process.load() + recentBusyMicros() / LOAD_MEMORY_MICROS);
+    return Math.min(1, process.load() + taskLoad.share() + process.processor().load());
   }
 
   @Override
   public long cpuMillis() {
-    return (long) (process.load() * nowMillis()) + cpuMicros / 1000;
+    return (long) (process.load() * nowMillis())
+        + (cpuMicros + process.processor().usedMicros()) / 1000;
   }
 
   @Override
@@ -113,21 +110,20 @@ final class SimLoop implements Loop {
       work(count);
       return;
     }
-    long tookMicros = (long) (costMicros / process.cpuShare());
+    long tookMicros = (long) (costMicros / process.processor().share());
     cpuMicros += costMicros;
-    busyMicros = recentBusyMicros() + tookMicros;
-    busyAtMicros = simulation.nowMicros();
+    taskLoad.add((double) tookMicros);
     simulation.afterMicros(tookMicros, () -> work(count));
-  }
-
-  private double recentBusyMicros() {
-    if (busyMicros == 0) return 0;
-    return busyMicros
-        * StrictMath.exp((busyAtMicros - simulation.nowMicros()) / LOAD_MEMORY_MICROS);
   }
 
   private void work(int count) {
     for (int n = count; n > 0 && process.isRunning(); n--) tasks.remove().run();
+    long owedMicros = process.processor().owedMicros();
+    if (owedMicros > 0) simulation.afterMicros(owedMicros, this::finishTurn);
+    else finishTurn();
+  }
+
+  private void finishTurn() {
     endTurn();
     if (hasBackgroundWork() && process.isRunning()) background.remove().run();
     endTurn();

@@ -46,6 +46,9 @@ public final class SimNetwork {
   private final Map<Link, Long> extraMillis = new HashMap<>();
   private final Map<Integer, Long> bulkMillis = new HashMap<>();
 
+  private final Map<Link, SimLink.Capacity> capacities = new HashMap<>();
+  private final Map<Link, SimLink> queues = new HashMap<>();
+
   /** When the last batch of each ordered channel arrives. */
   private final Map<Link, long[]> lastArrivalMicros = new HashMap<>();
 
@@ -61,6 +64,7 @@ public final class SimNetwork {
   public SimHost join(int node, SimProcess process, Greeter greeter) {
     var host = new SimHost(this, node, process, greeter);
     hosts.put(node, host);
+    queues.keySet().removeIf(link -> link.from == node || link.to == node);
     process.onDeath(() -> hosts.values().forEach(other -> reportLost(node, other)));
     return host;
   }
@@ -102,6 +106,17 @@ public final class SimNetwork {
     extraMillis.put(new Link(from, to), millis);
   }
 
+  /**
+   * Gives one direction of a link a rate and a bounded queue, which urgent messages pass. A link
+   * has neither at first. It keeps them through restarts and healing.
+   */
+  public void setCapacity(int from, int to, SimLink.Capacity capacity) {
+    var link = new Link(from, to);
+    capacities.put(link, capacity);
+    var queue = queues.get(link);
+    if (queue != null) queue.setCapacity(capacity);
+  }
+
   /** As if all but the urgent messages of that node waited in a queue for a full link. */
   public void delayBulkFrom(int node, long millis) {
     bulkMillis.put(node, millis);
@@ -137,7 +152,9 @@ public final class SimNetwork {
   }
 
   boolean isCongested(int from, int to) {
-    return congested.contains(new Link(from, to));
+    var link = new Link(from, to);
+    var queue = queues.get(link);
+    return congested.contains(link) || (queue != null && queue.isCongested());
   }
 
   void carry(SimHost from, int node, boolean urgent, List<Parcel> sent) {
@@ -164,15 +181,33 @@ public final class SimNetwork {
       reportLost(node, from);
     } else if (!cuts.contains(link) && !chance(weather.loss)) {
       var stamp = from.stamp(to);
-      var arrivals = lastArrivalMicros.computeIfAbsent(link, _ -> new long[2]);
-      int channel = urgent ? 0 : 1;
-      long now = simulation.nowMicros();
-      long queuedMicros = urgent ? 0 : 1000 * bulkMillis.getOrDefault(from.node(), 0L);
-      arrivals[channel] = Math.max(arrivals[channel], now + queuedMicros + latencyMicros(link));
-      for (int copies = chance(weather.duplicates) ? 2 : 1; copies > 0; copies--) {
-        simulation.afterMicros(
-            arrivals[channel] - now + straggleMicros(), () -> to.arrive(from, stamp, parcels));
+      var capacity = urgent ? null : capacities.get(link);
+      if (capacity == null) {
+        transmit(from, to, urgent, stamp, parcels);
+        return;
       }
+      queues
+          .computeIfAbsent(link, _ -> new SimLink(simulation, capacity, () -> !to.isPaused()))
+          .offer(
+              parcels.stream().mapToLong(parcel -> parcel.message.length()).sum(),
+              () -> {
+                if (from.isAlive() && !cuts.contains(link))
+                  transmit(from, to, false, stamp, parcels);
+              });
+    }
+  }
+
+  private void transmit(
+      SimHost from, SimHost to, boolean urgent, SimHost.Stamp stamp, List<Parcel> parcels) {
+    var link = new Link(from.node(), to.node());
+    var arrivals = lastArrivalMicros.computeIfAbsent(link, _ -> new long[2]);
+    int channel = urgent ? 0 : 1;
+    long now = simulation.nowMicros();
+    long queuedMicros = urgent ? 0 : 1000 * bulkMillis.getOrDefault(from.node(), 0L);
+    arrivals[channel] = Math.max(arrivals[channel], now + queuedMicros + latencyMicros(link));
+    for (int copies = chance(weather.duplicates) ? 2 : 1; copies > 0; copies--) {
+      simulation.afterMicros(
+          arrivals[channel] - now + straggleMicros(), () -> to.arrive(from, stamp, parcels));
     }
   }
 

@@ -18,6 +18,7 @@ public final class SimProcess {
   private final long clockOriginMillis;
 
   private final ClusterClock clusterClock;
+  private final SimProcessor processor;
 
   /** Timers that fell due in a suspension, and have some of their time still to run. */
   private final List<Runnable> frozenTimers = new ArrayList<>();
@@ -32,17 +33,21 @@ public final class SimProcess {
   private double load;
   private long busyUntilMicros;
   private long taskMicros;
-  private double cpuShare = 1;
   private boolean hasSpareTime = true;
 
   public SimProcess(Simulation simulation) {
     this.simulation = simulation;
     this.clockOriginMillis = simulation.random().nextLong(1, 1L << 32);
     clusterClock = new ClusterClock(this::monotonicMillis, this::wallMillis);
+    processor = new SimProcessor(simulation);
   }
 
   public Simulation simulation() {
     return simulation;
+  }
+
+  public SimProcessor processor() {
+    return processor;
   }
 
   /** Its first turn comes late, as if it had a long log to replay. */
@@ -108,7 +113,7 @@ public final class SimProcess {
 
   /** When all work that has been charged for is done, by the simulation's clock. */
   public long freeAtMicros() {
-    return Math.max(busyUntilMicros, simulation.nowMicros());
+    return Math.max(busyUntilMicros, simulation.nowMicros() + processor.owedMicros());
   }
 
   /** From now on each task takes its loop that much processor time. At first work is free. */
@@ -118,15 +123,11 @@ public final class SimProcess {
 
   /** The part of a processor that each loop gets, which stretches the work that is charged for. */
   public void setCpuShare(double share) {
-    cpuShare = share;
+    processor.setShare(share);
   }
 
   long taskMicros() {
     return taskMicros;
-  }
-
-  double cpuShare() {
-    return cpuShare;
   }
 
   /** What its loops report, besides the work that is charged for. */

@@ -12,7 +12,6 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
-import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.CatalogSizes;
@@ -29,6 +28,7 @@ import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.simkit.SimNetwork;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
+import com.tidewell.tideq.simkit.TrustingGreeter;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -244,36 +244,6 @@ final class LoadModel {
                   new ReplicaStatus(LEADER, 1, 0, 0, 0, 0, false, List.of(), List.of());
               default -> null;
             });
-  }
-
-  private static final class TrustingGreeter implements Greeter, Greeter.Meeting {
-    @Override
-    public Bytes greeting(int peer) {
-      return Bytes.EMPTY;
-    }
-
-    @Override
-    public void greeted(int peer, Bytes greeting, Runnable proceed) {
-      proceed.run();
-    }
-
-    @Override
-    public long stamp() {
-      return 0;
-    }
-
-    @Override
-    public Meeting meet(int peer, Bytes said, Bytes heard) {
-      return this;
-    }
-
-    @Override
-    public void stamped(long stamp) {}
-
-    @Override
-    public boolean isStale() {
-      return false;
-    }
   }
 
   private final class ModelEngine implements Engine {
