@@ -58,6 +58,7 @@ final class Inbox {
     }
     core.suspicion.refresh();
     core.rollCall.beginAgainAfterBreak();
+    if (node != core.leader() && core.divergence.turnsAway(node, message)) return;
     if (message.term() > core.term()) core.enterTerm(message.term(), 0);
     if (message.term() == core.term() || message instanceof Hail || message instanceof Present) {
       dispatch(node, message);

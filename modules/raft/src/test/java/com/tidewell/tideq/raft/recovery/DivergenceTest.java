@@ -3,6 +3,7 @@ package com.tidewell.tideq.raft.recovery;
 import static com.tidewell.tideq.raft.Trio.numbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.raft.MembershipGoal;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.raft.Story;
@@ -146,6 +147,42 @@ class DivergenceTest {
     trio.nodes.resume(witness);
     trio.simulation.runFor(20_000);
     return witness;
+  }
+
+  @Story
+  void witnessThatWakesAfterItsReplacementAloneDiverges(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults(), 1);
+    trio.write(1, 1);
+    Trio.FOUNDERS.forEach(trio::read);
+    Trio.FOUNDERS.forEach(trio.nodes::crash);
+    var images = List.of(trio.nodes.image(1), trio.nodes.image(2));
+    List.of(1, 2).forEach(trio.nodes::restart);
+    for (int terms = (int) (seed % 4); terms > 0; terms--) {
+      trio.nodes.restart(trio.leader());
+      trio.simulation.runFor(3_000);
+    }
+    trio.write(2, 20);
+    int witness = trio.leader();
+    int rolledBack = 3 - witness;
+    trio.nodes.pause(witness);
+    trio.nodes.rollBack(rolledBack, images.get(rolledBack - 1));
+    List.of(rolledBack, 3).forEach(trio.nodes::restart);
+    trio.simulation.runFor(15_000);
+    var others = List.of(rolledBack, 3, 4);
+    var goal = new MembershipGoal(others, List.of());
+    for (int step = 0; step < 20; step++) {
+      trio.replica(trio.replica(3).leader()).reconfigure(goal, _ -> {});
+      trio.simulation.runFor(500);
+    }
+    assertThat(trio.replica(3).status().members()).noneMatch(each -> each.node() == witness);
+
+    trio.nodes.resume(witness);
+    trio.simulation.runFor(20_000);
+
+    assertThat(others).noneMatch(node -> trio.replica(node).hasDiverged());
+    assertThat(trio.propose(trio.replica(3).leader(), 101)).isInstanceOf(Proposal.Applied.class);
+    assertThat(trio.replica(witness).hasDiverged()).isTrue();
+    assertThat(trio.values(witness)).isEqualTo(numbers(1, 20));
   }
 
   @Story
