@@ -62,10 +62,13 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Three retries that no node can recognise](bugs/retries-that-no-header-tells.md)
 - [A FIFO queue does not apply its dedup window to a topic's copies](bugs/copy-passes-the-queues-dedup.md), which is a choice between two promises
 - [With no ID, a slow client's change gets 503 after a faster client made the same one](bugs/slow-clock-change-refused.md)
+- [After a loss, two first attempts can double a job](missing-evidence.md#two-doubles-that-stay)
 - [A node that had woken refused new heartbeats as late](bugs/new-change-refused-after-pause.md)
 
 ## Fixed
 
+- [After a loss, a receipt waited for a move that nobody could make](bugs/receipt-waited-for-a-lost-move.md)
+- [A replaced witness made two sound nodes diverge when it woke](bugs/replaced-witness-diverged-the-sound.md)
 - [Amid an upgrade, commands were answered by the last release](bugs/commands-reached-the-last-release.md)
 - [Shards shared a small follower's room, and none got level](bugs/catch-ups-shared-a-small-disk.md)
 - [The remedy for a diverged replica dropped its catalog, and could not export every queue](bugs/remedy-for-divergence.md)

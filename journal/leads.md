@@ -11,10 +11,8 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Stalls and refusals
 
-- A loss takes a send and its move within the shard, and the state store keeps the lease. The receipt then gets 503, as it waits for a move that nobody can make. The simulator saw that last for 120 s; from reading, it ends five minutes after the lease. `MoveLedger` now holds no such message.
 - Soon after an accepted loss, a send once got 503 for 60 s with only one node cut off. No logs were kept, and four complete runs did not repeat it. It is unexplained, and may have been the test's own fault.
 - PHP did not trust the cluster through `AWS_CA_BUNDLE`, and an empty signing region gets `SignatureDoesNotMatch`.
-- After a rollback, only the paused witness was replaced. When it woke, nodes 2 and 3 both diverged, which closed shards that were sound on 2, 3 and 4. They seem to follow a node that is no longer a member.
 - A move task can fail while moves wait for a dead shard. A new one to a sound destination should then move nothing.
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](bugs/stalls-of-earlier-builds.md).
 - If one loop stands still for a second while memory for requests is half spent, another may take its uploads for stalled.

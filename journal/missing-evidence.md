@@ -1,6 +1,6 @@
 # Missing evidence after a loss
 
-**Decision.** Where a loss may have taken a dedup key whose message lives on, a possible resend gets 503 for one dedup window. No key is rebuilt. Where evidence was only unwritten, it is now written.
+**Decision.** A loss may have taken any dedup key of its shard, so a possible resend gets 503 there for one dedup window. No key is rebuilt. Where evidence was only unwritten, it is now written.
 
 ## The problem
 
@@ -8,22 +8,19 @@ After `accept-loss` the survivor took "I have no key" for "it was never sent". A
 
 ## Who is refused
 
-Only the last two were built.
-
 | Option | Verdict |
 |---|---|
-| Every send to the shard | It stops the main job for five more minutes, though most losses move nothing. |
+| Every send to the shard | It stops the main job for five more minutes. |
 | Queues with a redrive policy | It misses a redrive by hand, and a policy that was removed since. |
-| **Queues to which the recall's lists lead back** | Chosen. The lists are fetched anyway, and a new leader fetches them again, so nothing is stored. |
-| **Every topic** | Chosen. Copies leave no rows to list. A list of each subscriber's floors would need a new call. |
+| Topics, and queues to which the recall's lists lead back | Built first; [its patch](refusing-only-where-moves-lead.patch) is kept. It misses a message that a worker holds: see below. |
+| Those, and queues with a lease whose body is lost | It misses a survivor that lacks the lease too. |
+| **Possible resends, in every queue and topic from before the recovery** | Chosen. It reads no list, and is the shortest. |
 
-A listed move names its source and the move before. A longer chain, a gap or a silent shard leaves the origin unknown, and then all old queues refuse.
+**The first design failed its own check.** With resent messages held through the loss, the simulator failed 13 seeds of 100. In 7 a worker held a lost send, its resend was stored anew, and the job ran twice at once. The other 6 stalled, as [a receipt waited](bugs/receipt-waited-for-a-lost-move.md). Its author had the ledger delete such messages instead, and argued that a refusal would lose the job if the worker failed. But a 503 loses nothing: the sender still has the message. A tester (a model) widened the rule, fixed the receipt and restored the check, and the same 100 seeds passed.
 
-A first attempt under a unique invocation ID can be late, or a proxy's repeat. Its tag has the second of its signature, so it passes only if that is after the recovery. Sends with no ID now get such a tag too. Doubtful IDs are always refused. A sender whose clock is ahead can still pass a held first attempt for a new one; refusing that would refuse every send.
+A first attempt under a unique invocation ID can be late, or a proxy's repeat. Its tag has the second of its signature, so it passes only if that is after the recovery. Sends with no ID now get such a tag too. Doubtful IDs are always refused, which shuts their clients out of the shard for the window: most of their tags have no room for a second. A sender whose clock is ahead can still pass a held first attempt for a new one; refusing that would refuse every send.
 
-**Wrong guesses.** We took a listed move whose message the survivor lacks for proof of a lost key. A new leader also lists the moves made since, whose bodies are released, and the simulator's queues then waited for five minutes. Messages that came after the loss are now left out. One that came before it and was released still counts, since a leap leaves no record of where the stream had ended. That costs only time.
-
-We also thought that the refusal would make `TailKeys` and `SendTraces` needless. It does not. A first attempt in the survivor's tail is in the log already, and commits with the loss. No client sends it, so there is nobody to refuse.
+**A wrong guess.** We thought that the refusal would make `TailKeys` and `SendTraces` needless. It does not. A first attempt in the survivor's tail is in the log already, and commits with the loss. No client sends it, so there is nobody to refuse.
 
 ## First attempts in the tail
 
@@ -32,6 +29,13 @@ We also thought that the refusal would make `TailKeys` and `SendTraces` needless
 | Doubtful IDs | The rule was always "one log would not have stored both", and `SendKeys` refuses a doubtful rival. So they match too. |
 | More sends in the tail than keys are saved | A stream's leader takes nothing beyond 31,744 entries that it has not applied. With bodies of 4 KB its limit in bytes comes first. |
 | A subscription's dead-letter queue | A detour's source is a hash, so the stream could not find the publish's trace. Its span now names the topic. |
+
+## Two doubles that stay
+
+| Case | One history | The other, with the same bytes | Why the double is chosen |
+|---|---|---|---|
+| A first attempt in the tail, whose lost retry a worker holds, or had moved to a shard that lost the arrival too | The entry never committed, and the lease or move is its retry's. | The entry was acknowledged, and the lease or move is another lost send's. Neither names a key: only the lost rows did. | To drop the entry would lose an acknowledged send. |
+| A first attempt with no dedup ID, signed after the recovery by its sender's clock | The clock is ahead, a proxy held the request, and its retry is lost. | The clock is right, and the send is new. | To refuse it would refuse every send, for as long as a signature may be ahead. |
 
 ## Arrivals with no note
 
@@ -48,7 +52,7 @@ The leader writes its notes from that list, repeats those that fail, and clears 
 
 ## Cost
 
-- For 315 s after a recovery, topics and some queues take no send with a dedup ID. Six stories of losses sent such messages straight away, and now send first attempts or wait.
+- For 315 s after a recovery, the shard's old queues and topics take no new send with a dedup ID, **so its FIFO queues take none at all,** even if the survivor lacked nothing. Stories of losses that sent straight away under new dedup IDs now send first attempts. The window could count from the last moment at which the lost majority could acknowledge, which is often minutes earlier. That needs the wiped nodes' word and a new stored field, and was not built.
 - A recall lasts at least that long.
 - A shard that takes moves or copies writes up to five more small entries a second. This was not timed.
 - A send pays one comparison for each message, and one test for a recall.
@@ -57,5 +61,4 @@ The leader writes its notes from that list, repeats those that fail, and clears 
 
 `LostKeysTest`, `UndoneCopiesTest.copyThatIsGoneStaysGoneThoughItsLeaderDiedAsItCame`, `TailOfAShardTest` and `SendTracesTest`. With the list of arrivals turned off, only the stories with a purge failed; those with a delete passed.
 
-The simulator's ledgers now send first attempts, since waiting out a refusal left their survivor behind for five minutes. Beside those they send messages with dedup IDs, and resend them after each loss. With the refusal taken out, that failed 1 seed of 60. Two early runs of this check failed with the refusal in. One was [a receipt that waited](leads.md#stalls-and-refusals). In the other the ledger counted a message twice. We traced 7 such seeds of 100. In each, a worker held a message that the loss then took, and that had moved nowhere. Its resend was stored anew, as that of any lost send is, and the old receipt still got an OK. So the queue has it once, but the job runs twice. To refuse that resend would lose the job if the worker fails. The ledger now deletes such messages in place of holding them.
- The fault harness accepts no loss, so its checker had no excuse to end.
+The simulator's ledgers now send first attempts, since waiting out a refusal left their survivor behind for five minutes. Beside those they send messages with dedup IDs, and resend them after each loss. Workers hold those through the loss like any other. The fault harness accepts no loss, so its checker had no excuse to end.

@@ -391,6 +391,11 @@ public final class TestCluster {
     return finish(call(id, queue, sendOf(body))).sequences().getFirst();
   }
 
+  /** For a queue that has just been through a loss, and takes nothing that may be a resend. */
+  public void sendFirstAttempt(int id, Queue queue, String body) {
+    finish(call(id, queue, firstAttemptAt(id, body)));
+  }
+
   public CompletableFuture<Reply.Messages> poll(int id, Queue queue, int waitMillis) {
     return call(
         id,

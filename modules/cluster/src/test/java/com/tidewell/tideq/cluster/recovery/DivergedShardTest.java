@@ -155,7 +155,7 @@ class DivergedShardTest {
     assertThat(cluster.node(4).divergedShards()).containsExactly(SHARD);
     for (int group : Groups.of(SHARD))
       assertThat(cluster.node(4).replicas().get(group).hasDiverged()).isTrue();
-    cluster.send(4, queue, "later");
+    cluster.sendFirstAttempt(4, queue, "later");
     assertThat(cluster.drain(4, queue)).containsExactly("later");
   }
 
@@ -178,7 +178,7 @@ class DivergedShardTest {
         180_000, () -> cluster.node(2).placement(SHARD).hosts().equals(List.of(1, 2, 5)));
 
     assertThat(cluster.node(4).divergedShards()).containsExactly(SHARD);
-    cluster.send(4, queue, "later");
+    cluster.sendFirstAttempt(4, queue, "later");
     assertThat(cluster.drain(4, queue)).containsExactly("later");
   }
 

@@ -117,7 +117,7 @@ class GoneNodesTest {
     cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of(5)));
     cluster.eventually(60_000, () -> isOpen(cluster, old.name()));
     var fresh = cluster.lookUp(2, old.name());
-    cluster.send(2, fresh, "after");
+    cluster.sendFirstAttempt(2, fresh, "after");
 
     cluster.start(5);
     cluster.simulation.runFor(20_000);

@@ -106,7 +106,7 @@ class LossTest {
     assertThat(acceptLoss(SHARD)).containsExactly(1);
 
     var recovered = awaitRecovery(old);
-    cluster.send(3, recovered, "job 600");
+    cluster.sendFirstAttempt(3, recovered, "job 600");
     assertThat(cluster.drain(2, recovered)).isEqualTo(jobs(10, 601));
   }
 

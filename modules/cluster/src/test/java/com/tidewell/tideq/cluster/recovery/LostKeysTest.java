@@ -11,9 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The survivor of a loss never saw a send, whose message lives on in another shard. */
+/** The survivor of a loss never saw a send, whose message lives on in another shard or a worker. */
 class LostKeysTest extends UndoneMovesScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
@@ -69,12 +70,28 @@ class LostKeysTest extends UndoneMovesScenario {
     assertThat(call(lost, kept).sequences()).isEqualTo(ids);
   }
 
-  @Test
-  void queuesFromWhichNothingHasMovedTakeEverySend() {
-    var other = neighbour();
-    loseAfterItHasMoved(cluster.sendOf("order"));
+  @ParameterizedTest
+  @EnumSource(names = {"STREAM", "BOTH"})
+  void resendIsRefusedWhileAWorkerHoldsItsLostMessage(Behind behind) {
+    fallBehind(behind);
+    var send = cluster.sendOf("order");
+    call(lost, send);
+    assertThat(receive(lost, 1, 3_600)).hasSize(1);
+    cluster.simulation.runFor(200);
 
-    assertThat(send(other, 1)).isEqualTo(drain(other));
+    loseTheOthersAndRecover();
+
+    assertIsRefused(lost, send);
+    assertThat(drain(lost)).isEmpty();
+  }
+
+  @Test
+  void queueThatIsNewerThanTheRecoveryTakesEverySend() {
+    loseAfterItHasMoved(cluster.sendOf("order"));
+    var other = neighbour();
+
+    call(other, cluster.sendOf("new"));
+    assertThat(drain(other)).containsExactly("new");
   }
 
   @Test

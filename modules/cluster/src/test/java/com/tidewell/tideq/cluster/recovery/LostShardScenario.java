@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.topic.Addressee;
 import com.tidewell.tideq.api.topic.Publication;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.TestCluster;
@@ -68,18 +69,13 @@ abstract class LostShardScenario {
 
   final List<String> send(String name, int count, int delaySeconds, String padding) {
     var bodies = IntStream.range(0, count).mapToObj(i -> name + " " + i + padding).toList();
-    var random = cluster.simulation.random();
     for (int from = 0; from < count; from += 10) {
       call(
           name,
           new Call.Send(
               bodies.subList(from, Math.min(count, from + 10)).stream()
                   .map(body ->
-                      new Call.Outgoing(
-                          new DedupKey(random.nextLong(), random.nextLong(), 0),
-                          delaySeconds,
-                          0,
-                          Bytes.utf8(body)))
+                      new Call.Outgoing(firstAttemptsKey(), delaySeconds, 0, Bytes.utf8(body)))
                   .toList()));
     }
     return bodies;
@@ -236,8 +232,14 @@ abstract class LostShardScenario {
 
   /** The same message, under a key that no earlier request can have had. */
   final Call.Send asFirstAttempt(Call.Send send) {
-    var key = cluster.firstAttemptAt(2, "").messages().getFirst().key();
     var message = send.messages().getFirst();
-    return new Call.Send(List.of(new Call.Outgoing(key, message.tag(), message.payload())));
+    return new Call.Send(
+        List.of(new Call.Outgoing(firstAttemptsKey(), message.tag(), message.payload())));
+  }
+
+  private DedupKey firstAttemptsKey() {
+    long attempt = AttemptTag.first(cluster.node(2).backend(0).loop().wallMillis() / 1000 + 1);
+    var random = cluster.simulation.random();
+    return new DedupKey(random.nextLong(), random.nextLong(), attempt);
   }
 }

@@ -282,7 +282,7 @@ class RecoveryTest extends LostShardScenario {
 
     assertThat(created).hasSizeGreaterThan(64);
     for (var queue : created) {
-      cluster.send(2, queue, "job");
+      cluster.sendFirstAttempt(2, queue, "job");
       assertThat(cluster.drain(2, queue)).containsExactly("job");
     }
     send(lost, 1);

@@ -95,7 +95,7 @@ class SoleVoterTest {
     cluster.start(2);
     awaitVoters(cluster, List.of(1, 2));
     cluster.simulation.runFor(3_000);
-    cluster.send(1, queue, "on two disks");
+    cluster.sendFirstAttempt(1, queue, "on two disks");
     assertThat(cluster.drain(1, queue)).containsExactly("on two disks");
   }
 
@@ -143,7 +143,7 @@ class SoleVoterTest {
     awaitVoters(cluster, List.of(1, 2));
     cluster.simulation.runFor(10_000);
     for (var queue : queues) {
-      cluster.send(1, queue, "on two disks");
+      cluster.sendFirstAttempt(1, queue, "on two disks");
       assertThat(cluster.drain(2, queue)).contains("in a cluster of one", "on two disks");
     }
   }

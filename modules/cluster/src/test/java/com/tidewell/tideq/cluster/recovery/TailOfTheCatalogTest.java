@@ -107,7 +107,7 @@ class TailOfTheCatalogTest {
     long newestLost = loss.forgotten.getLast().version();
     for (String name : loss.unanswered) {
       Queue queue = cluster.on(4, node -> node.directory().create(STRANGER, name, SETTINGS));
-      cluster.send(4, queue, "own");
+      cluster.sendFirstAttempt(4, queue, "own");
       assertThat(cluster.drain(4, queue)).containsExactly("own");
       assertThat(queue.parts().getFirst().subject()).isGreaterThan(newestLost);
     }

@@ -208,7 +208,7 @@ class UndoneCopiesTest extends UndoneMovesScenario {
     stopTheHealthyShard();
     recoverWithTheSourceDown();
 
-    var last = cluster.sendOf("step 3");
+    var last = cluster.firstAttemptAt(2, "step 3");
     boolean isTaken = succeeds(cluster.call(2, queue(lost), last));
     cluster.feedAll();
     awaitRecovery();

@@ -45,6 +45,26 @@ class UndoneMoveLeasesTest extends UndoneMovesScenario {
     assertThat(drain(lost)).isEqualTo(jobs.subList(10, 12));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,0", "2,0", "1,480000"})
+  void receiptWorksThoughItsSendAndItsMovesAreLost(int moves, int laterMillis) {
+    var stays = List.of(neighbour("first"), neighbour("second"), lost).subList(2 - moves, 3);
+    fallBehind(Behind.STREAM);
+    send(stays.getFirst(), 1);
+    for (int i = 1; i <= moves; i++) move(stays.get(i - 1), stays.get(i), /* isRedrive= */ true, 1);
+    var held = receive(lost, 1, 3_600).getFirst();
+    cluster.simulation.runFor(200);
+
+    loseTheOthersAndRecover();
+    cluster.simulation.runFor(laterMillis);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(delete(lost, held)).isEqualTo(Verdict.OK);
+      cluster.simulation.runFor(280_000);
+    }
+    for (var stay : stays) assertThat(drain(stay)).isEmpty();
+  }
+
   @Test
   void lostArrivalsKeepTheirReceiveCountsAndTheirLeasesEndOnTime() {
     send(healthy, 10);

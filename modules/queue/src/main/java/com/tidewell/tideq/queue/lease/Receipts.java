@@ -168,7 +168,7 @@ final class Receipts extends Operation implements Encodable {
     hold();
     swapsUnderWay++;
     view.reserve(use.sequence());
-    core().stores().put(subject(), use.sequence(), next, stateDeadlineMillis(), use);
+    use.write(leases(), subject(), next, stateDeadlineMillis());
   }
 
   private void swapEnded(ReceiptUse use) {

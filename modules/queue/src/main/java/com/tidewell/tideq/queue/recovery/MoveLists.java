@@ -24,7 +24,6 @@ final class MoveLists {
   private final Shard shard;
   private final Stores stores;
   private final MoveGaps gaps;
-  private final LostKeys lostKeys;
   private final BooleanSupplier isOver;
   private final Runnable onSearch;
   private final RecalledMoves recalled;
@@ -36,9 +35,7 @@ final class MoveLists {
   private boolean hasGaps;
   private boolean hasGapsOfCopies;
 
-  MoveLists(
-      Shard shard, MoveGaps gaps, LostKeys lostKeys, BooleanSupplier isOver, Runnable onSearch) {
-    this.lostKeys = lostKeys;
+  MoveLists(Shard shard, MoveGaps gaps, BooleanSupplier isOver, Runnable onSearch) {
     this.shard = shard;
     this.gaps = gaps;
     this.isOver = isOver;
@@ -95,10 +92,7 @@ final class MoveLists {
     else
       Gather.<Reply.TakenMove, Boolean>all(
           page.moves(),
-          (move, marked) -> {
-            lostKeys.heardOf(move);
-            recalled.mark(other, move, lossesSurvived, marked);
-          },
+          (move, marked) -> recalled.mark(other, move, lossesSurvived, marked),
           marked -> taken.accept(!marked.contains(false)));
   }
 
@@ -111,7 +105,6 @@ final class MoveLists {
     // An earlier leader may have noted them, and not have searched.
     isSearchDue |= !hasGaps;
     hasGaps = true;
-    lostKeys.heardOfAGap();
     var heard = listed.stream().map(each -> gapOf(other, each)).toList();
     if (!hasGapsOfCopies && heard.stream().anyMatch(gap -> MoveId.mayBeOfACopy(gap.message()))) {
       hasGapsOfCopies = true;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision the note's, or 0 before it is written
  * @param carriedTo the message's next sequence number, or 0 while that is awaited
  * @param isGap whether it is one of the {@link MoveGaps}, and so stays open once it is carried
- * @param lease the record as it was at the loss, or the move that had followed it
+ * @param lease the record as the loss and then its receipt left it, or the move that had followed
  */
 public record StrandedLease(
     long subject, long sequence, long revision, long carriedTo, boolean isGap, MessageRecord lease)
@@ -124,8 +124,9 @@ public record StrandedLease(
     put(stores, listener);
   }
 
-  void replace(Stores stores, MessageRecord later, WriteListener listener) {
-    new StrandedLease(subject, sequence, revision, carriedTo, isGap, later).put(stores, listener);
+  void replace(Stores stores, MessageRecord later, long deadlineMillis, WriteListener listener) {
+    var next = new StrandedLease(subject, sequence, revision, carriedTo, isGap, later);
+    stores.putNote(subject, Spaces.strandedKey(sequence), revision, next, deadlineMillis, listener);
   }
 
   void remove(Stores stores, WriteListener listener) {

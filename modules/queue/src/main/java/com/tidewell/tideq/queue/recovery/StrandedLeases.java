@@ -1,7 +1,10 @@
 package com.tidewell.tideq.queue.recovery;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.cleanup.SweepState;
 import com.tidewell.tideq.queue.lease.StrandedMessages;
@@ -135,15 +138,28 @@ public final class StrandedLeases implements StrandedMessages {
     var note = StrandedLease.read(stores, subject, sequence);
     if (note == null || note.lease().isFinished() || note.lease().claim() != claim) return sequence;
     if (!note.isWaiting()) return follow(subject, note.carriedTo(), claim);
+    if (note.move().arrivalIn(stores.stream(), subject) <= sequence) return sequence;
     carry(note, () -> {});
-    return isGivenUp(note) ? sequence : SequenceSet.NONE;
+    return SequenceSet.NONE;
   }
 
-  /** A topic keeps a delivered message for minutes only. */
-  private boolean isGivenUp(StrandedLease note) {
-    return note.move().isCopy()
-        && shard.recall().hasHeardAll()
-        && note.move().arrivalIn(stores.stream(), note.subject()) == 0;
+  @Override
+  public boolean read(long subject, long sequence, long claim, MessageRecord into) {
+    var note = StrandedLease.read(stores, subject, sequence);
+    if (note == null || note.lease().isPinned() || note.lease().claim() != claim) return false;
+    into.decode(0, new Decoder(new Encoder(64).value(note.lease()).toBytes()));
+    return true;
+  }
+
+  @Override
+  public void put(
+      long subject,
+      long sequence,
+      MessageRecord next,
+      long deadlineMillis,
+      WriteListener listener) {
+    Invariant.present(StrandedLease.read(stores, subject, sequence), "a stranded lease")
+        .replace(stores, next, deadlineMillis, listener);
   }
 
   /** Notes a move that follows a lost arrival. False means "not known". */
@@ -161,7 +177,7 @@ public final class StrandedLeases implements StrandedMessages {
       stores.state().endTogether();
     } else if (known != null && known.lease().isLeased()) {
       moved.setBroughtBy(known.move());
-      known.replace(stores, moved, written);
+      known.replace(stores, moved, Replica.NO_DEADLINE, written);
     } else {
       done.accept(true);
     }
@@ -282,10 +298,11 @@ public final class StrandedLeases implements StrandedMessages {
       var record = new MessageRecord();
       long expiredMillis = stores.stateMillis() - SweepState.KEEP_FINISHED_MILLIS;
       if (note.isGap() && allLevelMillis >= expiredMillis) return false;
+      long endMillis = lease.isFinished() ? lease.finishedMillis() : lease.untilMillis();
       if (note.isWaiting())
         return !(stores.read(subject, note.sequence(), record) && record.isForwarded())
             && note.move().arrivalIn(stores.stream(), subject) <= note.sequence()
-            && Math.max(allLevelMillis, lease.untilMillis()) < expiredMillis;
+            && Math.max(allLevelMillis, endMillis) < expiredMillis;
       if (lease.isPinned())
         return !(stores.read(subject, note.carriedTo(), record) && record.isPinned());
       long now = follow(subject, note.carriedTo(), lease.claim());

@@ -150,7 +150,7 @@ final class SubjectRepair implements Stream.Visitor {
   private void noteEnd(long sequence) {
     var stranded = StrandedLease.of(stores, subject, sequence);
     if (stranded == null) return;
-    if (stranded.lease().isLeased()) stranded.lease().delete(stores.stateMillis());
+    if (stranded.lease().isLeased()) stranded.lease().expire(stores.stateMillis());
     writes.add(new Write(sequence, null, stranded));
   }
 

@@ -185,12 +185,8 @@ public final class MoveLedger {
   }
 
   private void hold(String queue) {
-    for (var message : receive(queue, HELD_SECONDS)) {
-      long key = Letter.keyIn(message.payload());
-      // Its receipt would wait for a move that nobody can make again.
-      if (unsafe.contains(key)) delete(queue, message);
-      else held.put(key, new Held(queue, message));
-    }
+    for (var message : receive(queue, HELD_SECONDS))
+      held.put(Letter.keyIn(message.payload()), new Held(queue, message));
   }
 
   private void take(String queue) {
