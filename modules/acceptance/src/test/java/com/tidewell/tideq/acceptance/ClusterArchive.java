@@ -40,10 +40,13 @@ final class ClusterArchive {
         .succeeds();
   }
 
-  /** Starts the cluster in the archive, on ports that are free now. */
+  /**
+   * Starts the cluster in the archive, on ports that are free now. It seems to have just stopped,
+   * since dedup IDs from before version 9 age by the dates of its files.
+   */
   static DevCluster start(Path archive) throws IOException, InterruptedException {
     var dir = Files.createTempDirectory("tideq-test");
-    Program.run("tar", "-xf", archive, "-C", dir).succeeds();
+    Program.run("tar", "--touch", "-xf", archive, "-C", dir).succeeds();
     var nodes = ClusterFile.read(dir.resolve("cluster.json")).nodes();
     int port = FreePorts.take(nodes.size());
     int shift = port - nodes.getFirst().endpoint().getPort();
@@ -74,6 +77,7 @@ final class ClusterArchive {
           cluster.nodeDir(id).resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
     Program.run(
             "tar",
+            "--touch",
             "-xf",
             archive,
             "-C",
