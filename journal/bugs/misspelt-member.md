@@ -10,4 +10,6 @@
 
 **Fix.** Each of our own actions [declares its members](../declaring-actions.md#members), and any other is refused. Keys that were made before keep their rights, and nothing can tell which were meant to have fewer.
 
+**More of the kind**, from a tester (a model). A call in JSON never read its URL, so `CreateKey` at `/?prefix=a` gave a key with no prefix. Of a form's field with two values the last counted, and of a map's doubled key one entry. All three are now refused. Reading the URL's members instead would have given each limit two places. A field that is repeated with the same value passes, as nothing is lost. The actions of SQS and SNS are as lenient as before.
+
 **Tests.** `MembersTest`, and two tests in `GuardsTest` that try every action.

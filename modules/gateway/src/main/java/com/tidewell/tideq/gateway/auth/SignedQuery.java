@@ -8,7 +8,6 @@ import com.google.common.primitives.Ints;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.wire.Form;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -27,8 +26,7 @@ final class SignedQuery {
 
   /** Gives each field decoded, and leaves the head as it is. */
   static void read(RequestHead head, BiConsumer<Bytes, Bytes> field) {
-    var copy = Arrays.copyOfRange(head.array(), head.queryStart(), head.queryEnd());
-    Form.read(Bytes.wrap(copy), field);
+    Form.read(head.copyQuery(), field);
   }
 
   boolean isPresigned() {

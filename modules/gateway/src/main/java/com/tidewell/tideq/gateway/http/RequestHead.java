@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.tidewell.tideq.base.Bytes;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.StringJoiner;
@@ -217,6 +218,10 @@ public final class RequestHead {
   /** Behind the question mark. */
   public int queryStart() {
     return queryStart;
+  }
+
+  public Bytes copyQuery() {
+    return Bytes.wrap(Arrays.copyOfRange(array(), queryStart(), queryEnd()));
   }
 
   public int queryEnd() {

@@ -35,8 +35,16 @@ final class FieldTree {
     form.open(start, end);
     while (form.next(tape.bytes())) {
       var value = form.value();
-      tape.setText(nodeAt(form.name()), value.start(), value.length(), form.isSurelyAllowed());
+      int node = nodeAt(form.name());
+      if (tape.isText(node) && !holds(node, value)) tape.noteDoubled(form.name());
+      tape.setText(node, value.start(), value.length(), form.isSurelyAllowed());
     }
+  }
+
+  private boolean holds(int node, Slice text) {
+    int start = tape.textStart(node);
+    return Arrays.equals(
+        tape.bytes(), start, start + tape.textLength(node), text.array(), text.start(), text.end());
   }
 
   private int nodeAt(Slice path) {
@@ -63,7 +71,7 @@ final class FieldTree {
         return node;
     }
     int node = tape.add(start, end - start);
-    if (node == parents.length) {
+    if (node >= parents.length) {
       parents = Arrays.copyOf(parents, 2 * node);
       nextInBucket = Arrays.copyOf(nextInBucket, 2 * node);
     }

@@ -4,6 +4,8 @@ import static com.tidewell.tideq.gateway.wire.Tape.NONE;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.tidewell.tideq.base.Bytes;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,6 +22,7 @@ public final class Members {
   private static final Set<String> ENVELOPE = Set.of("Action", "Version");
 
   private static final String SIGNATURE = "X-Amz-";
+  private static final String TWICE = "It is given twice.";
 
   /** None holds a structure, so nothing can hide in one. */
   public enum Shape {
@@ -46,9 +49,14 @@ public final class Members {
     return Collections.unmodifiableMap(shapes);
   }
 
-  /** Throws unless each of the request's members is one of these, in its shape, and given once. */
-  public void check(String action, Params request, Protocol protocol) {
+  /**
+   * Throws unless each of the request's members is one of these, in its shape, and given once.
+   *
+   * @param query that of its URL, which is overwritten
+   */
+  public void check(String action, Params request, Protocol protocol, Bytes query) {
     var fault = faultIn(action, request.tape(), protocol);
+    if (fault == null && protocol == Protocol.JSON) fault = faultInUnread(query);
     // Every other attempt at its call had the same members.
     if (fault != null) throw fault.conclusively();
   }
@@ -57,17 +65,46 @@ public final class Members {
     if (tape.stray() != NONE)
       return SqsError.INVALID_PARAMETER.because(
           "An entry of a map has no member " + nameOf(tape, tape.stray()) + ".");
+    if (tape.doubled() != NONE) return Params.invalid(nameOf(tape, tape.doubled()), TWICE);
     var seen = new HashSet<String>();
     for (int node = tape.firstChild(Tape.ROOT); node != NONE; node = tape.next(node)) {
       String name = nameOf(tape, node);
-      if (protocol != Protocol.JSON && (ENVELOPE.contains(name) || name.startsWith(SIGNATURE)))
-        continue;
+      if (protocol != Protocol.JSON && isOfEnvelope(name)) continue;
       var shape = shapes.get(name);
       if (shape == null) return unknown(action, name);
-      if (!seen.add(name)) return Params.invalid(name, "It is given twice.");
+      if (!seen.add(name)) return Params.invalid(name, TWICE);
       if (!has(shape, tape, node)) return Params.wrongType(name);
+      if (shape == Shape.MAP && hasDoubledKey(tape, node))
+        return Params.invalid(name, "One of its keys is given twice.");
     }
     return null;
+  }
+
+  private static @Nullable SqsException faultInUnread(Bytes query) {
+    var names = new ArrayList<String>();
+    Form.read(
+        query,
+        (name, _) ->
+            names.add(new Slice().set(name.array(), name.offset(), name.length()).abridged()));
+    names.removeIf(Members::isOfEnvelope);
+    return names.isEmpty()
+        ? null
+        : SqsError.INVALID_PARAMETER.because(
+            "The URL has %s, but a call in JSON takes its members in its body."
+                .formatted(names.getFirst()));
+  }
+
+  private static boolean isOfEnvelope(String name) {
+    return ENVELOPE.contains(name) || name.startsWith(SIGNATURE);
+  }
+
+  private static boolean hasDoubledKey(Tape tape, int map) {
+    var keys = new HashSet<Bytes>();
+    for (int entry = tape.firstChild(map); entry != NONE; entry = tape.next(entry)) {
+      if (!keys.add(Bytes.wrap(tape.bytes(), tape.nameStart(entry), tape.nameLength(entry))))
+        return true;
+    }
+    return false;
   }
 
   private SqsException unknown(String action, String name) {

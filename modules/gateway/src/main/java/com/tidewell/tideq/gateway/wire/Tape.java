@@ -39,6 +39,9 @@ final class Tape {
   /** A field of a form that has no place in the tree. */
   private int stray = NONE;
 
+  /** A node outside the tree, with the full name of a form's field that has had two values. */
+  private int doubled = NONE;
+
   /** The request as it came, which a JSON text has the same place in as in {@link #bytes}. */
   private final Slice original = new Slice();
 
@@ -57,6 +60,7 @@ final class Tape {
     bytes = source;
     size = 0;
     stray = NONE;
+    doubled = NONE;
     var _ = add(0, 0);
   }
 
@@ -64,6 +68,7 @@ final class Tape {
   Tape copy(int length) {
     var copy = new Tape(Arrays.copyOf(bytes, length), Arrays.copyOf(nodes, size * FIELDS), size);
     copy.stray = stray;
+    copy.doubled = doubled;
     return copy;
   }
 
@@ -73,6 +78,14 @@ final class Tape {
 
   void setStray(int node) {
     stray = node;
+  }
+
+  int doubled() {
+    return doubled;
+  }
+
+  void noteDoubled(Slice name) {
+    if (doubled == NONE) doubled = add(name.start(), name.length());
   }
 
   Slice original() {
