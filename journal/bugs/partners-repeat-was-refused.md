@@ -17,4 +17,9 @@ The second had been hidden for a suspended partner, whose calls on topics all go
 
 **What stays.** Once a policy refuses it, a repeated receive, delete, change of visibility or purge gets the plain refusal. Its shard may still hold a trace, but only sends ask for one there. The guarantees had left this case out.
 
-**Tests.** The two in `RefusedRepeatTest` that begin with `aPartners` failed before, in all six cases.
+| Way to close it | Why it was not taken |
+|---|---|
+| 503 for each such call with an ID, for a while after the policy's change | Every SDK sends an ID. A partner that is shut out would not get its plain refusal, and a stranger could see when a policy changes. |
+| Ask the shard for a trace | That is the right fix. But it takes a look-up for each kind of call, which callers with no grant could cause. |
+
+**Tests.** The two in `RefusedRepeatTest` that begin with `aPartnersC` failed before, in all six cases. `aPartnersRepeatOfAPurgeIsNotDeniedOnceItsGrantHasBeenWithdrawn` is expected to fail.

@@ -33,7 +33,10 @@ That stores nothing and works before finalizing. A client with a wrong key and a
 **Throttling** comes before any look-up, and must, or a flood would be served. So a throttled request with an ID gets 503 under the same error code, by which SDKs slow down. Reads get it too, since the gate has not parsed the action; STS, which only reads, does not.
 `KeysAndQuotasTest.aThrottledCopyOfAStoredSendIsNotToldThatItDidNothing` failed before.
 
-**A clock that is ahead** mostly gives itself away, as a tester (a model) noted: its repeat is not signed at the node's time. So a signature that is over 2 s off, either way, counts as 15 minutes older. On a real node, a repeat from a clock that was 60 s ahead got 403 before, and now gets 503. A revoked client with a wrong clock gets 503, which names the refusal, for up to 15 minutes. So does one with a mistyped key and a wrong clock, after a node's start.
+**A clock that is ahead** mostly gives itself away, as a tester (a model) noted: its repeat is not signed at the node's time. So a signature that is over 2 s off, either way, may be of a copy that was taken up to 5 minutes ago, the longest that a proxy may hold one. On a real node, a repeat from a clock that was 60 s ahead got 403 before, and now gets 503. A revoked client with a wrong clock gets 503, which names the refusal, for 5 minutes.
+
+**That rule first went too far.** It took 15 minutes off the signature, and also held against the node's start. A second tester (a model) sent a mistyped key to a new node, from clocks that were 5 s and 120 s off, either way. The release of format 8 gave 403 to all four, and this one 503, so each restart would have hidden a typo behind retries for 15 minutes.
+Now only a key whose end the node has seen has its clock doubted. The price is the repeat that needs a revocation, a restart and a fast clock together. A mistyped key with a slow clock still gets 503 after a start, for as long as that clock lags: it looks just like a late repeat from a right one.
 
 What is left is a repeat that is just as late as its clock is ahead. A client that is 5 s ahead sends at 0 s, its key is revoked at 1 s, and the repeat comes at 5 s. Or a client with a right clock makes a new call at 5 s. The node gets the same bytes at the same time. 503 for all that is signed within 15 minutes of a revocation would deny every revoked client its 403 for that long. Each node could keep the highest signed second that it has admitted under a key, but the first copy may have gone through another.
 Only a trace can tell, and that needs the ended key's secret and account: a table in the catalog, with a budget and an expiry, and a path on which a leaked key still causes look-ups. It was not built.
@@ -43,10 +46,11 @@ Only a trace can tell, and that needs the ended key's secret and account: a tabl
 | Case | Who would get 503 for ever, or learn too much |
 |---|---|
 | Its key has ended, and it is as late as its clock is ahead | Every holder of a revoked key |
+| Its key ended before its node started, and its clock is ahead | Every mistyped key with a wrong clock, after each start |
 | Its signature has expired | Every slow clock, and SDKs correct theirs by that 403 |
 | It is a receive, delete, change of visibility or purge whose queue or record has gone | Every worker of a deleted or purged queue. The first copy's effect has gone too. |
 | It is a partner's send with a dedup ID | Any stranger could ask what the owner has sent. |
 
 **Cost.** For 315 s after a queue's change, an invalid send can take one more commit. So does each send under a unique ID that a setting or the storage quota refuses. Those three admin actions take up to a second longer.
 
-**Tests.** In `RefusedRepeatTest`, `aDedupIdIsTraceEnoughWithNoInvocationId`, `norForAQuotaThatHasFilledSince` and those that begin with `aRepeatOf` or `aRepeatThat` failed before. So did `aRepeatIsInDoubtIfItsClockIsSeenToBeWrong`. `aRepeatIsInDoubtThoughItIsAsLateAsItsClockIsAhead` is expected to fail.
+**Tests.** In `RefusedRepeatTest`, `aDedupIdIsTraceEnoughWithNoInvocationId`, `norForAQuotaThatHasFilledSince` and those that begin with `aRepeatOf` or `aRepeatThat` failed before. So did `aRepeatIsInDoubtIfItsClockIsSeenToBeWrong`. `aMistypedKeyIsPlainlyRefusedThoughItsClockIsWrongAndItsNodeIsNew` failed under the first rule for clocks. The two with `ClockIsAhead` in their names are expected to fail.

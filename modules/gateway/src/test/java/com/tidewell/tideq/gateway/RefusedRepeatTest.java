@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import static com.google.common.base.Preconditions.checkState;
 import static com.tidewell.tideq.gateway.SdkRequests.BOTO;
 import static com.tidewell.tideq.gateway.SdkRequests.CPP;
 import static com.tidewell.tideq.gateway.SdkRequests.JOBS;
@@ -340,7 +341,7 @@ class RefusedRepeatTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"60, 1", "60, 30", "10, 30", "890, 5"})
+  @CsvSource({"60, 1", "60, 30", "10, 30", "890, 5", "600, 300"})
   void aRepeatIsInDoubtIfItsClockIsSeenToBeWrong(int aheadSeconds, int delaySeconds) {
     node.clientAheadMillis = aheadSeconds * 1_000L;
     String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
@@ -350,21 +351,51 @@ class RefusedRepeatTest {
 
     assertThat(node.exchange(send).status()).isEqualTo(503);
     assertThat(node.call("SendMessage", SEND).status()).isEqualTo(403);
-    node.loop.runFor(900_000);
+    node.loop.runFor((302 - delaySeconds) * 1_000L);
     assertThat(node.call("SendMessage", SEND, attempt(BOTO, 1)).status()).isEqualTo(403);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-5, 0, 5, 600})
+  void aMistypedKeyIsPlainlyRefusedThoughItsClockIsWrongAndItsNodeIsNew(int aheadSeconds) {
+    node.tenants.unseenRevocationSeconds = node.loop.wallMillis() / 1000;
+    node.loop.runFor(10_000);
+    node.clientAheadMillis = aheadSeconds * 1_000L;
+    // To this node, a key that it has not seen go is one that never was.
+    var _ = node.tenants.revokeKey(FakeCatalog.TENANT.id());
+
+    var refused = node.call("SendMessage", SEND, attempt(BOTO, 1));
+
+    assertThat(refused.status()).isEqualTo(403);
+    assertThat(refused.code()).isEqualTo("InvalidClientTokenId");
+  }
+
+  @Test
+  @KnownBug("A proxy's repeat can get a 4xx though its first copy took effect")
+  void aRepeatIsInDoubtThoughItsClockIsAheadAndItsNodeHasStartedSinceTheRevocation() {
+    node.clientAheadMillis = 60_000;
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    node.exchange(send);
+    revokeUnseen();
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
   }
 
   @Test
   void aRepeatIsInDoubtThoughItsNodeHasStartedSinceTheRevocation() {
     String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
     node.exchange(send);
+    revokeUnseen();
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+    assertThat(node.call("SendMessage", SEND, attempt(BOTO, 1)).status()).isEqualTo(403);
+  }
+
+  private void revokeUnseen() {
     revoke();
     node.tenants.unseenRevocationSeconds = node.tenants.revokedSeconds;
     node.tenants.revokedSeconds = 0;
     node.loop.runFor(2_000);
-
-    assertThat(node.exchange(send).status()).isEqualTo(503);
-    assertThat(node.call("SendMessage", SEND, attempt(BOTO, 1)).status()).isEqualTo(403);
   }
 
   private void revoke() {
@@ -466,6 +497,24 @@ class RefusedRepeatTest {
     assertThat(node.exchange(change).status()).as("with no note").isEqualTo(404);
     node.tenants.noted = made;
     assertThat(node.exchange(change).status()).isEqualTo(503);
+  }
+
+  @Test
+  @KnownBug("A proxy's repeat can get a 4xx though its first copy took effect")
+  void aPartnersRepeatOfAPurgeIsNotDeniedOnceItsGrantHasBeenWithdrawn() {
+    String grant =
+        "{'QueueUrl':'jobs','Label':'a','AWSAccountIds':['444455556666'],'Actions':['*']}";
+    node.call("AddPermission", grant);
+    String purge =
+        node.request(
+            FakeCatalog.STRANGER,
+            "AmazonSQS.PurgeQueue",
+            "{'QueueUrl':'http://host/111122223333/jobs'}",
+            attempt(BOTO, 1));
+    checkState(node.exchange(purge).status() == 200, "the first copy takes effect");
+    node.call("RemovePermission", grant);
+
+    assertThat(node.exchange(purge).status()).isIn(200, 503);
   }
 
   @Test

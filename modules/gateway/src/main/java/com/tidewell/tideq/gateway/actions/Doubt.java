@@ -63,7 +63,7 @@ public final class Doubt {
             ? !Service.STS.isNamedIn(call.headers())
             : Refusals.isUnknownKey(failure)
                 && !Credentials.namesAdmin(signature.keyId())
-                && signature.earliestSeconds() <= lastSecondsOf(signature.keyId(), tenants);
+                && mayPrecedeKeysEnd(signature, tenants);
     return unknownIf(mayHaveWorked && RequestIds.mayHaveOne(call))
         .or(ofTurnedAway(call.headers(), failure));
   }
@@ -131,10 +131,12 @@ public final class Doubt {
         && exchange.mayHaveId();
   }
 
-  private static long lastSecondsOf(String keyId, Tenants tenants) {
-    var access = tenants.known(keyId);
-    if (access != null) return access.key().expiresSeconds();
-    return Math.max(tenants.revokedSeconds(keyId), tenants.unseenRevocationSeconds());
+  /** A key whose end this node has not seen is most likely mistyped, so its clock is believed. */
+  private static boolean mayPrecedeKeysEnd(Signature signature, Tenants tenants) {
+    var access = tenants.known(signature.keyId());
+    if (access != null) return signature.earliestSeconds() <= access.key().expiresSeconds();
+    return signature.earliestSeconds() <= tenants.revokedSeconds(signature.keyId())
+        || signature.signedSeconds() <= tenants.unseenRevocationSeconds();
   }
 
   private static Trace unknownIf(boolean mayHaveActed) {

@@ -14,6 +14,9 @@ public final class Signature {
   /** Room for the way here, and for two clocks that are right but cut to whole seconds. */
   private static final long PROMPT_SECONDS = 2;
 
+  /** The longest that the guarantees let a proxy hold a request. */
+  private static final long HELD_SECONDS = 5 * 60;
+
   final RequestHead head;
   Service service = Service.SQS;
   int keyIdStart;
@@ -70,7 +73,7 @@ public final class Signature {
   public long earliestSeconds() {
     return Math.abs(ageSeconds) <= PROMPT_SECONDS
         ? signedSeconds
-        : signedSeconds - SignatureReader.MAX_SKEW_SECONDS;
+        : Math.min(signedSeconds, signedSeconds + ageSeconds - HELD_SECONDS);
   }
 
   int scopeStart() {

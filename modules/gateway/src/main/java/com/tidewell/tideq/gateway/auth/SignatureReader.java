@@ -20,7 +20,7 @@ import java.util.Locale;
 public final class SignatureReader {
   private static final int MAX_KEY_ID_LENGTH = 128;
   private static final int MAX_REGION_LENGTH = 64;
-  static final long MAX_SKEW_SECONDS = 15 * 60;
+  private static final long MAX_SKEW_SECONDS = 15 * 60;
   private static final DateTimeFormatter TIMESTAMP = inUtc("uuuuMMdd'T'HHmmss'Z'");
 
   /** The usual form, and the two obsolete ones that RFC 9110 has a server take. */
