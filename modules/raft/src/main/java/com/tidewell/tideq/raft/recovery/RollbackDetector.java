@@ -271,6 +271,8 @@ public final class RollbackDetector implements Greeter {
     // The new run leaves a mark again, so the doubts must be on the disk before it.
     raise(known -> known);
     long end = Math.max(promisedAddress.get(), forgottenAddress);
+    // Until the disk has the next run, the mark must name this one, even if it promised nothing.
+    if (mark.nextRun() == boot) mark.promise(boot, promisedAddress.get());
     history.beginRun(end, loop.wallMillis(), loop.random());
     mark.begin(history.boot());
     notebook.write(HISTORY, history);

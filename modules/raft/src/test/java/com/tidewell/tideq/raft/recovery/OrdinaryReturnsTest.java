@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.raft.Trio;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -37,11 +38,44 @@ class OrdinaryReturnsTest {
         .isLessThan(RollCall.PATIENCE_MILLIS + 2_000);
   }
 
+  /** Clocks that disagree end a run before its first promise. The crash falls at each step. */
+  @Test
+  void soItDoesAfterACrashInAStartThatMeetsAnotherTimeOfDay() {
+    for (int steps = 0; steps < 30; steps++) {
+      var trio = settled(1);
+      int node = trio.follower(0);
+      int peer = trio.leader();
+      trio.nodes.crash(trio.follower(1));
+      trio.nodes.crash(node);
+      trio.nodes.process(peer).suspend();
+      trio.simulation.runFor(3_000);
+      trio.nodes.resume(peer);
+      trio.nodes.restart(node);
+      trio.nodes.disk(node).crashAfter(steps, /* cutPower= */ false);
+      trio.simulation.runFor(10_000);
+      trio.nodes.disk(node).cancelCrash();
+      restartSlowly(trio, node);
+
+      assertThat(millisUntilServed(trio))
+          .as("a crash after %d steps", steps)
+          .isLessThan(RollCall.PATIENCE_MILLIS + 2_000);
+    }
+  }
+
   private static long waitMillis(Fault fault, long seed) {
+    var trio = settled(seed);
+    inflict(fault, trio);
+    return millisUntilServed(trio);
+  }
+
+  private static Trio settled(long seed) {
     var trio = new Trio(seed);
     trio.write(1, 5);
     trio.simulation.runFor(1_000);
-    inflict(fault, trio);
+    return trio;
+  }
+
+  private static long millisUntilServed(Trio trio) {
     long start = trio.simulation.nowMillis();
     while (trio.simulation.nowMillis() - start < NEVER_MILLIS
         && !(trio.hasLeader() && trio.barrier(trio.leader()))) trio.simulation.runFor(10);
