@@ -39,6 +39,7 @@ The doubt in calm is then the gateway's own, which dates a request to when its s
 - **That each message of a batch can be judged alone.** The first was refused and the second stored, so the retry put them in the wrong order. A flag that chains entries would need replicated state. The proposer now looks at a batch's keys first, and after a long outage waits until it has applied all that came before.
 - **That two equal keys within 315 s are one call.** `TailKeys` relied on that to drop a survivor's message. It now allows such keys 300 s. We saw that by reading.
 - **That any peer can say when it stepped.** Seed 168 had five nodes set their clocks seconds apart, and resends got 503: a peer that was seldom heard seemed to have stepped with the judge. Such a peer now counts only while no other is heard closely.
+- **That after a restart of all nodes only the wall clocks of now are left.** `bin/faults random --small --seed 3` broke `KEEPS_SERVING`. All nodes had restarted, then one clock went 376 s ahead, and then another node was killed. Of the two clocks left the later counted, so a resend after 74 s got 503. But a reading logged since the restart had all three in agreement, and now decides between the two. It never gives less than the earlier clock, so nothing changes where a majority agrees. Remembering a silent peer's clock would also serve a shard that has logged no such reading, but not a leader that has restarted since; it was not built.
 - **In the simulator's own check,** seed 160 failed on refusals that were answered as an outage ended, before the check had been told of it. A tester (a model) found that correction sound, but the check loose: it excused any doubt about a key from before an outage, and a swallowed send for 3 s. It now allows five minutes from the outage's end, and no time at all.
 
 ## What it costs
@@ -58,6 +59,7 @@ The effect on throughput was not measured.
 |---|---|
 | All machines are frozen with their wall clocks, which are set right later one by one, or never | Until they are set, every clock and frame is what it would be with no freeze. Afterwards it is the scenario above. |
 | Most wall clocks are set back while all nodes are down, by no more than the outage | It looks like a shorter outage. |
+| All nodes restart, half of the running ones' clocks jump forward, and the shard stored no dedup ID between the two | No reading says which half is right, so a resend from before the restart gets 503. |
 | An outage before finalizing | No reading may be logged, so [only what the proposer has seen counts](bugs/outage-before-finalizing.md). |
 | After an outage, an ID gets 503 for up to five minutes though a node stayed up and knows better | Its word would have to raise the least age, and `TailKeys` counts on log time. That costs only waiting, and was not built. |
 

@@ -94,6 +94,24 @@ class ReusedDedupIdTest {
     assertThat(send("resend")).isEqualTo(first);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "3, 1", "1, -1", "2, -1", "3, -1"})
+  void oneWrongClockOfTwoDoesNotLengthenAnEarlierRestart(int node, int hours) {
+    long first = sendFirst();
+    restartAndLeaveTwoClocksThatDiffer(10_000, node, hours);
+
+    assertThat(send("resend")).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "3, 1", "1, -1", "2, -1", "3, -1"})
+  void oneWrongClockOfTwoDoesNotShortenAnEarlierRestart(int node, int hours) {
+    sendFirst();
+    restartAndLeaveTwoClocksThatDiffer(330_000, node, hours);
+
+    assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
+  }
+
   @Test
   void clocksThatAreSetForwardOneByOneChangeNothing() {
     cluster.simulation.runFor(5_000);
@@ -249,6 +267,15 @@ class ReusedDedupIdTest {
     cluster.passLead(0, 1);
 
     assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
+  }
+
+  private void restartAndLeaveTwoClocksThatDiffer(long outageMillis, int wrong, int hours) {
+    suffer("restart", outageMillis);
+    send("other", new DedupKey(9, 9, tag));
+    cluster.process(wrong).jumpWallClock(hours * HOUR_MILLIS);
+    cluster.simulation.runFor(5_000);
+    cluster.kill(wrong == 2 ? 3 : 2);
+    cluster.simulation.runFor(20_000);
   }
 
   private void useUnfinalizedCluster() {

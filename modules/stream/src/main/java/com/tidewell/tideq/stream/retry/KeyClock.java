@@ -64,14 +64,29 @@ public final class KeyClock {
      * One count misses only a sleep of all machines, so wall clocks must agree to add to it. Across
      * a restart of all nodes there is nothing but them.
      */
-    private long mostMillisSince(ClusterClock clock) {
+    private long mostMillisSince(ClusterClock clock, List<Logged> readings) {
       var now = of(clock);
+      if (!sharesCountWith(now)) return now.latestWallMillis(readings) - earlierWallMillis;
       long counted = now.sharedMillis - sharedMillis;
-      if (counted <= -ONE_COUNT_MILLIS || counted >= ONE_COUNT_MILLIS)
-        return now.laterWallMillis - earlierWallMillis;
       return sharedMillis - clock.steadySinceMillis() > 0
           ? counted
           : Math.max(counted, now.earlierWallMillis - laterWallMillis);
+    }
+
+    /** Where the two middle clocks differ, a former reading of this count says which has jumped. */
+    private long latestWallMillis(List<Logged> readings) {
+      long latest = laterWallMillis;
+      for (var logged : readings) {
+        var then = logged.reading;
+        if (sharesCountWith(then))
+          latest = Math.min(latest, then.laterWallMillis + (sharedMillis - then.sharedMillis));
+      }
+      return Math.max(latest, earlierWallMillis);
+    }
+
+    private boolean sharesCountWith(Reading other) {
+      long counted = other.sharedMillis - sharedMillis;
+      return counted > -ONE_COUNT_MILLIS && counted < ONE_COUNT_MILLIS;
     }
 
     private static boolean isNear(long millis, long expected) {
@@ -91,8 +106,8 @@ public final class KeyClock {
     }
 
     /** Clocks that have run less than log time were set back, and then nothing is known. */
-    long missedMillis(ClusterClock clock, long nowMillis) {
-      long missed = reading.mostMillisSince(clock) - (nowMillis - logMillis);
+    long missedMillis(ClusterClock clock, long nowMillis, List<Logged> readings) {
+      long missed = reading.mostMillisSince(clock, readings) - (nowMillis - logMillis);
       return missed < -CallLimits.SLACK_MILLIS ? DedupWindow.RECENT.millis : Math.max(0, missed);
     }
   }
@@ -132,12 +147,12 @@ public final class KeyClock {
     var before = lastBefore(key);
     return before == null
         ? Math.max(leastMillis, unread.ageMillis(key, clock.nowMillis()))
-        : leastMillis + before.missedMillis(clock, logMillis) + LAG_MILLIS;
+        : leastMillis + before.missedMillis(clock, logMillis, readings) + LAG_MILLIS;
   }
 
   /** The most that log time has missed since the last reading. */
   public long missedMillis(ClusterClock clock, long logMillis) {
-    return readings.isEmpty() ? 0 : readings.getLast().missedMillis(clock, logMillis);
+    return readings.isEmpty() ? 0 : readings.getLast().missedMillis(clock, logMillis, readings);
   }
 
   private @Nullable Logged lastBefore(DedupRows.Entry key) {
