@@ -150,3 +150,16 @@ A guard in *italics* is a new case above. One marked † asserts a mechanism, or
 
 The list comes from reading the entries that it links, and tests were matched to rules by their names. Not yet stated by what clients see: flapping over minutes, and the cascade of slow nodes, which needs nine nodes of unequal links.
 Both need more simulated time than these cases have.
+
+## A route's decisions in one place
+
+`Route` decided in four places whether a call goes, waits or is refused. `Dispatch.decide` now does, by the moment, the call and a `RouteState`, and `DispatchTest` has it as a table.
+All of 129 seeds kept their traces, and 14 of the cases above, overloads among them, gave the same figures on each of six seeds.
+
+Its facts come through an interface, and not as values: asking whether a link is congested can dial it, and most calls need only three of them. So `Route` is no shorter. Its speed on real nodes was not measured.
+
+The table shows three things for the redesign:
+
+- *Seeking* and *down* get the same verdicts. A stall limits only memory, in `RouteMemory`.
+- A leader that answers probes and commits nothing leaves its route *serving*.
+- A call that waits for its loop's turn can be refused as overload though its shard is down.

@@ -10,6 +10,8 @@ import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.routing.Dispatch.Moment;
+import com.tidewell.tideq.cluster.routing.Dispatch.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * The calls that one router holds for one shard.
  *
  * <p>A held call is in one of four places: in line for {@link AdmissionQueue}, in line for credit,
- * under way, or backing off after a replica has handed it back.
+ * under way, or backing off after a replica has handed it back. {@link Dispatch} decides when it
+ * goes or is refused.
  */
-final class Route {
+final class Route implements Dispatch.Facts {
   /** Only a lost message needs this. It doubles, so that a slow shard is not buried. */
   private static final long RESEND_MILLIS = 1_000;
 
@@ -30,19 +33,10 @@ final class Route {
   private static final int MOST_DOUBLINGS = 5;
 
   /**
-   * A call that gets its turn with less than this part of its patience left is refused, since its
-   * work could be in vain.
-   */
-  private static final int LEAST_LEFT_DIVISOR = 10;
-
-  /**
    * A call that is still in line then, at a shard that serves, is refused. Its client would soon
    * give up and dial again, which costs both ends far more than a 503.
    */
   static final long MAX_QUEUED_MILLIS = 1_000;
-
-  /** So long after an outage, a line is its backlog and no sign of overload. */
-  private static final long CATCH_UP_MILLIS = 3_000;
 
   /** What the routes of one router share. */
   record Shared(
@@ -113,6 +107,36 @@ final class Route {
 
   Responsiveness responsiveness() {
     return responsiveness;
+  }
+
+  @Override
+  public RouteState state(long now) {
+    return RouteState.of(lead.isUsable(now), responsiveness.hasStalled(), millisSinceResumed(now));
+  }
+
+  @Override
+  public boolean hasCreditFor(PendingCall call) {
+    return windowOf(call).hasRoomFor(call);
+  }
+
+  @Override
+  public boolean isHeldByLink(PendingCall call) {
+    return call.hasPayload() && lead.node != self && transport.peers().isCongested(lead.firstHop());
+  }
+
+  @Override
+  public boolean isCrowded() {
+    return flow.isCrowded();
+  }
+
+  @Override
+  public long millisSinceServed(long now) {
+    return responsiveness.millisSinceServed(now);
+  }
+
+  @Override
+  public long millisSinceResumed(long now) {
+    return responsiveness.millisSinceResumed(now);
   }
 
   /** 0 while unknown. */
@@ -357,7 +381,9 @@ final class Route {
       if (now >= call.giveUpMillis) {
         late.add(call);
       } else if (call.place.isInLine()) {
-        if (isOverloaded(call, now)) shed(call);
+        var moment =
+            admission.holds(call.place) ? Moment.LONG_WITHOUT_TURN : Moment.LONG_WITHOUT_CREDIT;
+        if (decide(moment, call, now) == Verdict.OVERLOADED) shed(call);
         else postpone(call, now + QUIET_MILLIS);
       } else if (call.sentTo == 0) {
         sendOrLineUp(call, now);
@@ -367,9 +393,10 @@ final class Route {
         postpone(call, now);
       }
     }
-    boolean isServing = responsiveness.millisSinceServed(now) < STALL_MILLIS;
-    for (var call : late)
-      giveUp(call, isServing && call.attempts == 0 ? Refusal.OVERLOADED : Refusal.UNAVAILABLE);
+    for (var call : late) {
+      boolean isOverload = decide(Moment.OUT_OF_TIME, call, now) == Verdict.OVERLOADED;
+      giveUp(call, isOverload ? Refusal.OVERLOADED : Refusal.UNAVAILABLE);
+    }
   }
 
   /** No call is repeated into a congested link, or while it may be in its leader's backlog. */
@@ -392,15 +419,6 @@ final class Route {
     return call.hasPayload() ? sends : others;
   }
 
-  private boolean isOverloaded(PendingCall call, long now) {
-    return call.account != 0
-        && call.attempts == 0
-        && responsiveness.millisSinceResumed(now) > CATCH_UP_MILLIS
-        && flow.isCrowded()
-        && (admission.holds(call.place)
-            || (lead.isUsable(now) && responsiveness.millisSinceServed(now) < QUIET_MILLIS));
-  }
-
   private void shed(PendingCall call) {
     flow.refused.incrementAndGet();
     withdraw(call);
@@ -408,8 +426,7 @@ final class Route {
   }
 
   private void sendOrLineUp(PendingCall call, long now) {
-    var window = windowOf(call);
-    if (window.waitingCalls() == 0 && mayGo(window, call, now)) {
+    if (windowOf(call).waitingCalls() == 0 && decide(Moment.UNHINDERED, call, now) == Verdict.GO) {
       start(call, now);
     } else {
       if (lead.isUsable(now)) flow.waitedForCredit.incrementAndGet();
@@ -429,35 +446,28 @@ final class Route {
 
   /** Sends the calls for which there is credit, in turns by tenant. */
   private void advance(Window window, long now) {
-    for (PendingCall call; (call = window.next()) != null && mayGo(window, call, now); ) {
-      if (isInVain(call, now)) {
-        shed(call);
-      } else {
-        window.takeTurn();
-        start(call, now);
+    for (PendingCall call; (call = window.next()) != null; ) {
+      switch (decide(Moment.FIRST_IN_LINE, call, now)) {
+        case GO -> {
+          window.takeTurn();
+          start(call, now);
+        }
+        case OVERLOADED, UNAVAILABLE -> shed(call);
+        case WAIT, WAIT_FOR_LINK -> {
+          return;
+        }
       }
     }
   }
 
-  /** Calls that have waited out an outage get their chance, however little time is left. */
-  private boolean isInVain(PendingCall call, long now) {
-    if (call.attempts > 0) return false;
-    long leastMillis = (call.giveUpMillis - call.startMillis) / LEAST_LEFT_DIVISOR;
-    return call.isAbandoned()
-        || (call.giveUpMillis - now < leastMillis
-            && responsiveness.millisSinceResumed(now) > leastMillis);
-  }
-
-  private boolean mayGo(Window window, PendingCall call, long now) {
-    if (!lead.isUsable(now) || !window.hasRoomFor(call)) return false;
-    if (!isHeldByLink(call)) return true;
-    if (!awaitsLink) awaitingLinks.add(this);
-    awaitsLink = true;
-    return false;
-  }
-
-  private boolean isHeldByLink(PendingCall call) {
-    return call.hasPayload() && lead.node != self && transport.peers().isCongested(lead.firstHop());
+  /** Asks to be called again, if the call waits for its link. */
+  private Verdict decide(Moment moment, PendingCall call, long now) {
+    var verdict = Dispatch.decide(moment, call, this, now);
+    if (verdict == Verdict.WAIT_FOR_LINK && !awaitsLink) {
+      awaitingLinks.add(this);
+      awaitsLink = true;
+    }
+    return verdict;
   }
 
   private void start(PendingCall call, long now) {
