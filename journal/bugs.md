@@ -448,6 +448,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Shards stayed closed after their volumes came back](bugs/volumes-brought-back.md)
 - [Witnesses passed a node's former disk](bugs/witnesses-passed-a-former-disk.md)
 - [A crash in a start passed for a reboot](bugs/crash-in-a-start-passed-for-a-reboot.md)
+- [Starved compaction filled the heap](bugs/starved-compaction-filled-the-heap.md)
 - [An operator could vouch for a disk that its node knew to be old](bugs/vouched-for-a-known-old-disk.md)
 - [A restart hid that a machine had been restored with its memory](bugs/restart-hid-a-restored-machine.md)
 - [A shard answered a node that was no member](bugs/shard-answered-a-stranger.md)

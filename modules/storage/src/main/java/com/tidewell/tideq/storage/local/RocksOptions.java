@@ -28,6 +28,7 @@ final class RocksOptions implements AutoCloseable {
   private static final Duration LEFTOVER_AGE = Duration.ofMinutes(10);
 
   private static final long MIB = 1 << 20;
+  private static final int NEVER_FILES = 1 << 20;
 
   private static boolean loaded;
 
@@ -59,6 +60,12 @@ final class RocksOptions implements AutoCloseable {
             // Every checkpoint makes a small file that spans all keys. To merge many at a time
             // into a small level keeps the rewriting down.
             .setLevel0FileNumCompactionTrigger(8)
+            // A checkpoint that waits for compaction slows no sender. It only leaves their pages on
+            // the heap, so what compaction owes is better kept on the disk.
+            .setLevel0SlowdownWritesTrigger(NEVER_FILES)
+            .setLevel0StopWritesTrigger(NEVER_FILES)
+            .setSoftPendingCompactionBytesLimit(0)
+            .setHardPendingCompactionBytesLimit(0)
             .setMaxBytesForLevelBase(64 * MIB)
             .setTargetFileSizeBase(16 * MIB)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
