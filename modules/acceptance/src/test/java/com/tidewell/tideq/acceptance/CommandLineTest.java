@@ -288,6 +288,20 @@ class CommandLineTest {
           .succeeds();
   }
 
+  /** As when containers share /tmp, and their processes have the same ID. */
+  @Test
+  void anotherJvmsFileOfCountersAddsNothingToTheOutput() throws Exception {
+    String script =
+        """
+        dir=/tmp/hsperfdata_$(id -un); mkdir -p "$dir"
+        exec 9>"$dir/$$"; flock 9; exec "$0" --version\
+        """;
+
+    var run = Program.run(Map.of(), "", List.of("bash", "-c", script, DevCluster.LAUNCHER));
+
+    assertThat(run.output()).startsWith("tideq ");
+  }
+
   @Test
   void onlyANodeLogsToStandardOutput(@TempDir Path nodeDir) throws Exception {
     var debug = Map.of("TIDEQ_LOG_LEVEL", "DEBUG");
