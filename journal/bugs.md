@@ -51,6 +51,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A queue that was widened unasked needs all its shards](bugs/widened-queue-needs-all-shards.md)
 - [Replicas that were named as gone served their old state](bugs/gone-replicas-served.md)
 - [The AWS CLI retried a purge just as its lock-out ended](bugs/lock-out-ended-as-the-cli-retried.md)
+- [A mark outlasted a spell on the last release](bugs/mark-outlasted-going-back.md), which is left for a snapshot from just before it
 - [Sequence numbers can fall after a cold restore](bugs/numbers-after-a-restore.md)
 - [A machine that is restored with its memory can lose sends](bugs/restored-with-memory.md)
 - [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bugs/named-receive-has-no-order.md)

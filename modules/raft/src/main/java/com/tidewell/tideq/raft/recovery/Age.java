@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft.recovery;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.disk.Mark;
 
 /** What the machine's memory shows of a disk at a start. */
@@ -11,12 +12,14 @@ enum Age {
   /** It lacks something that the node has promised. */
   OLD;
 
-  static Age of(BootHistory history, Mark mark) {
+  static Age of(BootHistory history, Mark mark, ClusterVersion version) {
     if (!mark.isNeeded()) return CURRENT;
     boolean hasPromised = mark.run() != Mark.NONE && mark.run() != Mark.FORMATTED;
+    long last = history.previousBoot();
+    // The last release keeps no mark, and may have rebuilt the disk since.
+    if (hasPromised && last > mark.nextRun() && !version.atLeast(ClusterVersion.V9)) return UNKNOWN;
     if (hasPromised && history.rankIfForgotten(new Sighting(mark.run(), mark.address())) != 0)
       return OLD;
-    long last = history.previousBoot();
     return last == mark.run() || last == mark.nextRun() ? CURRENT : UNKNOWN;
   }
 }

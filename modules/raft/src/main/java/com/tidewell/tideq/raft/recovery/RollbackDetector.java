@@ -123,7 +123,7 @@ public final class RollbackDetector implements Greeter {
     longLeaps = clock.longLeaps();
     witnesses = new Witnesses(this, notebook, loop);
     mark = storage.mark();
-    var age = Age.of(history, mark);
+    var age = Age.of(history, mark, storage.version());
     if (age == Age.CURRENT) mark.promise(history.previousBoot(), recoveredAddress);
     if (age == Age.CURRENT) mark.expectedTime().ifPresent(clock::expect);
     if (age == Age.UNKNOWN) mark.erase();
