@@ -5,7 +5,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 ## Loss and wrong answers
 
 - Three cases in which a [half-done salvage of 0.2.0](finishing-an-old-salvage.md) can bring a message back were reasoned, and not run.
-- One real run listed 2 orphans of 8, and kept no logs. Its cut may have come late. Five others listed all 8.
+- One real run listed 2 orphans of 8, and kept no logs. Its cut may have come late. Five others listed all 8, and so did three on 0.4.0 that also checked each queue against the recovered catalog. A queue that some copy of the catalog had heard of is no orphan, which would explain it.
 - Two logs of one term are told apart only once both have applied its first entry. What happens before that was not tested.
 - Not run against the rules for [diverged replicas](bugs/paused-witness.md): two nodes that were named as gone and are cut off while the survivor is drained; a false divergence by `beginsAfterEraOf` after 128 terms. Nor was a lost deletion run beside 0.3.0.
 

@@ -98,6 +98,9 @@ public final class Hosting {
             (shard, _, _) -> lane(shard).loop().execute(() -> lane(shard).lossesChanged(shard)));
     lanes.forEach(lane -> lane.loop().execute(lane::tick));
     review();
+    // One that has moved may have diverged. To drop it needs the catalog, and to read it must not.
+    if (present.contains(Groups.CATALOG_SHARD) && running.add(Groups.CATALOG_SHARD))
+      onLaneWhenDurable(Groups.CATALOG_SHARD, lane -> lane.start(Groups.CATALOG_SHARD, List.of()));
     awaitReadiness();
   }
 

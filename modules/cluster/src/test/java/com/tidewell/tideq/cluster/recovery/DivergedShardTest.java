@@ -105,6 +105,35 @@ class DivergedShardTest {
     assertThat(cluster.drain(1, cluster.lookUp(1, ours.name()))).containsExactly("order");
   }
 
+  @Test
+  void divergedCatalogCanBeReadOnACopyAfterItHasMoved() {
+    var cluster = new TestCluster(1, 5, 1);
+    cluster.simulation.runFor(2_000);
+    cluster.kill(1, 2);
+    cluster.simulation.runFor(3_000);
+    acceptLosses(cluster, 3, Set.of(1, 2));
+    cluster.kill(3, 4, 5);
+    cluster.start(1, 2);
+    cluster.simulation.runFor(10_000);
+    var ours = cluster.create(1, "only-on-1-and-2");
+    cluster.send(1, ours, "order");
+    cluster.simulation.runFor(2_000);
+    cluster.start(3, 4, 5);
+    cluster.simulation.runFor(15_000);
+    for (int id : List.of(1, 2)) cluster.on(3, node -> node.admin().setDraining(id, true));
+    cluster.eventually(
+        180_000, () -> !cluster.node(1).placement(Admin.CATALOG).hosts().contains(1));
+    cluster.simulation.runFor(10_000);
+    cluster.kill(1, 2, 3, 4, 5);
+    cluster.start(1);
+    cluster.simulation.runFor(15_000);
+
+    for (int shard : List.of(Admin.CATALOG, 0))
+      acceptLossFrom(cluster, 1, shard, Set.of(2, 3, 4, 5));
+
+    assertThat(cluster.drain(1, cluster.lookUp(1, ours.name()))).containsExactly("order");
+  }
+
   private static void acceptLosses(TestCluster cluster, int survivor, Set<Integer> gone) {
     for (int shard : List.of(Admin.CATALOG, 0)) {
       cluster.on(survivor, node -> node.admin().acceptLoss(shard, gone));
