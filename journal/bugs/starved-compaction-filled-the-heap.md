@@ -31,7 +31,7 @@ That writer is the checkpointer, and no sender waits for it. Each message had a 
 | Before | The node exited after 29 s | 69 of 85 MB | 22 |
 | After | Passed | 29 MB | 299 |
 
-**Cost.** Until compaction catches up, a read that misses the caches asks each of those tables' filters, and they stay in memory. The process peaked at about 250 MiB of its 256. Reads in that state were not timed.
+**Cost.** Until compaction catches up, a read that misses the caches asks each of those tables' filters, and they stay in memory. In a further run all messages were then received and deleted in 59 s, with no failed call. By then the node had 453 tables and had peaked at 256 MiB, so a longer lag may take it past `memoryMb`.
 
 **Test.** `SlowCompactionTest`, which failed without the fix.
 
