@@ -28,3 +28,6 @@ A place lapses 600 ms after its leader's last word, and a stuck stream holds up 
 
 **Test.** `SmallFollowerTest.oneOfFourThatCatchUpTogetherGetsLevel` has eight cases like the table's, with leaders on one node or two, and four seeds each. All pass. With a line that makes nobody wait, four of the cases fail.
 It has not been run on real processes.
+
+**A newcomer passed those that had begun.** An unrelated change shifted the seeds, and one failed. Two streams had been let in and had taken over half of what they lacked, but their places still had the old figures. A third, which came 17 ms later and lacked as much, sorted ahead by its number and took the rest of the room.
+Now a stream that has fitted stays ahead until its leader's next word. In the case of snapshots from two leaders, with the death 10 s later, none got level in 1 of 330 seeds, both before and after the shift. With the fix at least two did in all 330.

@@ -10,10 +10,20 @@ import java.util.TreeMap;
  * together. The first always goes. Safe for any thread.
  */
 public final class CatchUpLine {
-  private record Place(int group, long lackedBytes, boolean urgent, long untilMillis) {}
+  /**
+   * @param isLetIn it has fitted since it said what it lacks, so it may have taken most of that
+   *     already, and no newcomer passes it
+   */
+  private record Place(
+      int group, long lackedBytes, boolean urgent, long untilMillis, boolean isLetIn) {
+    Place letIn() {
+      return new Place(group, lackedBytes, urgent, untilMillis, /* isLetIn= */ true);
+    }
+  }
 
   private static final Comparator<Place> ORDER =
       Comparator.comparing((Place place) -> !place.urgent)
+          .thenComparing(place -> !place.isLetIn)
           .thenComparingLong(Place::lackedBytes)
           .thenComparingInt(Place::group);
 
@@ -21,7 +31,7 @@ public final class CatchUpLine {
 
   /** The place lapses at that time, as its leader may be gone. */
   synchronized void enter(int group, long lackedBytes, boolean urgent, long untilMillis) {
-    places.put(group, new Place(group, lackedBytes, urgent, untilMillis));
+    places.put(group, new Place(group, lackedBytes, urgent, untilMillis, /* isLetIn= */ false));
   }
 
   synchronized boolean mustWait(int group, long roomBytes, long nowMillis) {
@@ -32,6 +42,8 @@ public final class CatchUpLine {
     for (var place : places.values()) {
       if (ORDER.compare(place, own) < 0) aheadBytes += place.lackedBytes;
     }
-    return aheadBytes > 0 && aheadBytes + own.lackedBytes > roomBytes;
+    boolean fits = aheadBytes + own.lackedBytes <= roomBytes;
+    if (fits && !own.isLetIn) places.put(group, own.letIn());
+    return aheadBytes > 0 && !fits;
   }
 }
