@@ -219,6 +219,11 @@ public final class TestCluster {
   /** Registers a node through node {@code via}, and starts it. */
   public void join(int via, int id, String zone) {
     on(via, node -> node.admin().addNode(founder(id, zone).asMember()));
+    startJoined(id);
+  }
+
+  /** Gives a node that has been added its first start. */
+  public void startJoined(int id) {
     boot(id, true);
     simulation.runUntil(() -> node(id) != null);
   }

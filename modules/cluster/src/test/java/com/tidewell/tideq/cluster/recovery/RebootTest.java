@@ -217,6 +217,45 @@ class RebootTest {
     returnWithout2(() -> cluster.disk(1).rollBack(former));
   }
 
+  /** Shard 2 is on 7, 8 and 9. The new zones follow that of 9, so their nodes are its witnesses. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norForWhatWasWrittenAfterJoinsHadReplacedThem(boolean newOnesRun) {
+    found(1, 9, 3);
+    cluster.kill(7);
+    cluster.simulation.runFor(5_000);
+    var image = cluster.disk(9).image();
+    for (int id = 10; id <= 17; id++) {
+      var member = TestCluster.founder(id, "z" + (20 + id)).asMember();
+      cluster.on(1, node -> node.admin().addNode(member));
+    }
+    if (newOnesRun) {
+      for (int id = 10; id <= 17; id++) {
+        int added = id;
+        cluster.on(1, node -> node.admin().setDraining(added, true));
+        cluster.startJoined(id);
+      }
+    }
+    cluster.simulation.runFor(5_000);
+    // The voters of the catalog would hear of the write in passing.
+    for (int voter = 1; voter <= 3; voter++) cluster.network.cut(9, voter);
+    cluster.send(8, queues.getLast(), "later");
+    cluster.simulation.runFor(5_000);
+
+    cluster.kill(8);
+    if (newOnesRun) cluster.kill(IntStream.rangeClosed(10, 17).toArray());
+    cluster.cutPower(9);
+    cluster.disk(9).rollBack(image);
+    cluster.network.heal();
+    cluster.start(7, 9);
+    cluster.simulation.runFor(20_000);
+
+    assertThat(cluster.leaders(Groups.stream(2))).isEmpty();
+    cluster.start(8);
+    cluster.simulation.runFor(10_000);
+    assertThat(cluster.drain(8, queues.getLast())).containsExactly("order", "later");
+  }
+
   private void returnWithout2(Runnable meanwhile) {
     assertThat(cluster.hosts(0)).containsExactly(1, 2);
     cluster.kill(2);

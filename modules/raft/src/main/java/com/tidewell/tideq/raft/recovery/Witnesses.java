@@ -79,6 +79,9 @@ final class Witnesses {
 
   private final Map<Integer, Long> answeredCallMillis = new HashMap<>();
 
+  /** When each of the present and recent witnesses last was one. */
+  private final Map<Integer, Long> neededMillis = new HashMap<>();
+
   /** Most witnesses know all that was promised before then. */
   private long watchedMillis;
 
@@ -130,10 +133,23 @@ final class Witnesses {
     var question =
         new Question(offered.id, now, clock.shared(clock.nowMillis()), held == null ? 0 : held.id);
     var called = new TreeSet<>(offered.nodes);
+    if (saved != null) called.addAll(saved.nodes);
     if (appealed != null) called.addAll(appealed.nodes);
     long dueMillis = Math.max(stampedMillis, now - IDLE_CALL_MILLIS);
     for (int node : called) {
       if (!hasAnswered(node, dueMillis)) peers.sendUrgent(node, Ports.WITNESS, question);
+    }
+    dismissAllBut(called, question, peers);
+  }
+
+  /** A former witness hears of no more writes. A watch that no disk holds ends all its others. */
+  private void dismissAllBut(Set<Integer> called, Question question, Peers peers) {
+    long now = question.calledMillis();
+    called.forEach(node -> neededMillis.put(node, now));
+    neededMillis.values().removeIf(millis -> now - millis > IDLE_CALL_MILLIS);
+    var dismissal = new Question(~question.watch(), now, question.sharedMillis(), 0);
+    for (int node : neededMillis.keySet()) {
+      if (!called.contains(node)) peers.sendUrgent(node, Ports.WITNESS, dismissal);
     }
   }
 
