@@ -209,6 +209,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Testing
 
+- [Checks of the fixes for 0.4.0, and their cost](checks-of-the-fixes-for-0.4.0.md)
 - [Tests that passed by their seed](tests-that-passed-by-their-seed.md)
 - [Checking histories by bounds, not by search](checking-histories-by-bounds.md)
 - [Holding every promise to a recorded run](widening-the-recorded-workload.md)

@@ -113,6 +113,23 @@ class ReusedDedupIdTest {
   }
 
   @Test
+  @KnownBug("A resend to an idle shard can get 503 if one clock jumps soon after all nodes restart")
+  void oneWrongClockOfTwoDoesNotLengthenTheRestartOfAnIdleShard() {
+    long first = sendFirst();
+    suffer("restart", 10_000);
+    cluster.process(1).jumpWallClock(HOUR_MILLIS);
+    cluster.simulation.runFor(5_000);
+    cluster.kill(2);
+    cluster.simulation.runFor(20_000);
+
+    var resend = begin("resend");
+    cluster.simulation.runUntil(resend::isDone);
+
+    assertThat(resend).isCompleted();
+    assertThat(resend.join().sequences()).containsExactly(first);
+  }
+
+  @Test
   void clocksThatAreSetForwardOneByOneChangeNothing() {
     cluster.simulation.runFor(5_000);
     long first = sendFirst();
