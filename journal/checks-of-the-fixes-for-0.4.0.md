@@ -44,3 +44,22 @@ The second testers' own fixes have had no tester.
 `gone_replicas_return` reboots nothing, which is a true limit, and still fails.
 
 The main job ran on `bin/tideq dev` through a kill of one node, and then of all: 3,246 messages from boto3 and 73,669 from the generator. None was lost, doubled or changed.
+
+All four modes of `expired_dedup_id_drops_send` pass. After an outage the reused ID is refused for five more minutes, so three of them need over ten.
+
+## The last record
+
+An independent recorder made 484,000 attempts under 109 faults on `25a95999`, in three runs, one of them a roll from `641eee0c`, back, and on to finalizing. Nothing was lost, and only resends with no ID were doubled.
+One run failed on 178 answers of 503, "may have waited too long", in two short bursts. Each followed a step of all clocks and then one node's restart, like [a known bug](bugs/restarts-after-a-clock-step.md). They were not traced further.
+
+## Seeds that fail
+
+Six of 2,900 new seeds fail on `d23ad2f6`, and replay. **None has been traced,** and each may be a fault of the product or of its check. Begin with the first two.
+
+| Seeds | What fails | Of the range |
+|---|---|--:|
+| 5020360 | A send got the old ID of a message that had been acknowledged 300.1 s before, after the fault `SLEEP`. It was answered after 2.8 ms. | 1 of 400 |
+| 11020090 | A topic's copy reached a queue with no matching subscription: m672 of call 721, in `passing`. | 1 of 300 |
+| 4020218, 4020222, 7020157, 7020242 | `KEEPS_SERVING`: one or two calls fail in a healthy span, most within 2 ms. Only seeds that upgrade have it, so suspect what holds before finalizing. | 4 of 800 |
+
+20001 to 20900 and 3020001 to 3020500 pass.
