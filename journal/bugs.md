@@ -70,6 +70,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [After a loss of the state store alone, an added shard was not asked for its moves](bugs/state-loss-missed-an-added-shard.md)
 - [Handshakes lost their limit on a saturated node](bugs/handshakes-lost-their-limit.md)
 - [A cold copy stored its cuts in the original's backup](bugs/copy-wrote-to-the-originals-backup.md)
 - [Cuts held shards that a cold copy had undone](bugs/cuts-held-undone-shards.md)
@@ -77,7 +78,6 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A round of copies took the reserve of a full device](bugs/round-of-copies-took-the-reserve.md)
 - [Rotating a role's key made a lasting key, and ended the role](bugs/rotated-role.md)
 - [A mistyped handler's URL failed every message](bugs/forward-to-no-port.md)
-- [A fill outlived the copies that it rested on](bugs/fill-outlives-its-copies.md)
 - [A fill outlived the copies that it rested on](bugs/fill-outlives-its-copies.md)
 - [A shard's leads kept returning to a node whose entries did not leave](bugs/leads-returned-to-a-stuck-node.md)
 - [A deposed leader spoke in its successor's term](bugs/deposed-leader-spoke-in-the-next-term.md)
