@@ -25,7 +25,7 @@ A claim is final if it replaces a receipt, or if the message could become a dead
 - **How long a message stays out.** The first idea was one timer for all. But a long poll that is older than a rotation names too few keys, and each such poll would have hidden the new message again.
   So a message that the leader can read is free as soon as the receive ends, and the gateway asks again with its new keys. One that the leader cannot read stays out for 5 s, or every poll would fail on it at once.
 - **A key that is removed during a poll.** The gateway decrypts with the keys that it named.
-- **A leader without the key** cannot tell a sound payload from an altered one. It refuses a final claim, which loses nothing. The price is that its shards redeliver none of that key's messages until it has the key.
+- **A leader without the key** cannot tell a sound payload from an altered one. It refuses a final claim, which loses nothing. It then [passes the lead on](bugs/unreadable-message-failed-its-neighbours.md#a-leader-without-the-key).
 - **A receive that has moved a dead letter** may not be refused, since it has had an effect. It was first answered as empty, and the simulator failed 1 seed of 150 with `EMPTY_MEANS_EMPTY`. Now its router repeats it, and so knows of the doubt.
 
 ## What went

@@ -17,7 +17,18 @@ Receipts, receive counts, dead letters, FIFO order and a timeout of 0 all held.
 It failed if the altered message was all that it had claimed. We had thought that only decrypting every message twice would avoid that. But the gateway can open a reply's first message before it begins its answer, and keep it open for the writing.
 If it can show none, it hands them back, and asks each part once more, now with authentication. `EncryptedQueueTest.theFirstReceiveToMeetOneGetsTheSoundMessageBehindIt` failed before. A receive that took several calls decrypts its first message twice.
 
-## What stays
+## A leader without the key
 
-- A leader without a key sets its messages aside for 5 s, and receives are empty meanwhile, on nodes with the key too. It cannot tell that from a key which nobody has, where receives must get behind any number of them. `status` names the node.
-  Such a node could give up its leaderships while others have the key. That was not built. `UnreadableMessageTest.aGatewayWithTheKeyGetsARedeliveryThoughTheLeaderLacksIt` is expected to fail.
+It cannot tell a sound payload from an altered one, so it made no claim that could not be taken back. Receives got `KmsNotFound`, and then nothing for 5 s, also on nodes that had the key.
+
+| Option | Verdict |
+|---|---|
+| Claim on the gateway's word | An altered payload would void a receipt, or become a dead letter, again. |
+| The gateway sends the key, or vouches for the payload in a second call | Master keys on the links, or a new exchange for an operator's slip |
+| A node that lacks a key in use gives up all its leads | It misses old keys, which the catalog does not list. Two such nodes would leave every lead to the third. |
+| **A replica that withholds a message from a gateway with its key declines that shard's lead** | Chosen. Only shards with such messages move. |
+
+For the first 2 s the receive is repeated, so its client sees only a wait. The replica declines for 5 minutes, and then simply tries again.
+If none of the three has the key, each leads for a moment, and the last stays and says `KmsNotFound`. That is the manual's answer for a missing key.
+
+`KeylessLeaderTest` has these stories, of which three failed before. It replaces the known bug's test, whose shard had no replica with the key.

@@ -46,6 +46,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Whole nodes of two loops each, on simulated disks and a simulated network. */
@@ -86,6 +87,9 @@ public final class TestCluster {
 
   /** Whether a node can answer one whose address it lacks, as over that one's own connection. */
   public boolean sharesConnections;
+
+  /** By node, for those that start from now on. */
+  public IntFunction<Matcher> matchers = _ -> Matcher.RAW;
 
   public final Simulation simulation;
   public final SimNetwork network;
@@ -289,7 +293,7 @@ public final class TestCluster {
             replaceAfterMillis,
             WEIGHING,
             viewCaps,
-            () -> Matcher.RAW,
+            () -> matchers.apply(id),
             (_, queue) -> !queue.settings().documents().containsKey("Policy"));
     Network dialled =
         greeter -> {

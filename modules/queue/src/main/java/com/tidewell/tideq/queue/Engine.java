@@ -127,6 +127,9 @@ public interface Engine {
   /** If not, {@link #hasRoom} says little about a send. */
   boolean leadsStream();
 
+  /** Whether it has lately withheld a message, for want of a master key that a gateway had. */
+  boolean lacksAKey();
+
   /** The stream's log time. Callers work out their deadlines from the two clocks. */
   long streamMillis();
 

@@ -137,6 +137,11 @@ public final class QueueEngine implements Engine {
   }
 
   @Override
+  public boolean lacksAKey() {
+    return shard.leases().lacksAKey();
+  }
+
+  @Override
   public long streamMillis() {
     return stores.streamMillis();
   }

@@ -89,8 +89,8 @@ final class Hosted {
   void tick(LeadPlan plan, Placement placement, boolean declines, long now) {
     watchLeaders(now);
     if (!caughtUp) catchUp();
-    boolean isFilling = local != null && local.stream().isFilling();
-    lead.review(plan, placement, declines || isFilling, false, now);
+    boolean isUnfit = local != null && (local.stream().isFilling() || local.engine().lacksAKey());
+    lead.review(plan, placement, declines || isUnfit, false, now);
     lead.steer(plan.turn(shard), now);
   }
 

@@ -297,6 +297,11 @@ final class LoadModel {
     }
 
     @Override
+    public boolean lacksAKey() {
+      return false;
+    }
+
+    @Override
     public boolean isRecovering() {
       return false;
     }

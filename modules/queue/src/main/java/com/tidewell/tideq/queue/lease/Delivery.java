@@ -258,8 +258,13 @@ final class Delivery implements Encodable {
       if (hasKey && (flaw == null || (flaw == Refusal.KEY_MISSING && !isFinal))) continue;
       claim.included = false;
       var passedOver = call.passedOver(flaw == null ? Refusal.KEY_MISSING : flaw);
+      boolean isLeftToNextLeader =
+          hasKey
+              && flaw == Refusal.KEY_MISSING
+              && leases().missingKey.note(core().stores().loop().nowMillis());
+      if (isLeftToNextLeader) passedOver.awaitAnotherLeader();
       if (replay) passedOver.giveUp();
-      else passedOver.add(leases(), view(), claim.sequence(), /* othersCanRead= */ flaw == null);
+      else passedOver.add(leases(), view(), claim.sequence(), flaw == null || isLeftToNextLeader);
     }
   }
 

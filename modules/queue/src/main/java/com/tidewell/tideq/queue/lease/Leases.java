@@ -18,6 +18,7 @@ public final class Leases {
   final Offers offers;
   final RightsOfWay rightsOfWay;
   final Deliveries deliveries = new Deliveries();
+  final MissingKey missingKey = new MissingKey();
   final WaitingRooms waitingRooms;
 
   public Leases(
@@ -59,6 +60,10 @@ public final class Leases {
 
   public boolean hasRoomForAReceive() {
     return !openReceives.isSpent() && !bodyBytes.isSpent();
+  }
+
+  public boolean lacksAKey() {
+    return missingKey.isRemembered(core.stores().loop().nowMillis());
   }
 
   public RightsOfWay rightsOfWay() {

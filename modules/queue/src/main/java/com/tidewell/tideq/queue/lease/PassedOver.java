@@ -19,6 +19,7 @@ final class PassedOver {
   private final Refusal reason;
   private final List<Runnable> releases = new ArrayList<>();
   private int left = MOST;
+  private boolean awaitsAnotherLeader;
 
   PassedOver(Refusal firstReason) {
     reason = firstReason;
@@ -28,7 +29,17 @@ final class PassedOver {
     return reason;
   }
 
-  /** One that another gateway can read is free again as soon as this receive has ended. */
+  void awaitAnotherLeader() {
+    awaitsAnotherLeader = true;
+  }
+
+  boolean awaitsAnotherLeader() {
+    return awaitsAnotherLeader;
+  }
+
+  /**
+   * One that another gateway or leader can read is free again as soon as this receive has ended.
+   */
   void add(Leases leases, QueueView view, long sequence, boolean othersCanRead) {
     left--;
     view.reserve(sequence);

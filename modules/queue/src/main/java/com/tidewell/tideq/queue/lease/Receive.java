@@ -170,7 +170,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
     emptySinceMillis = Math.min(emptySinceMillis, nowMillis());
     if (passedOver != null) {
       // One that has moved a dead letter has had an effect, which its router must know.
-      if (lastMoved == 0) refuse(passedOver.reason());
+      if (lastMoved == 0 && !passedOver.awaitsAnotherLeader()) refuse(passedOver.reason());
       else retry();
     } else if (isPastShare(view)) {
       refuse(Refusal.MEMORY_SHARE_SPENT);

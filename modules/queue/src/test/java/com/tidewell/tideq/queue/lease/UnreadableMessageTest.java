@@ -17,7 +17,6 @@ import com.tidewell.tideq.queue.MarkedPayloads;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
 import com.tidewell.tideq.queue.TestQueue.Tally;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -116,16 +115,6 @@ class UnreadableMessageTest {
     assertThat(queue.reply(receive(1, KEY_NO_LEADER_HAS))).isEqualTo(NO_KEY);
 
     assertThat(queue.delete(first)).isEqualTo(Verdict.OK);
-  }
-
-  @Test
-  @KnownBug("A shard's leader that lacks a master key withholds that key's redeliveries")
-  void aGatewayWithTheKeyGetsARedeliveryThoughTheLeaderLacksIt() {
-    send(KEY_NO_LEADER_HAS, "a", 0);
-    assertThat(texts(receive(1, KEY_NO_LEADER_HAS))).containsExactly("a");
-    shards.simulation.runFor(2_000);
-
-    assertThat(queue.reply(receive(1, KEY_NO_LEADER_HAS))).isInstanceOf(Reply.Messages.class);
   }
 
   @Test
