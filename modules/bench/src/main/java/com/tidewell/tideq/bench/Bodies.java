@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bodies {
   public static final int MIN_BYTES = 64;
+
+  /** A random body may be as small as this. Below {@link #MIN_BYTES} its label has no time. */
+  public static final int MIN_UNTIMED_BYTES = 16;
+
   public static final int MAX_BYTES = 1 << 20;
 
   /** What bodies look like. */
@@ -48,6 +52,7 @@ public final class Bodies {
   private static final int FRAME_BYTES = "{'id':'','events':[],'note':''}".length();
 
   private final long seed;
+  private final boolean isTimed;
   private final int[] sizes;
   private final int largestBytes;
   private final byte[] noise = new byte[NOISE_BYTES];
@@ -61,6 +66,8 @@ public final class Bodies {
    */
   public Bodies(long seed, Kind kind, int meanBytes, double spread, int maxBytes) {
     this.seed = seed;
+    isTimed = meanBytes >= MIN_BYTES;
+    int minBytes = isTimed ? MIN_BYTES : MIN_UNTIMED_BYTES;
     var random = new SplittableRandom(seed);
     double[] factors =
         IntStream.range(0, SIZES)
@@ -69,7 +76,7 @@ public final class Bodies {
     double scale = meanBytes * (double) SIZES / Arrays.stream(factors).sum();
     sizes =
         Arrays.stream(factors)
-            .mapToInt(factor -> Math.clamp(Math.round(factor * scale), MIN_BYTES, maxBytes))
+            .mapToInt(factor -> Math.clamp(Math.round(factor * scale), minBytes, maxBytes))
             .toArray();
     largestBytes = Arrays.stream(sizes).max().orElseThrow();
     int[] alphabet = IntStream.rangeClosed(' ', '~').filter(c -> c != '"' && c != '\\').toArray();
@@ -85,8 +92,8 @@ public final class Bodies {
   }
 
   public void write(ByteBuffer out, Label label) {
-    long choice = Seeds.mix(Seeds.mix(seed, label.dueMicros()), label.id());
-    int remaining = sizes[(int) (choice % SIZES)] - 2 * FIELD_DIGITS;
+    long choice = Seeds.mix(Seeds.mix(seed, isTimed ? label.dueMicros() : 0), label.id());
+    int remaining = sizes[(int) (choice % SIZES)] - labelBytes();
     choice /= SIZES;
     if (events == null) {
       writeLabel(out, label);
@@ -103,11 +110,11 @@ public final class Bodies {
   /** The label of the body that starts at {@code start}, or null if it has none. */
   public @Nullable Label label(byte[] bytes, int start) {
     int at = start + (events == null ? 0 : OPENING.length);
-    if (at + 2 * FIELD_DIGITS > bytes.length) {
+    if (at + labelBytes() > bytes.length) {
       return null;
     }
     long id = readField(bytes, at);
-    long dueMicros = readField(bytes, at + FIELD_DIGITS);
+    long dueMicros = isTimed ? readField(bytes, at + FIELD_DIGITS) : 0;
     return id < 0 || dueMicros < 0 ? null : new Label(id, dueMicros);
   }
 
@@ -115,9 +122,13 @@ public final class Bodies {
     out.put(noise, (int) (choice % (NOISE_BYTES - MAX_BYTES)), bytes);
   }
 
-  private static void writeLabel(ByteBuffer out, Label label) {
+  private int labelBytes() {
+    return isTimed ? 2 * FIELD_DIGITS : FIELD_DIGITS;
+  }
+
+  private void writeLabel(ByteBuffer out, Label label) {
     out.put(ascii(HEX.toHexDigits(label.id(), FIELD_DIGITS)));
-    out.put(ascii(HEX.toHexDigits(label.dueMicros(), FIELD_DIGITS)));
+    if (isTimed) out.put(ascii(HEX.toHexDigits(label.dueMicros(), FIELD_DIGITS)));
   }
 
   /** Negative if a character is no hex digit. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -89,12 +90,15 @@ final class Queues {
   }
 
   private Map<String, String> attributesOf(int queue) {
+    var attributes = new TreeMap<String, String>();
     if (session.options.deadLetterPercent > 0 && sourceOf(queue) == queue) {
       var policy =
           Map.of("deadLetterTargetArn", queues[deadLettersOf(queue)].arn(), "maxReceiveCount", 1);
-      return Map.of("RedrivePolicy", Json.MAPPER.writeValueAsString(policy));
+      attributes.put("RedrivePolicy", Json.MAPPER.writeValueAsString(policy));
     }
-    return session.options.fifoGroups > 0 ? Map.of("FifoQueue", "true") : Map.of();
+    if (session.options.fifoGroups > 0) attributes.put("FifoQueue", "true");
+    if (session.options.unencrypted) attributes.put("SqsManagedSseEnabled", "false");
+    return attributes;
   }
 
   /** The queue to which this one's messages were sent: itself, unless it holds dead letters. */

@@ -57,6 +57,16 @@ class BodiesTest {
   }
 
   @Test
+  void aTinyBodyIsKnownByItsIdAlone() {
+    var bodies = new Bodies(1, Bodies.Kind.RANDOM, Bodies.MIN_UNTIMED_BYTES, 0, Bodies.MAX_BYTES);
+    String body = plain(bodies, LABEL);
+
+    assertThat(body).hasSize(Bodies.MIN_UNTIMED_BYTES);
+    assertThat(new DeliveryReader(bodies).read(answer(body).getBytes(UTF_8)))
+        .containsExactly(new Delivery("r", new Bodies.Label(LABEL.id(), 0), true));
+  }
+
+  @Test
   void otherEscapesAndSpacingAreNoChange() {
     var bodies = new Bodies(1, Bodies.Kind.JSON, 600, 0, Bodies.MAX_BYTES);
     String answer = answer(plain(bodies, LABEL)).replace("\\\"", "\\u0022").replace("\":", "\" : ");
