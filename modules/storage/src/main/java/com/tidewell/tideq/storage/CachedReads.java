@@ -42,20 +42,27 @@ final class CachedReads {
     if (!holds(address, length)) return false;
     byte[] frame = scratch(length);
     if (!read(group, address, length, frame)) return false;
-    int start = Frame.bodyOffset(frame, 0);
+    int start = isCold(address) ? ColdFrame.bodyOffset(frame, 0) : Frame.bodyOffset(frame, 0);
     body.borrow(frame, start, length - start);
     return true;
   }
 
   private @Nullable LogRecord record(int group, Location location, byte[] frame) {
     if (!read(group, location.address(), location.length(), frame)) return null;
-    return Frame.record(Bytes.wrap(frame, 0, location.length()));
+    var bytes = Bytes.wrap(frame, 0, location.length());
+    return isCold(location.address()) ? ColdFrame.record(bytes) : Frame.record(bytes);
   }
 
   private boolean read(int group, long address, int length, byte[] frame) {
+    if (isCold(address))
+      return ahead.take(address, frame, length) && ColdFrame.isIntact(frame, 0, length, crc, logId, address);
     return (buffer.readCached(address, frame, length) || ahead.take(address, frame, length))
         && Frame.isIntact(frame, 0, length, crc, logId, address)
         && Frame.group(frame, 0) == group;
+  }
+
+  private static boolean isCold(long address) {
+    return Addresses.isCold(Addresses.segment(address));
   }
 
   private byte[] scratch(int bytes) {

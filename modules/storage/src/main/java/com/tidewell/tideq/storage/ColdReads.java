@@ -250,8 +250,8 @@ final class ColdReads {
   }
 
   private @Nullable LogRecord read(SegmentReader reader, int group, Location at, int runBytes) {
-    var frame = reader.frame(at, runBytes);
-    if (frame != null && frame.group() == group) return frame.record();
+    var record = reader.record(group, at, runBytes);
+    if (record != null) return record;
     failures.increment();
     onBadSegment.accept(reader.number());
     return null;

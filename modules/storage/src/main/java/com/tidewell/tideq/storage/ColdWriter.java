@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import java.util.zip.CRC32C;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
@@ -13,8 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Writes the {@link ColdFiles}, on a thread of its own. A record has the same frame there as in the
- * log, but there are no batches: nothing is replayed from a cold file, and a checkpoint has it
+ * Writes the {@link ColdFiles}, on a thread of its own. Each body has a {@link ColdFrame}, and there are no batches: nothing is replayed from a cold file, and a checkpoint has it
  * synced before its pages name any of it.
  */
 final class ColdWriter {
@@ -22,23 +22,23 @@ final class ColdWriter {
   final class Write {
     private final int group;
     private final byte[] array;
-    private final int[] lengths;
+    private final int[] bodyBytes;
     private int bytes;
     private long address;
     private boolean isWritten;
 
     private Write(int group, List<Bytes> bodies) {
       this.group = group;
-      lengths = bodies.stream().mapToInt(body -> GroupStorage.recordBytes(body.length())).toArray();
-      for (int length : lengths) bytes += length;
+      bodyBytes = bodies.stream().mapToInt(Bytes::length).toArray();
+      for (int length : bodyBytes) bytes += GroupStorage.copyBytes(length);
       Invariant.check(bytes <= Addresses.MAX_SEGMENT_BYTES, "a copy of %d bytes", bytes);
       synchronized (arrays) {
         array = arrays.take(bytes);
       }
-      int at = Frame.HEADER_BYTES;
+      int end = 0;
       for (var body : bodies) {
-        System.arraycopy(body.array(), body.offset(), array, at, body.length());
-        at += GroupStorage.recordBytes(body.length());
+        end += GroupStorage.copyBytes(body.length());
+        System.arraycopy(body.array(), body.offset(), array, end - body.length(), body.length());
       }
     }
 
@@ -52,22 +52,22 @@ final class ColdWriter {
     }
 
     List<Location> locations() {
-      var locations = new ArrayList<Location>(lengths.length);
+      var locations = new ArrayList<Location>(bodyBytes.length);
       long at = address;
-      for (int length : lengths) {
-        locations.add(new Location(at, length));
-        at += length;
+      for (int length : bodyBytes) {
+        locations.add(new Location(at, GroupStorage.copyBytes(length)));
+        at = locations.getLast().end();
       }
       return locations;
     }
 
     /** They last until {@link #giveBack}. */
     List<Bytes> bodies() {
-      var bodies = new ArrayList<Bytes>(lengths.length);
-      int at = 0;
-      for (int length : lengths) {
-        bodies.add(Bytes.wrap(array, at + Frame.HEADER_BYTES, length - Frame.HEADER_BYTES));
-        at += length;
+      var bodies = new ArrayList<Bytes>(bodyBytes.length);
+      int end = 0;
+      for (int length : bodyBytes) {
+        end += GroupStorage.copyBytes(length);
+        bodies.add(Bytes.wrap(array, end - length, length));
       }
       return bodies;
     }
@@ -91,7 +91,7 @@ final class ColdWriter {
   private final Room room;
   private final Loop worker;
   private final ArrayPool arrays;
-  private final Frame.Header header = new Frame.Header();
+  private final CRC32C crc = new CRC32C();
 
   /** How far each file has been written, if that is not synced. */
   private final Map<Long, Long> unsyncedEnds = new TreeMap<>();
@@ -154,12 +154,9 @@ final class ColdWriter {
 
   private void addHeaders(Write write) {
     int at = 0;
-    for (int length : write.lengths) {
-      int body = at + Frame.HEADER_BYTES;
-      header.describe(write.group, write.array, body, 0, length - Frame.HEADER_BYTES);
-      System.arraycopy(
-          header.boundTo(logId, write.address + at), 0, write.array, at, Frame.HEADER_BYTES);
-      at += length;
+    for (int length : write.bodyBytes) {
+      ColdFrame.seal(write.array, at, length, crc, logId, write.address + at);
+      at += GroupStorage.copyBytes(length);
     }
   }
 

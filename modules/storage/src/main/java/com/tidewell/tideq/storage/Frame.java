@@ -70,7 +70,7 @@ record Frame(int group, LogRecord record) {
     if (length < HEADER_BYTES) return false;
     digest(crc, array, frame, length);
     int headBytes = field(array, frame, HEAD_BYTES_AT);
-    return field(array, frame, 0) == checksum(crc, logId, address)
+    return storedChecksum(array, frame) == checksum(crc, logId, address)
         && field(array, frame, LENGTH_AT) == length
         && headBytes >= 0
         && headBytes <= length - HEADER_BYTES;
@@ -102,7 +102,11 @@ record Frame(int group, LogRecord record) {
     return (int) INT.get(array, frame + at);
   }
 
-  private static int checksum(CRC32C crc, long logId, long address) {
+  static int storedChecksum(byte[] array, int frame) {
+    return field(array, frame, 0);
+  }
+
+  static int checksum(CRC32C crc, long logId, long address) {
     return (int) crc.getValue() ^ (int) (((logId ^ address) * 0x9E3779B97F4A7C15L) >>> 32);
   }
 }

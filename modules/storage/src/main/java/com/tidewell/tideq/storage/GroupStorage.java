@@ -76,6 +76,11 @@ public interface GroupStorage {
     return Frame.HEADER_BYTES + contentBytes;
   }
 
+  /** The length of a body's record in a cold file. */
+  static int copyBytes(int bodyBytes) {
+    return ColdFrame.headerBytes(bodyBytes) + bodyBytes;
+  }
+
   /** Runs the task once all that this group has appended so far is synced. Tasks keep order. */
   void whenSynced(Runnable task);
 

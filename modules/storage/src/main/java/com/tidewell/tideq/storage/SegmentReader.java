@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import java.util.zip.CRC32C;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
@@ -21,6 +22,7 @@ final class SegmentReader implements AutoCloseable {
   private static final int SCAN_BYTES = 256 << 10;
   private static final int SECTOR_BYTES = 4 << 10;
 
+  private final CRC32C crc = new CRC32C();
   private final long logId;
   private final long number;
   private final @Nullable DiskFile file;
@@ -107,6 +109,20 @@ final class SegmentReader implements AutoCloseable {
     return Frame.parse(bytes, logId, location.address());
   }
 
+  /** As {@link #frame}, for one of that group's records in the log or a cold file. */
+  @Nullable LogRecord record(int group, Location location, int aheadBytes) {
+    if (Addresses.isCold(number)) return coldRecord(location, aheadBytes);
+    var frame = frame(location, aheadBytes);
+    return frame != null && frame.group() == group ? frame.record() : null;
+  }
+
+  private @Nullable LogRecord coldRecord(Location at, int aheadBytes) {
+    var frame = bytes(at.address(), at.length(), aheadBytes);
+    return ColdFrame.isIntact(frame.array(), frame.offset(), frame.length(), crc, logId, at.address())
+        ? ColdFrame.record(frame)
+        : null;
+  }
+
   /** Reads that stretch of the file, only for the page cache. */
   void touch(int offset, int length) {
     for (int done = 0; file != null && done < length; done += SCAN_BYTES) {
@@ -118,8 +134,8 @@ final class SegmentReader implements AutoCloseable {
   OptionalLong firstBadRecord(long lengthBytes) {
     long start = Addresses.start(number);
     for (long address = start; address < start + lengthBytes; ) {
-      int length = Frame.claimedLength(bytes(address, Frame.HEADER_BYTES, SCAN_BYTES));
-      if (frame(new Location(address, length), SCAN_BYTES) == null) {
+      int length = ColdFrame.claimedLength(bytes(address, ColdFrame.MAX_HEADER_BYTES, SCAN_BYTES));
+      if (coldRecord(new Location(address, length), SCAN_BYTES) == null) {
         length = BatchHeader.ALIGNMENT - (int) (address % BatchHeader.ALIGNMENT);
         if (!bytes(address, length, SCAN_BYTES).equals(Bytes.wrap(new byte[length])))
           return OptionalLong.of(address);

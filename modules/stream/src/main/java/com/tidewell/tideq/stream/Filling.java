@@ -65,7 +65,7 @@ final class Filling {
   void leave(List<BodyRef> refs) {
     for (var ref : refs) gaps.open(ref.subject(), ref.sequence());
     bodies += refs.size();
-    bytes += BodyRef.bytesOf(refs) + (long) refs.size() * GroupStorage.recordBytes(0);
+    for (var ref : refs) bytes += GroupStorage.copyBytes(ref.bodyBytes());
     var row = new Encoder(20).number(bodies).number(bytes);
     context.localTable().put(RowKind.FILLING.key(), row.toBytes());
   }
