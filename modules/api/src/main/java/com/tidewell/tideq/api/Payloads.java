@@ -25,6 +25,23 @@ public final class Payloads {
   /** A number that names a loss of the catalog, and a plain payload. From version 9, encrypted. */
   public static final int AFTER_LOSS = 6;
 
+  /**
+   * From version 9, a first byte with this bit is that of a payload that leaves out what it can do
+   * without. Its lowest two bits are the form of the body, and the next three say what is left out.
+   */
+  public static final int LEAN = 0x80;
+
+  public static final int BODY_FORM = 0x03;
+
+  /** The body is so short that a receive works it out again. */
+  public static final int WITHOUT_MD5 = 0x04;
+
+  /** It is the account for which the payload is encrypted. */
+  public static final int WITHOUT_SENDER = 0x08;
+
+  /** It has no group, dedup ID, trace header or attribute. */
+  public static final int WITHOUT_LABELS = 0x10;
+
   /** Where an encrypted payload has its master key's ID. */
   public static final int KEY_ID_AT = 21;
 
@@ -66,18 +83,32 @@ public final class Payloads {
         var _ = in.number();
         format = in.u8();
       }
-      if (format != COMPRESSED && format != COMPRESSED_ESCAPED) return length;
-      in.skip(MD5_BYTES);
+      int form = bodyForm(format);
+      if (form != COMPRESSED && form != COMPRESSED_ESCAPED) return length;
+      if (!leavesOut(format, WITHOUT_MD5)) in.skip(MD5_BYTES);
       var _ = in.number();
-      var _ = in.number();
-      skipFields(in, TEXTS);
-      skipFields(in, FIELDS_PER_ATTRIBUTE * in.number());
+      if (!leavesOut(format, WITHOUT_SENDER)) {
+        var _ = in.number();
+      }
+      if (!leavesOut(format, WITHOUT_LABELS)) {
+        skipFields(in, TEXTS);
+        skipFields(in, FIELDS_PER_ATTRIBUTE * in.number());
+      }
       int bodyBytes = Math.clamp(in.number(), 0, MAX_BODY_BYTES);
       return length + Math.max(0, bodyBytes - in.remaining());
     } catch (MalformedException _) {
       // No gateway will expand it either.
       return length;
     }
+  }
+
+  /** Takes a plain payload's first byte. */
+  public static int bodyForm(int format) {
+    return (format & LEAN) == 0 ? format : format & BODY_FORM;
+  }
+
+  public static boolean leavesOut(int format, int without) {
+    return (format & LEAN) != 0 && (format & without) != 0;
   }
 
   /** Returns false if it has none. */

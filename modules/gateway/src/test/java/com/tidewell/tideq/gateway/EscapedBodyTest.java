@@ -60,8 +60,8 @@ class EscapedBodyTest {
 
     var payload = node.shards.stored().getFirst().payload();
 
-    assertThat(TestNode.decrypted(payload).toArray()[0])
-        .isEqualTo((byte) Payloads.COMPRESSED_ESCAPED);
+    assertThat(Payloads.bodyForm(TestNode.decrypted(payload).toArray()[0]))
+        .isEqualTo(Payloads.COMPRESSED_ESCAPED);
     assertThat(Payloads.allowanceFor(payload))
         .isGreaterThan(Allowance.bytesFor(ESCAPED.repeat(40).getBytes(UTF_8).length));
   }
@@ -70,8 +70,8 @@ class EscapedBodyTest {
   void aBodyThatIsMostlyEscapesIsStoredWithout() {
     node.exchange(send("\\u0041".repeat(1_000)));
 
-    assertThat(TestNode.decrypted(node.shards.stored().getFirst().payload()).toArray()[0])
-        .isEqualTo((byte) Payloads.COMPRESSED);
+    assertThat(Payloads.bodyForm(TestNode.decrypted(node.shards.stored().getFirst().payload()).toArray()[0]))
+        .isEqualTo(Payloads.COMPRESSED);
   }
 
   @Test

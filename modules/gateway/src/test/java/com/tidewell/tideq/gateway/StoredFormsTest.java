@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,9 +72,13 @@ class StoredFormsTest {
 
     var recorded = Resources.readLines(Resources.getResource("stored-forms.txt"), UTF_8);
     recorded.replaceAll(line -> line.replace(" tag 7 ", " tag " + (HASH_OF_GROUP + 7) + " "));
-    // From version 9, a dedup ID's key says that it is one.
-    if (finalized)
+    // From version 9, a dedup ID's key says that it is one, and payloads are lean.
+    if (finalized) {
       recorded.replaceAll(line -> line.replace("attempt=0]", "attempt=" + AttemptTag.NAMED + "]"));
+      var lean = Resources.readLines(Resources.getResource("lean-payloads.txt"), UTF_8).iterator();
+      var payload = Pattern.compile("(?<= payload ).*");
+      recorded.replaceAll(line -> payload.matcher(line).replaceFirst(_ -> lean.next()));
+    }
     assertThat(lines).containsExactlyElementsOf(recorded);
   }
 

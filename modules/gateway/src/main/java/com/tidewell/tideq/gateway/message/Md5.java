@@ -31,6 +31,10 @@ public final class Md5 implements Encodable {
     return high;
   }
 
+  public boolean isEmpty() {
+    return !present;
+  }
+
   public void clear() {
     present = false;
   }

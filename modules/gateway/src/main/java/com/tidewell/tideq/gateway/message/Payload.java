@@ -1,5 +1,11 @@
 package com.tidewell.tideq.gateway.message;
 
+import com.tidewell.tideq.api.Payloads;
+import static com.tidewell.tideq.api.Payloads.leavesOut;
+import static com.tidewell.tideq.api.Payloads.WITHOUT_LABELS;
+import static com.tidewell.tideq.api.Payloads.WITHOUT_SENDER;
+import static com.tidewell.tideq.api.Payloads.WITHOUT_MD5;
+import static com.tidewell.tideq.api.Payloads.LEAN;
 import static com.tidewell.tideq.api.Payloads.AFTER_LOSS;
 import static com.tidewell.tideq.api.Payloads.COMPRESSED;
 import static com.tidewell.tideq.api.Payloads.COMPRESSED_ESCAPED;
@@ -21,12 +27,15 @@ public final class Payload implements Encodable {
   /** The first byte says which form the body has. */
   private static final int PLAIN = 1;
 
+  /** The longest body whose digest is not stored. It takes half a microsecond to work out. */
+  private static final int SHORT_BODY_BYTES = 256;
+
   private static final int FIELDS_PER_ATTRIBUTE = 3;
 
   /** Enough for the fixed fields and LZ4's worst case on a small body. */
   private static final int FIXED_BYTES = 128 + PayloadCipher.OVERHEAD_BYTES;
 
-  /** Worked out once, at the send, and returned with every receive. */
+  /** Worked out at the send. A lean payload of a short body is read without it. */
   public final Md5 bodyMd5 = new Md5();
 
   public final Slice groupId = new Slice();
@@ -46,8 +55,14 @@ public final class Payload implements Encodable {
 
   public long sentWallMillis;
 
-  /** The account that sent it. */
+  /** The account that sent it, unless {@link #isFromOwner}. */
   public long sender;
+
+  /** Whether one that has been read was sent by the account that it was encrypted for. */
+  public boolean isFromOwner;
+
+  /** Whether to write it in the form of version 9. See {@link Payloads#LEAN}. */
+  public boolean isLean;
 
   /** See {@code Admin#lossMark}. Only an encrypted payload keeps it. */
   public long lossMark;
@@ -68,7 +83,7 @@ public final class Payload implements Encodable {
   /** The body is compressed straight into the output. */
   @Override
   public void encode(Encoder out) {
-    var _ = encodePlain(out);
+    var _ = encodePlain(out, true);
   }
 
   /** The same, and then encrypted where it lies, under that account's key. */
@@ -77,22 +92,44 @@ public final class Payload implements Encodable {
     cipher.begin(out, master, account);
     int text = out.size();
     if (lossMark != 0) out.u8(AFTER_LOSS).number(lossMark);
-    cipher.finish(out, header, text, encodePlain(out));
+    cipher.finish(out, header, text, encodePlain(out, sender != account));
   }
 
-  /** Returns where the body begins. */
-  private int encodePlain(Encoder out) {
-    int format = out.size();
-    out.u8(PLAIN).value(bodyMd5).number(sentWallMillis).number(sender);
-    out.value(groupId).value(dedupId).value(traceHeader);
-    if (attributes.isEmpty()) out.number(0);
-    else out.raw(attributes.array(), attributes.start(), attributes.length());
+  /** Returns the end of its head, which holds all but the body, and that or its digest. */
+  private int encodePlain(Encoder out, boolean needsSender) {
+    int formatAt = out.size();
+    int format = isLean ? leanFormat(needsSender) : 0;
+    out.u8(0);
+    if (!leavesOut(format, WITHOUT_MD5)) out.value(bodyMd5);
+    out.number(sentWallMillis);
+    if (!leavesOut(format, WITHOUT_SENDER)) out.number(sender);
+    if (!leavesOut(format, WITHOUT_LABELS)) {
+      out.value(groupId).value(dedupId).value(traceHeader);
+      if (attributes.isEmpty()) out.number(0);
+      else out.raw(attributes.array(), attributes.start(), attributes.length());
+    }
     int bodyStart = out.size();
+    int form = encodeBody(out);
+    out.array()[formatAt] = (byte) (format | form);
+    return leavesOut(format, WITHOUT_MD5) ? out.size() : bodyStart;
+  }
+
+  private int leanFormat(boolean needsSender) {
+    boolean hasLabels =
+        !groupId.isEmpty() || !dedupId.isEmpty() || !traceHeader.isEmpty() || !attributes.isEmpty();
+    return LEAN
+        | (body.length() > SHORT_BODY_BYTES ? 0 : WITHOUT_MD5)
+        | (needsSender ? 0 : WITHOUT_SENDER)
+        | (hasLabels ? 0 : WITHOUT_LABELS);
+  }
+
+  /** Returns the form that it has taken. */
+  private int encodeBody(Encoder out) {
     boolean escaped = keepsEscapes();
     if (compression.shrink(escaped ? escapedBody : body, body.length(), out))
-      out.array()[format] = (byte) (escaped ? COMPRESSED_ESCAPED : COMPRESSED);
-    else out.raw(body.array(), body.start(), body.length());
-    return bodyStart;
+      return escaped ? COMPRESSED_ESCAPED : COMPRESSED;
+    out.raw(body.array(), body.start(), body.length());
+    return PLAIN;
   }
 
   /** Points at all that is left of the input. A compressed body is expanded into the room. */
@@ -103,11 +140,26 @@ public final class Payload implements Encodable {
       lossMark = in.number();
       format = in.u8();
     }
-    if (format < PLAIN || format > COMPRESSED_ESCAPED)
+    int form = Payloads.bodyForm(format);
+    if (form < PLAIN || form > COMPRESSED_ESCAPED)
       throw new MalformedException("unknown payload format " + format);
-    bodyMd5.read(in);
+    clear();
+    if (leavesOut(format, WITHOUT_MD5)) bodyMd5.clear();
+    else bodyMd5.read(in);
     sentWallMillis = in.number();
-    sender = in.number();
+    isFromOwner = leavesOut(format, WITHOUT_SENDER);
+    sender = isFromOwner ? 0 : in.number();
+    if (!leavesOut(format, WITHOUT_LABELS)) readLabels(in);
+    if (form == PLAIN) {
+      int length = in.remaining();
+      body.set(in.array(), in.take(length), length);
+    } else {
+      Compression.expand(in, room);
+      (form == COMPRESSED ? body : escapedBody).set(room);
+    }
+  }
+
+  private void readLabels(Decoder in) {
     groupId.read(in);
     dedupId.read(in);
     traceHeader.read(in);
@@ -115,15 +167,6 @@ public final class Payload implements Encodable {
     long fields = (long) FIELDS_PER_ATTRIBUTE * in.smallNumber();
     for (long i = 0; i < fields; i++) in.skip(in.smallNumber());
     attributes.set(in.array(), start, fields == 0 ? 0 : in.position() - start);
-    body.clear();
-    escapedBody.clear();
-    if (format == PLAIN) {
-      int length = in.remaining();
-      body.set(in.array(), in.take(length), length);
-    } else {
-      Compression.expand(in, room);
-      (format == COMPRESSED ? body : escapedBody).set(room);
-    }
   }
 
   /** Lets go of the bytes that it views. */

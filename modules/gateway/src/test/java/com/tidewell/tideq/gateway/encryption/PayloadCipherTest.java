@@ -32,6 +32,39 @@ class PayloadCipherTest {
   }
 
   @Test
+  void aLeanPayloadKeepsItsSenderUnlessThatIsTheOwner() {
+    var payload = payload("a body");
+    payload.isLean = true;
+    payload.sentWallMillis = 1L << 40;
+    payload.sender = 111122223333L;
+    var own = encrypt(cipher(new JdkGcm()), payload);
+    payload.sender = 444455556666L;
+    var foreign = encrypt(cipher(new JdkGcm()), payload);
+
+    assertThat(own.length()).isEqualTo("a body".length() + 54);
+    payload.read(new Decoder(decrypt(own)), new Encoder(0));
+    assertThat(payload.isFromOwner).isTrue();
+    payload.read(new Decoder(decrypt(foreign)), new Encoder(0));
+    assertThat(payload.isFromOwner).isFalse();
+    assertThat(payload.sender).isEqualTo(444455556666L);
+  }
+
+  @Test
+  void aShortBodyTakesItsDigestsPlaceInTheSalt() {
+    // These differ by a multiple of the checksum's polynomial.
+    var bodies = List.of(new byte[5], HexFormat.of().parseHex("f176ec0501"));
+
+    assertThat(bodies)
+        .map(body -> {
+          var payload = payload("");
+          payload.isLean = true;
+          payload.body.set(body, 0, body.length);
+          return salt(encrypt(cipher(new JdkGcm()), payload));
+        })
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void bothLibrariesGiveTheSameBytes() {
     assumeTrue(OpenSslGcm.isAvailable());
     var random = new SplittableRandom(1);

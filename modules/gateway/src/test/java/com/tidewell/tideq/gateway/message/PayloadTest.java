@@ -59,6 +59,31 @@ class PayloadTest {
         .isBetween(500, 600);
   }
 
+  @Test
+  void aLeanPayloadLeavesOutEmptyLabelsAndAShortBodysDigest() {
+    var payload = carrying(Slice.utf8("picked up"));
+    payload.isLean = true;
+
+    var read = decode(payload.toBytes());
+
+    assertThat(payload.toBytes().length()).isEqualTo(3 + "picked up".length());
+    assertThat(read.bodyMd5.isEmpty()).isTrue();
+    assertThat(fields(read).subList(1, 8)).isEqualTo(fields(payload).subList(1, 8));
+  }
+
+  @Test
+  void aLeanPayloadOfALongBodyComesBackWholeWithLabelsOrWithout() {
+    var payload = carrying(EVENTS);
+    payload.isLean = true;
+    for (String group : List.of("", "north")) {
+      payload.groupId.set(new Encoder(0).raw(Bytes.utf8(group)));
+
+      assertComesBack(payload);
+      assertThat(Payloads.allowanceFor(payload.toBytes()) - Allowance.bytesFor(EVENTS.length()))
+          .isBetween(20, 40);
+    }
+  }
+
   static Payload carrying(Slice body) {
     var payload = new Payload(COMPRESSION);
     payload.bodyMd5.set("sixteen bytes...".getBytes(UTF_8));

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions.message;
 
+import com.tidewell.tideq.gateway.auth.Digest;
 import static com.tidewell.tideq.gateway.wire.MapShape.ATTRIBUTES;
 import static com.tidewell.tideq.gateway.wire.Output.VALUE;
 
@@ -31,6 +32,7 @@ final class MessageWriter {
   private final Attributes attributes;
   private final Encoder expandedBody;
   private final Encoder decrypted;
+  private final Digest md5 = Digest.md5();
   private final Decoder plain = new Decoder();
   private final PayloadCipher cipher;
   private final Payload payload;
@@ -73,6 +75,7 @@ final class MessageWriter {
       stored = plain.borrow(decrypted);
     }
     payload.read(stored, expandedBody);
+    if (payload.isFromOwner) payload.sender = account;
     if (account != owner
         && !Readers.mayInclude(owner, account, payload, exchange.admin()::mayHaveInherited))
       throw PayloadCipher.changed();
@@ -93,6 +96,9 @@ final class MessageWriter {
           payload,
           (json, ofFifo) ->
               exchange.context().ids().writeIdentity(json, topicSubject, topicSerial, ofFifo));
+    var body = payload.body;
+    if (payload.bodyMd5.isEmpty())
+      payload.bodyMd5.set(md5.finish(body.array(), body.start(), body.length()));
     payload.bodyMd5.write(out, "MD5OfBody");
     if (payload.escapedBody.isEmpty()) out.text("Body", payload.body);
     else out.escapedText("Body", expandedBody);

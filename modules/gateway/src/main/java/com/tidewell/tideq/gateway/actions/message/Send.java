@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions.message;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
@@ -113,6 +114,7 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     draft.tag = SentTag.of(group, delaySeconds(draft, route));
     payload.sentWallMillis = exchange.wallMillis();
     payload.sender = exchange.account();
+    payload.isLean = exchange.backend().version().atLeast(ClusterVersion.V9);
     payload.lossMark = exchange.admin().lossMark();
     draft.settleDedupId(dedupsByContent(route));
     if (payload.dedupId.isEmpty()) setUnnamedKey(entry, route.subject(0));
