@@ -132,7 +132,8 @@ final class Options {
   @Option(
       names = "--size",
       paramLabel = "BYTES",
-      description = "Mean body size (${DEFAULT-VALUE}): from 64, or 16 for a fill or drain of random ones.")
+      description =
+          "Mean body size (${DEFAULT-VALUE}): from 64, or 16 for a fill or drain of random ones.")
   int sizeBytes = 4096;
 
   @Option(
@@ -209,7 +210,9 @@ final class Options {
       description = "Give each queue a dead-letter queue, and fail this share of the messages.")
   int deadLetterPercent;
 
-  @Option(names = "--unencrypted", description = "Create the queues with SqsManagedSseEnabled=false.")
+  @Option(
+      names = "--unencrypted",
+      description = "Create the queues with SqsManagedSseEnabled=false.")
   boolean unencrypted;
 
   @Option(names = "--query", description = "Use the Query protocol in place of JSON.")
@@ -376,7 +379,11 @@ final class Options {
             + Labels.MOST_PARTS);
     within("--batch", batch, 1, 10);
     boolean isTimed = body != Bodies.Kind.RANDOM || (mode != Mode.FILL && mode != Mode.DRAIN);
-    within("--size", sizeBytes, isTimed ? Bodies.MIN_BYTES : Bodies.MIN_UNTIMED_BYTES, Bodies.MAX_BYTES / batch);
+    within(
+        "--size",
+        sizeBytes,
+        isTimed ? Bodies.MIN_BYTES : Bodies.MIN_UNTIMED_BYTES,
+        Bodies.MAX_BYTES / batch);
     within("--messages", messages, 0, 50_000_000_000L);
     within("--polls", polls, 1, 1_000_000);
     within("--samples", samples, 1, 1_000_000);

@@ -70,7 +70,9 @@ class EscapedBodyTest {
   void aBodyThatIsMostlyEscapesIsStoredWithout() {
     node.exchange(send("\\u0041".repeat(1_000)));
 
-    assertThat(Payloads.bodyForm(TestNode.decrypted(node.shards.stored().getFirst().payload()).toArray()[0]))
+    assertThat(
+            Payloads.bodyForm(
+                TestNode.decrypted(node.shards.stored().getFirst().payload()).toArray()[0]))
         .isEqualTo(Payloads.COMPRESSED);
   }
 

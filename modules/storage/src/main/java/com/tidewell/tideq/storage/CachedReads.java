@@ -55,7 +55,8 @@ final class CachedReads {
 
   private boolean read(int group, long address, int length, byte[] frame) {
     if (isCold(address))
-      return ahead.take(address, frame, length) && ColdFrame.isIntact(frame, 0, length, crc, logId, address);
+      return ahead.take(address, frame, length)
+          && ColdFrame.isIntact(frame, 0, length, crc, logId, address);
     return (buffer.readCached(address, frame, length) || ahead.take(address, frame, length))
         && Frame.isIntact(frame, 0, length, crc, logId, address)
         && Frame.group(frame, 0) == group;

@@ -52,7 +52,8 @@ final class ColdFrame {
   static boolean isIntact(
       byte[] array, int frame, int length, CRC32C crc, long logId, long address) {
     return length > LENGTH_AT
-        && Frame.storedChecksum(array, frame) == checksum(array, frame, length, crc, logId, address);
+        && Frame.storedChecksum(array, frame)
+            == checksum(array, frame, length, crc, logId, address);
   }
 
   /** Of a frame that is intact, counted from its start. */

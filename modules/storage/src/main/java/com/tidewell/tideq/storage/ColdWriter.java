@@ -1,6 +1,5 @@
 package com.tidewell.tideq.storage;
 
-import java.util.zip.CRC32C;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
@@ -12,10 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 
 /**
- * Writes the {@link ColdFiles}, on a thread of its own. Each body has a {@link ColdFrame}, and there are no batches: nothing is replayed from a cold file, and a checkpoint has it
- * synced before its pages name any of it.
+ * Writes the {@link ColdFiles}, on a thread of its own. Each body has a {@link ColdFrame}, and
+ * there are no batches: nothing is replayed from a cold file, and a checkpoint has it synced before
+ * its pages name any of it.
  */
 final class ColdWriter {
   /** Bodies on their way to one file. They lie as they will there, but for their headers. */

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.storage;
 
-import java.util.zip.CRC32C;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
@@ -8,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,7 +118,8 @@ final class SegmentReader implements AutoCloseable {
 
   private @Nullable LogRecord coldRecord(Location at, int aheadBytes) {
     var frame = bytes(at.address(), at.length(), aheadBytes);
-    return ColdFrame.isIntact(frame.array(), frame.offset(), frame.length(), crc, logId, at.address())
+    return ColdFrame.isIntact(
+            frame.array(), frame.offset(), frame.length(), crc, logId, at.address())
         ? ColdFrame.record(frame)
         : null;
   }

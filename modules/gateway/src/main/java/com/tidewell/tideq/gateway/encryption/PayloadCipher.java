@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Invariant: a message's key encrypts one text. A restart draws a new run. A machine that is
- * restored with its memory repeats the run and the counter, but then the head, which holds the
- * body or its digest, and all the rest of the message, differs unless the text is the same.
+ * restored with its memory repeats the run and the counter, but then the head, which holds the body
+ * or its digest, and all the rest of the message, differs unless the text is the same.
  */
 public final class PayloadCipher {
   private static final int SALT_BYTES = 16;

@@ -1,15 +1,15 @@
 package com.tidewell.tideq.gateway.message;
 
-import com.tidewell.tideq.api.Payloads;
-import static com.tidewell.tideq.api.Payloads.leavesOut;
-import static com.tidewell.tideq.api.Payloads.WITHOUT_LABELS;
-import static com.tidewell.tideq.api.Payloads.WITHOUT_SENDER;
-import static com.tidewell.tideq.api.Payloads.WITHOUT_MD5;
-import static com.tidewell.tideq.api.Payloads.LEAN;
 import static com.tidewell.tideq.api.Payloads.AFTER_LOSS;
 import static com.tidewell.tideq.api.Payloads.COMPRESSED;
 import static com.tidewell.tideq.api.Payloads.COMPRESSED_ESCAPED;
+import static com.tidewell.tideq.api.Payloads.LEAN;
+import static com.tidewell.tideq.api.Payloads.WITHOUT_LABELS;
+import static com.tidewell.tideq.api.Payloads.WITHOUT_MD5;
+import static com.tidewell.tideq.api.Payloads.WITHOUT_SENDER;
+import static com.tidewell.tideq.api.Payloads.leavesOut;
 
+import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions.message;
 
-import com.tidewell.tideq.gateway.auth.Digest;
 import static com.tidewell.tideq.gateway.wire.MapShape.ATTRIBUTES;
 import static com.tidewell.tideq.gateway.wire.Output.VALUE;
 
@@ -11,6 +10,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.gateway.actions.Exchange;
+import com.tidewell.tideq.gateway.auth.Digest;
 import com.tidewell.tideq.gateway.encryption.Keyring;
 import com.tidewell.tideq.gateway.encryption.PayloadCipher;
 import com.tidewell.tideq.gateway.message.Attributes;

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions.message;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
@@ -10,6 +9,7 @@ import com.tidewell.tideq.api.SentTag;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
