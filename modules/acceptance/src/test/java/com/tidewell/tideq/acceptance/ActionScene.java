@@ -275,8 +275,8 @@ final class ActionScene {
   private Map<String, ?> forOperator(String action) {
     return switch (action) {
       case "CreateTenant" -> Map.of("name", "globex");
-      case "DescribeTenant", "SuspendTenant", "ResumeTenant", "RemoveTenant" ->
-          Map.of("name", "acme");
+      case "DescribeTenant", "SuspendTenant", "ResumeTenant" -> Map.of("name", "acme");
+      case "RemoveTenant" -> Map.of("name", "acme", "graceSeconds", 0);
       case "SetQuotas" -> Map.of("name", "acme", "queues", 50);
       case "CreateKey" -> Map.of("tenant", "acme");
       case "CreateRole" ->

@@ -95,13 +95,13 @@ class OversizedRequestsTest {
       Admin.CreateTenant {'name':'new','accountId':'999999999999'}
       Admin.ListTenants {'after':'a','max':5}
       Admin.DescribeTenant {'name':'spare'}
-      Admin.SetQuotas {'name':'spare','requestsPerSecond':9,'connections':9,'queues':9,'storedMb':9}
+      Admin.SetQuotas {'name':'spare','requestsPerSecond':9,'bytesPerSecond':9,'connections':9,'queues':9,'storedMb':9}
       Admin.CreateKey {'tenant':'spare','prefix':'p','rights':['send']}
       Admin.RotateKey {'accessKey':'K','graceSeconds':900,'goneNodes':[9]}
       Admin.RevokeKey {'accessKey':'K','goneNodes':[9]}
       Admin.SuspendTenant {'name':'spare','goneNodes':[9]}
       Admin.ResumeTenant {'name':'spare'}
-      Admin.RemoveTenant {'name':'none','goneNodes':[9]}
+      Admin.RemoveTenant {'name':'none','graceSeconds':9,'goneNodes':[9]}
       Admin.ExpireOtherAdminKeys {'graceSeconds':0,'goneNodes':[9]}
       Admin.UseMasterKey {'keyId':'k','goneNodes':[9]}
       Admin.QueueInfo {'tenant':'spare','name':'jobs'}
@@ -280,7 +280,7 @@ class OversizedRequestsTest {
     try (var fresh = DevCluster.start(1, "--shards", "1")) {
       SmallNodeTest.shrink(fresh);
       for (String first : fresh.admin("ListTenants", Map.of()).findValuesAsString("name"))
-        fresh.admin("RemoveTenant", Map.of("name", first));
+        fresh.admin("RemoveTenant", Map.of("name", first, "graceSeconds", 0));
       var founding = cluster.clusterFile().resolveSibling("founding.yaml");
       fresh.run("catalog", "restore", backup, "--yes", "--founding", founding).succeeds();
       assertThat(fresh.tideq("catalog", "backup", backup + ".again")).isEqualTo(saved);

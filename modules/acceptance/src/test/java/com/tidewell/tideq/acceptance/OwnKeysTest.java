@@ -121,7 +121,7 @@ class OwnKeysTest {
     assertThat(call(tenant.credentials(), "ListAccessKeys", "{}").body())
         .doesNotContain(deleted.accessKey());
 
-    cluster.admin("RemoveTenant", Map.of("name", tenant.name()));
+    cluster.admin("RemoveTenant", Map.of("name", tenant.name(), "graceSeconds", 0));
     cluster.run("catalog", "restore", backup, "--yes", "--tenant", tenant.name()).succeeds();
     assertThat(call(deleted, "ListAccessKeys", "{}").body()).contains("suspended");
     cluster.admin("ResumeTenant", Map.of("name", tenant.name()));

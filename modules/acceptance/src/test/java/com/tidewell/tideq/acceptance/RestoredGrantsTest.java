@@ -88,7 +88,7 @@ class RestoredGrantsTest {
     backUp();
     String other = passOnTheAccountOf(partner);
     share(owner.createQueue("invoices"), partner.accountId());
-    cluster.admin("RemoveTenant", Map.of("name", other));
+    cluster.admin("RemoveTenant", Map.of("name", other, "graceSeconds", 0));
 
     var restore = restore(partner);
 
@@ -106,7 +106,7 @@ class RestoredGrantsTest {
                 .label("both")
                 .awsAccountIds(leaver.accountId(), partner.accountId())
                 .actions("ReceiveMessage"));
-    cluster.admin("RemoveTenant", Map.of("name", leaver.name()));
+    cluster.admin("RemoveTenant", Map.of("name", leaver.name(), "graceSeconds", 0));
     backUp();
     owner.sqs().deleteQueue(r -> r.queueUrl(url));
 
@@ -119,7 +119,7 @@ class RestoredGrantsTest {
   @Test
   void aNewClusterHasNoGrantToATenantThatWasRemoved() throws Exception {
     share(owner.createQueue("invoices"), partner.accountId());
-    cluster.admin("RemoveTenant", Map.of("name", partner.name()));
+    cluster.admin("RemoveTenant", Map.of("name", partner.name(), "graceSeconds", 0));
     backUp();
     try (var fresh = DevCluster.start(1, "--shards", "1")) {
       restoreInto(fresh, owner, "--keep-grants").succeeds();
@@ -211,7 +211,7 @@ class RestoredGrantsTest {
 
   private String passOnTheAccountOf(Tenant leaver) {
     String name = "after-" + leaver.name();
-    cluster.admin("RemoveTenant", Map.of("name", leaver.name()));
+    cluster.admin("RemoveTenant", Map.of("name", leaver.name(), "graceSeconds", 0));
     cluster.admin("CreateTenant", Map.of("name", name, "accountId", leaver.accountId()));
     return name;
   }

@@ -61,7 +61,7 @@ class TenantAdminTest {
     awaitOnEveryNode(key, "AccessDenied");
     cluster.tideq("tenant", "resume", name);
     awaitOnEveryNode(key, "");
-    cluster.tideq("tenant", "remove", name, "--yes");
+    cluster.tideq("tenant", "remove", name, "--now", "--yes");
     awaitOnEveryNode(key, "InvalidClientTokenId");
 
     try (var admin = new BlockingClient(cluster.file())) {
@@ -85,13 +85,31 @@ class TenantAdminTest {
   }
 
   @Test
+  void aRemovedTenantCanBeBroughtBackUntilItsGracePeriodEnds() throws Exception {
+    var key = cluster.tideq("tenant", "create", name);
+    var sqs = sdk(1, key);
+    String url = sqs.createQueue(r -> r.queueName("jobs")).queueUrl();
+    sqs.sendMessage(r -> r.queueUrl(url).messageBody("order"));
+
+    var removed = cluster.tideq("tenant", "remove", name, "--yes");
+    assertThat(removed.path("destroyedInSeconds").asInt()).isBetween(604_700, 604_800);
+    awaitOnEveryNode(key, "AccessDenied");
+    assertThat(cluster.tideq("tenant", "resume", name).has("destroyedInSeconds")).isFalse();
+    awaitOnEveryNode(key, "");
+    assertThat(sqs.receiveMessage(r -> r.queueUrl(url)).messages()).hasSize(1);
+
+    cluster.admin("RemoveTenant", Map.of("name", name, "graceSeconds", 1));
+    awaitOnEveryNode(key, "InvalidClientTokenId");
+  }
+
+  @Test
   void anotherTenantGetsNoAccountThatAQueueIsStillSharedWith() throws Exception {
     String account = "000000004712";
     var owner = sdk(1, cluster.tideq("tenant", "create", name + "-owner"));
     String url = owner.createQueue(r -> r.queueName("jobs")).queueUrl();
     cluster.tideq("tenant", "create", name, "--account-id", account);
     owner.addPermission(r -> r.queueUrl(url).label("all").awsAccountIds(account).actions("*"));
-    cluster.tideq("tenant", "remove", name, "--yes");
+    cluster.tideq("tenant", "remove", name, "--now", "--yes");
 
     try (var admin = new BlockingClient(cluster.file())) {
       var stranger = Map.of("name", name + "-new", "accountId", account);
@@ -103,7 +121,7 @@ class TenantAdminTest {
     var returned = sdk(1, cluster.tideq("tenant", "create", name, "--account-id", account));
     assertThat(returned.sendMessage(r -> r.queueUrl(url).messageBody("x")).messageId())
         .isNotEmpty();
-    cluster.tideq("tenant", "remove", name, "--yes");
+    cluster.tideq("tenant", "remove", name, "--now", "--yes");
     owner.removePermission(r -> r.queueUrl(url).label("all"));
     assertThat(id(cluster.tideq("tenant", "create", name + "-new", "--account-id", account)))
         .isNotEmpty();
@@ -175,7 +193,7 @@ class TenantAdminTest {
       assertThat(retried.path("accountId")).isEqualTo(lost.path("accountId"));
       assertThat(sdk(2, retried).listQueues().queueUrls()).isEmpty();
 
-      cluster.admin("RemoveTenant", Map.of("name", name));
+      cluster.admin("RemoveTenant", Map.of("name", name, "graceSeconds", 0));
       var heirs =
           cluster.admin("CreateTenant", Map.of("name", name, "accountId", lost.path("accountId")));
 
@@ -187,8 +205,8 @@ class TenantAdminTest {
 
   @Test
   void aRetryGivesNoOrphanToATenantThatHasJustTakenItsName() throws Exception {
-    for (String action : List.of("CreateTenant", "RemoveTenant", "CreateTenant"))
-      cluster.admin(action, Map.of("name", name));
+    cluster.admin("CreateTenant", Map.of("name", name));
+    replaceTenant();
     byte[] json = JsonMapper.shared().writeValueAsBytes(Map.of("id", "0-999", "tenant", name));
     var call =
         new Call(cluster.file().admin(), Actions.admin("RestoreOrphan"), json)
@@ -211,11 +229,15 @@ class TenantAdminTest {
       Supplier<Integer> attempt =
           () -> wire.call(Wire.Protocol.JSON, admin, "Admin.CreateKey", request, id).status();
       assertThat(List.of(attempt.get(), attempt.get())).containsOnly(200);
-      for (String action : List.of("RemoveTenant", "CreateTenant"))
-        cluster.admin(action, Map.of("name", name));
+      replaceTenant();
 
       assertThat(attempt.get()).isEqualTo(503);
     }
+  }
+
+  private void replaceTenant() {
+    cluster.admin("RemoveTenant", Map.of("name", name, "graceSeconds", 0));
+    cluster.admin("CreateTenant", Map.of("name", name));
   }
 
   private Call creation(Map<String, String> request) throws IOException {

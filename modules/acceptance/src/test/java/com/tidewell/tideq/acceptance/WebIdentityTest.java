@@ -90,7 +90,7 @@ class WebIdentityTest {
 
       var backup = dir.resolve("backup");
       cluster.run("catalog", "backup", backup).succeeds();
-      cluster.admin("RemoveTenant", Map.of("name", tenant.name()));
+      cluster.admin("RemoveTenant", Map.of("name", tenant.name(), "graceSeconds", 0));
       String list = "import boto3; boto3.client('sqs').list_queues()";
       assertThat(python(session, list).fails()).contains("InvalidClientTokenId");
       DevCluster.await("the tenant can be restored", () -> restores(cluster, backup));

@@ -31,7 +31,7 @@ class WrongDirectoryTest {
   void unmarkedDataThatCannotBeJudgedRunsOnceTheOperatorAdoptsIt() throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {
       var tenant = cluster.admin("ListTenants", Map.of()).path("tenants").path(0).path("name");
-      cluster.tideq("tenant", "remove", tenant.asString(), "--yes");
+      cluster.tideq("tenant", "remove", tenant.asString(), "--now", "--yes");
       cluster.stop(1);
       var nodeDir = cluster.nodeDir(1);
       Files.delete(nodeDir.resolve("data/owner"));

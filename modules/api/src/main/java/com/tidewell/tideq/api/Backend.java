@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.api.usage.UsageBook;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
@@ -13,4 +14,5 @@ public record Backend(
     Tenants tenants,
     Admin admin,
     UsageBook usage,
+    Rates rates,
     ClusterVersion version) {}

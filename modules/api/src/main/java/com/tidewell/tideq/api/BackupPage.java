@@ -130,7 +130,8 @@ public record BackupPage(
 
   @Override
   public void encode(Encoder out) {
-    boolean withUsage = tenants.stream().anyMatch(saved -> !saved.usage.isEmpty());
+    boolean withUsage =
+        tenants.stream().anyMatch(saved -> !saved.usage.isEmpty() || saved.tenant.needsVersion9());
     out.number(withUsage ? FORMAT_WITH_USAGE : FORMAT).number(revision);
     out.list(tenants, (to, saved) -> saved.encode(to, withUsage)).list(queues);
     if (place == null) return;

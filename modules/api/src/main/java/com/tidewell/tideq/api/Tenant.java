@@ -11,6 +11,11 @@ import com.tidewell.tideq.base.Encoder;
  */
 public record Tenant(String name, long account, State state, Quotas quotas, boolean full)
     implements Encodable {
+  private static final int FULL = 1;
+
+  /** From version 9. The quota follows the flags. */
+  private static final int LIMITS_BYTES = 2;
+
   /** Whether its keys work. */
   public enum State {
     ACTIVE,
@@ -36,13 +41,24 @@ public record Tenant(String name, long account, State state, Quotas quotas, bool
     return new Tenant(name, account, state, quotas, next);
   }
 
+  public boolean needsVersion9() {
+    return quotas.bytesPerSecond() != 0;
+  }
+
   @Override
   public void encode(Encoder out) {
-    out.text(name).number(account).choice(state).value(quotas).bool(full);
+    out.text(name).number(account).choice(state).value(quotas);
+    out.u8((full ? FULL : 0) | (needsVersion9() ? LIMITS_BYTES : 0));
+    if (needsVersion9()) out.number(quotas.bytesPerSecond());
   }
 
   public static Tenant decode(Decoder in) {
-    return new Tenant(
-        in.text(), in.number(), in.choice(State.values()), Quotas.decode(in), in.bool());
+    String name = in.text();
+    long account = in.number();
+    var state = in.choice(State.values());
+    var quotas = Quotas.decode(in);
+    int flags = in.u8();
+    if ((flags & LIMITS_BYTES) != 0) quotas = quotas.withBytesPerSecond(in.smallNumber());
+    return new Tenant(name, account, state, quotas, (flags & FULL) != 0);
   }
 }

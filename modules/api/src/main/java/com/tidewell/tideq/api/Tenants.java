@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.Trace;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -114,6 +115,15 @@ public interface Tenants {
    * a new tenant as {@link Directory#delete(long, String, CallStamp)} does a new queue.
    */
   CompletableFuture<Tenant> remove(String name, @Nullable CallStamp call);
+
+  /**
+   * Suspends the tenant, and {@linkplain #remove removes} it after that long unless it is resumed.
+   * It needs version 9.
+   */
+  CompletableFuture<Tenant> removeLater(String name, int graceSeconds, @Nullable CallStamp call);
+
+  /** How long that account's tenant has left, as far as this node's copy knows. */
+  OptionalLong graceSecondsOf(long account);
 
   default CompletableFuture<TenantKey> addKey(TenantKey key) {
     return addKey(key, null);

@@ -20,6 +20,9 @@ public final class Ports {
   /** Node-wide service: nodes that keep watch over each other's disks. */
   public static final int WITNESS = port(0, 5);
 
+  /** Node-wide service: what tenants use of their rates. */
+  public static final int RATES = port(0, 14);
+
   /** Node-wide service: the cuts of a backup. */
   public static final int BACKUP = port(0, 15);
 

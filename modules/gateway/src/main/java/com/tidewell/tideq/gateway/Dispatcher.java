@@ -84,7 +84,7 @@ final class Dispatcher implements HttpService {
             settings.proxies(),
             issuers,
             budget);
-    callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
+    callers = new Callers(backend.tenants(), settings.clusterSecret(), usage, backend.rates());
     gate = new QuotaGate(backend.loop(), callers, backend.calls());
   }
 

@@ -135,6 +135,7 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
     int start = out.size();
     exchange.encode(out);
     billing.count(permit, out.size() - start);
+    permit.spendBytes(out.size() - start);
   }
 
   private static ResponseHead successHead(Protocol protocol) {

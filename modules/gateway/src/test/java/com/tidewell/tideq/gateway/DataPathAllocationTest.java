@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Calls;
 import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -111,6 +112,7 @@ class DataPathAllocationTest {
             node.tenants,
             node.catalog,
             node.usage,
+            new Rates(() -> {}),
             new ClusterVersion(ClusterVersion.CURRENT));
     new Gateway(new GatewaySettings(TestNode.SECRET, null, 64 << 20, 10), (_, _) -> false, _ -> {})
         .serve(channel, backend, () -> {});

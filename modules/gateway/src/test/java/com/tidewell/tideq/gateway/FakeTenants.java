@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -201,6 +202,17 @@ final class FakeTenants implements Tenants {
   public CompletableFuture<Optional<TenantKey>> revokeKey(String keyId, @Nullable CallStamp call) {
     version++;
     return completedFuture(Optional.ofNullable(keys.remove(keyId)));
+  }
+
+  @Override
+  public CompletableFuture<Tenant> removeLater(
+      String name, int graceSeconds, @Nullable CallStamp call) {
+    return refused(Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public OptionalLong graceSecondsOf(long account) {
+    return OptionalLong.empty();
   }
 
   private static <T> CompletableFuture<T> refused(Refusal refusal) {

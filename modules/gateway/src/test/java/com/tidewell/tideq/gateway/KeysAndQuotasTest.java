@@ -303,6 +303,28 @@ class KeysAndQuotasTest {
     assertThat(call(TENANT, "SendMessage", SEND).code()).as("a fifth of a second later").isEmpty();
   }
 
+  @Test
+  void requestsAndAnswersCountInTheBytesASecondAndAHigherQuotaForgivesTheDebt() {
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(100, 100, 100, 0, 2_000)));
+    String large =
+        SEND.replace(
+            "}",
+            ",'MessageAttributes':{'a':{'DataType':'String','StringValue':'"
+                + "x".repeat(5_000)
+                + "'}}}");
+    assertThat(call(TENANT, "SendMessage", large).code()).isEmpty();
+    assertThat(call(TENANT, "ListQueues", "{}").body()).contains("quota of bytes a second");
+    assertThat(call(STRANGER, "ListQueues", "{}").code()).isEmpty();
+    node.loop.runFor(6_000);
+
+    String receive = POLL.replace("}", ",'MessageAttributeNames':['All']}");
+    assertThat(call(TENANT, "ReceiveMessage", receive).body()).contains("xxx");
+    assertThat(call(TENANT, "ListQueues", "{}").code()).isEqualTo("RequestThrottled");
+
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(100, 100, 100, 0, 3_000)));
+    assertThat(call(TENANT, "ListQueues", "{}").code()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aThrottledCopyOfAStoredSendIsNotToldThatItDidNothing(boolean hasOnlyADedupId) {

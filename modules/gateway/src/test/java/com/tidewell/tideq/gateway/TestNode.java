@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
@@ -73,7 +74,15 @@ final class TestNode {
   TestNode(Gateway gateway, int version) {
     backend =
         new Backend(
-            loop, calls, shards, catalog, tenants, catalog, usage, new ClusterVersion(version));
+            loop,
+            calls,
+            shards,
+            catalog,
+            tenants,
+            catalog,
+            usage,
+            new Rates(() -> {}),
+            new ClusterVersion(version));
     this.gateway = gateway;
     gateway.attach(backend);
   }

@@ -113,6 +113,12 @@ public final class Tables {
   /** The first byte of the keys of earlier days' usage. No node has those on its heap. */
   public static final int USAGE_DAYS = 75;
 
+  /** From version 9: by account, the seconds until a suspended tenant is destroyed. */
+  public final Table<Long, Long> graces = new Table<>(76, NUMBER, NUMBER);
+
+  /** From version 9: by account, the seconds until a destroyed tenant's usage is dropped. */
+  public final Table<Long, Long> usageEnds = new Table<>(77, NUMBER, NUMBER);
+
   public final Table<String, TenantKey> adminKeys =
       new Table<>(9, TEXT, new Codec<>(Encoder::value, TenantKey::decode));
 
@@ -180,6 +186,8 @@ public final class Tables {
           usageBatches,
           usageMarks,
           deletedParts,
+          graces,
+          usageEnds,
           recentCalls,
           notePages,
           markers,

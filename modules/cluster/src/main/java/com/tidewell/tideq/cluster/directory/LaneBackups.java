@@ -173,7 +173,9 @@ final class LaneBackups implements Backups {
     if (!isFree(tenant.name(), tenant.account())) {
       job.reject("Another tenant has its name or its account.");
     } else if (!catalog.version().atLeast(ClusterVersion.V9) && needsVersion9(saved)) {
-      job.reject("It has usage, roles or keys of its own making. %s", ClusterVersion.REMEDY);
+      job.reject(
+          "It has usage, roles, keys of its own making or a quota of bytes a second. %s",
+          ClusterVersion.REMEDY);
     } else if (legacy.isPresent()) {
       job.reject("%s", legacy.get());
     } else if (rehearsal) {
@@ -198,6 +200,7 @@ final class LaneBackups implements Backups {
 
   private static boolean needsVersion9(BackupPage.SavedTenant saved) {
     return !saved.usage().isEmpty()
+        || saved.tenant().needsVersion9()
         || saved.keys().stream().anyMatch(key -> !key.traits().equals(TenantKey.Traits.NONE));
   }
 

@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.Trace;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -227,10 +229,30 @@ public final class LaneTenants implements Tenants {
   @Override
   public CompletableFuture<Tenant> update(
       String name, UnaryOperator<Tenant> change, @Nullable CallStamp call) {
+    return update(name, change, 0, call);
+  }
+
+  @Override
+  public CompletableFuture<Tenant> removeLater(
+      String name, int graceSeconds, @Nullable CallStamp call) {
+    return update(name, tenant -> tenant.with(Tenant.State.SUSPENDED), graceSeconds, call);
+  }
+
+  @Override
+  public OptionalLong graceSecondsOf(long account) {
+    return index.graces.leftSeconds(account);
+  }
+
+  /** A grace period of 0 begins none. */
+  private CompletableFuture<Tenant> update(
+      String name, UnaryOperator<Tenant> change, long graceSeconds, @Nullable CallStamp call) {
     return attempt(
         call,
         (job, attempt) ->
-            named(job, name, _ -> update(job, name, namesakes.creationOf(name), change, attempt)));
+            named(
+                job,
+                name,
+                _ -> update(job, name, namesakes.creationOf(name), change, graceSeconds, attempt)));
   }
 
   /** It writes even what is so already, to stop the write of an older call that was given up. */
@@ -239,6 +261,7 @@ public final class LaneTenants implements Tenants {
       String name,
       long creation,
       UnaryOperator<Tenant> change,
+      long graceSeconds,
       ChangeAttempt attempt) {
     long asOf = catalog.revision();
     var tenant = created(name, creation);
@@ -249,7 +272,10 @@ public final class LaneTenants implements Tenants {
     if (!namesakes.check(job, attempt, tenant, List.of())) return;
     namesakes.recordChange(attempt, tenant);
     var changed = change.apply(tenant);
-    if (attempt.hasSucceeded() || (attempt.isLate() && changed.equals(tenant))) {
+    boolean isSo =
+        changed.equals(tenant)
+            && (graceSeconds == 0 || tables.graces.get(tenant.account()) != null);
+    if (attempt.hasSucceeded() || (attempt.isLate() && isSo)) {
       job.succeed(tenant);
       return;
     }
@@ -257,10 +283,10 @@ public final class LaneTenants implements Tenants {
         job,
         asOf,
         changed,
-        List.of(),
+        graceSeconds == 0 ? List.of() : List.of(tables.graces.put(tenant.account(), graceSeconds)),
         attempt,
         revision -> {
-          if (revision == 0) update(job, name, creation, change, attempt);
+          if (revision == 0) update(job, name, creation, change, graceSeconds, attempt);
           else job.succeed(changed);
         });
   }
@@ -301,13 +327,31 @@ public final class LaneTenants implements Tenants {
       attempt.prepare(job, asOf, suspension, () -> remove(job, tenant, creation, attempt));
       return;
     }
+    destroy(job, asOf, tenant, attempt, _ -> remove(job, tenant, creation, attempt));
+  }
+
+  /** Its one write conflicts with that of a resumption, so only one of them is made. */
+  void endGrace(Job<Boolean> job, long account, long asOf) {
+    var tenant = withAccount(account);
+    // The copy can show one row of a write before another.
+    if (tenant == null || tenant.state() != Tenant.State.SUSPENDED) {
+      job.succeed(false);
+      return;
+    }
+    var attempt = recent.unnoted();
+    namesakes.recordRemoval(attempt, tenant);
+    destroy(job, asOf, tenant, attempt, _ -> job.succeed(true));
+  }
+
+  private void destroy(
+      Job<?> job, long asOf, Tenant tenant, ChangeAttempt attempt, LongConsumer next) {
     var edits = new ArrayList<>(List.of(tables.tenants.remove(tenant.name())));
     keysOf(tenant.account()).forEach(key -> edits.add(removal(key, attempt)));
+    if (catalog.version().atLeast(ClusterVersion.V9))
+      edits.add(tables.usageEnds.put(tenant.account(), UsageRows.KEPT_SECONDS));
+    var removed = tenant.with(Tenant.State.REMOVED);
     holds.outdateRoutes(
-        job,
-        tenant.account(),
-        () ->
-            write(job, asOf, removed, edits, attempt, _ -> remove(job, tenant, creation, attempt)));
+        job, tenant.account(), () -> write(job, asOf, removed, edits, attempt, next));
   }
 
   @Override
@@ -497,6 +541,8 @@ public final class LaneTenants implements Tenants {
     attempt.concerns(tenant.account());
     var edits = new ArrayList<>(others);
     edits.addFirst(tables.accounts.put(tenant.account(), tenant));
+    if (tenant.state() != Tenant.State.SUSPENDED && tables.graces.get(tenant.account()) != null)
+      edits.add(tables.graces.remove(tenant.account()));
     attempt.write(job, asOf, edits, next);
   }
 

@@ -4,7 +4,8 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
-import com.tidewell.tideq.cluster.catalog.Tables;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What is worked out from the copy's tenants, once for the whole node. Any thread may read it. */
 public final class TenantIndex {
+  final Countdown graces;
+
   private final AtomicLong version = new AtomicLong();
   private final Map<Long, Integer> queueCounts = new ConcurrentHashMap<>();
   private final NavigableSet<Long> removed = new ConcurrentSkipListSet<>();
@@ -24,7 +27,9 @@ public final class TenantIndex {
   private final Map<Long, ImmutableSortedSet<String>> keyIds = new ConcurrentHashMap<>();
 
   /** Make it before the catalog starts. */
-  public TenantIndex(Tables tables) {
+  public TenantIndex(Loop home, Catalog catalog) {
+    var tables = catalog.tables();
+    graces = new Countdown(home, catalog, tables.graces);
     tables.keys.listen(this::changedKey);
     for (var table : List.of(tables.keys, tables.lastUses))
       table.listen((id, _, _) -> {

@@ -36,6 +36,9 @@ public final class UsageRows {
   /** Days are dropped by their number and not their age, so a clock that jumps destroys none. */
   private static final int KEPT_DAYS = 45;
 
+  /** Those of a destroyed tenant, whose days no new ones push out. */
+  static final long KEPT_SECONDS = KEPT_DAYS * 86_400L;
+
   /** A tenant's reading decodes, and one write moves, only so much of the open rows. */
   private static final int BUCKETS = 32;
 
@@ -115,6 +118,19 @@ public final class UsageRows {
           row.hour(),
           row.counts().beyond(present.getOrDefault(row.hour(), Counts.NONE)));
     return addingToDays(tenant.account(), tenant.name(), missing);
+  }
+
+  /** Ends a row of {@link Tables#usageEnds}. An account that is in use again keeps its days. */
+  public void drop(Job<Boolean> job, long account, long asOf) {
+    var edits = new ArrayList<>(List.of(tables.usageEnds.remove(account)));
+    var tenant = tables.accounts.get(account);
+    if (tenant != null && tenant.state() == Tenant.State.REMOVED) {
+      // So that it conflicts with a new tenant of that account.
+      edits.add(tables.accounts.put(account, tenant));
+      for (var day : catalog.startingWith(Day.prefixOf(account)).keySet())
+        edits.add(new Edit(day, Bytes.EMPTY));
+    }
+    catalog.write(job, asOf, edits, _ -> job.succeed(true));
   }
 
   /** For the first bucket that has a past hour in an open row. */

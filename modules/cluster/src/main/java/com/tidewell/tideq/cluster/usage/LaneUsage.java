@@ -9,7 +9,6 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.directory.UsageRows;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -94,11 +93,6 @@ final class LaneUsage implements UsageBook {
 
   @Override
   public Map<Long, Long> storedBytes() {
-    var bytes = new HashMap<Long, Long>();
-    for (var stored : catalog.tables().usageMarks.sorted().values()) {
-      for (var mark : ShardMarks.decode(stored).bySubject().values())
-        bytes.merge(mark.account(), mark.bytes(), Long::sum);
-    }
-    return bytes;
+    return meter.storedBytes();
   }
 }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.usage;
 
+import com.google.common.base.Suppliers;
 import com.tidewell.tideq.api.usage.Counts;
 import com.tidewell.tideq.api.usage.UsageBook;
 import com.tidewell.tideq.base.ClusterVersion;
@@ -8,16 +9,20 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.PeriodicTask;
 import com.tidewell.tideq.cluster.catalog.Tables;
+import com.tidewell.tideq.cluster.directory.Countdown;
 import com.tidewell.tideq.cluster.directory.UsageRows;
 import com.tidewell.tideq.cluster.directory.UsageSheet;
 import com.tidewell.tideq.cluster.hosting.Hosting;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.storage.Storage;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +48,9 @@ public final class UsageMeter {
   private final Storage storage;
   private final UsageRows rows;
   private final ShardReader shards;
+  private final Countdown ends;
   private @Nullable CallBatches calls;
+  private volatile Supplier<Map<Long, Long>> storedBytes = Map::of;
   private boolean isInRound;
   private long nextRoundMillis;
 
@@ -55,11 +62,14 @@ public final class UsageMeter {
     this.storage = storage;
     tables = catalog.tables();
     rows = new UsageRows(catalog);
+    ends = new Countdown(home, catalog, tables.usageEnds);
+    tables.usageMarks.listen((_, _, _) -> storedBytes = Suppliers.memoize(this::sumMarks));
     shards = new ShardReader(home, tables, hosting);
   }
 
   public void start() {
     tick();
+    ends.start(rows::drop);
     new PeriodicTask<>(home, catalog::isLeader, 0, () -> rows.closings(home.wallMillis() / 1000))
         .start();
   }
@@ -71,6 +81,20 @@ public final class UsageMeter {
 
   void add(Map<Long, Counts> counted) {
     if (calls != null && !counted.isEmpty()) calls.add(counted, home.wallMillis(), writtenBatch());
+  }
+
+  /** By account. Safe for any thread. */
+  Map<Long, Long> storedBytes() {
+    return storedBytes.get();
+  }
+
+  private Map<Long, Long> sumMarks() {
+    var bytes = new HashMap<Long, Long>();
+    for (var stored : tables.usageMarks.sorted().values()) {
+      for (var mark : ShardMarks.decode(stored).bySubject().values())
+        bytes.merge(mark.account(), mark.bytes(), Long::sum);
+    }
+    return Collections.unmodifiableMap(bytes);
   }
 
   private void tick() {

@@ -13,6 +13,7 @@ import com.tidewell.tideq.api.usage.HourOfUse;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,27 @@ class UsageMeterTest {
       target.on(2, node -> node.admin().backups().restore(page, false));
       assertThat(rowsOf(target)).isNotEmpty().isEqualTo(page.tenants().getFirst().usage());
     }
+  }
+
+  @Test
+  void aDestroyedTenantsRowsAreDroppedAfterTheirTime() {
+    count(1, 5);
+    cluster.simulation.runFor(85 * 60_000);
+    cluster.on(1, node -> node.tenants().remove("orders"));
+    var catalog = cluster.node(1).catalog();
+    assertThat(catalog.tables().usageEnds.get(ACCOUNT)).isEqualTo(45 * 86_400L);
+    assertThat(total().calls()).isEqualTo(5);
+
+    var nearlyOver = List.of(catalog.tables().usageEnds.put(ACCOUNT, 5L));
+    cluster.on(
+        1,
+        node ->
+            Job.<Long>start(
+                node.loop(),
+                job -> catalog.write(job, catalog.revision(), nearlyOver, job::succeed)));
+
+    assertThat(total().calls()).isZero();
+    assertThat(catalog.tables().usageEnds.sorted()).isEmpty();
   }
 
   @Test

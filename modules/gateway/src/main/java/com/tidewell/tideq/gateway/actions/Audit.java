@@ -84,6 +84,7 @@ public final class Audit {
           "prefix",
           "graceSeconds",
           "requestsPerSecond",
+          "bytesPerSecond",
           "connections",
           "queues",
           "storedMb",

@@ -55,9 +55,12 @@ public final class Issuing {
 
   /** Throws unless the cluster can store keys' traits and usage. */
   public static void checkVersion(Exchange exchange) {
+    checkVersion(exchange, exchange.action() + " cannot be served");
+  }
+
+  public static void checkVersion(Exchange exchange, String refusal) {
     if (!exchange.backend().version().atLeast(ClusterVersion.V9))
-      throw new RejectedException(
-          exchange.action() + " cannot be served yet. " + ClusterVersion.REMEDY);
+      throw new RejectedException(refusal + " yet. " + ClusterVersion.REMEDY);
   }
 
   private static String word(Scope.Right right) {

@@ -35,6 +35,7 @@ public final class Caller extends KeyTable.Entry implements Prefetchable {
   final long expiresSeconds;
   final int maxConnections;
   final int requestsPerSecond;
+  final int bytesPerSecond;
   final boolean active;
   final boolean full;
 
@@ -70,6 +71,7 @@ public final class Caller extends KeyTable.Entry implements Prefetchable {
     tenantName = tenant.name();
     maxConnections = tenant.quotas().connections();
     requestsPerSecond = tenant.quotas().requestsPerSecond();
+    bytesPerSecond = tenant.quotas().bytesPerSecond();
     active = tenant.state() == Tenant.State.ACTIVE;
     full = tenant.full();
   }

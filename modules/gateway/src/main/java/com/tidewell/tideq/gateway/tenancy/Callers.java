@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.auth.Secret;
@@ -31,12 +32,14 @@ public final class Callers {
   private final Tenants tenants;
   private final Vault vault;
   private final Usage usage;
+  private final Rates rates;
   private final Admins admins;
   private final KeyTable byKeyId = new KeyTable();
   private final Map<Long, TenantUsage> usages = new HashMap<>();
   private @Nullable Caller nobody;
 
-  public Callers(Tenants tenants, Bytes clusterSecret, Usage usage) {
+  public Callers(Tenants tenants, Bytes clusterSecret, Usage usage, Rates rates) {
+    this.rates = rates;
     this.tenants = tenants;
     this.usage = usage;
     vault = new Vault(clusterSecret);
@@ -209,6 +212,6 @@ public final class Callers {
   }
 
   private TenantUsage usageOf(long account) {
-    return usages.computeIfAbsent(account, usage::newTenantUsage);
+    return usages.computeIfAbsent(account, _ -> usage.newTenantUsage(account, rates));
   }
 }

@@ -52,6 +52,12 @@ public final class Permit {
     return !isMetered || caller.meter.beginCall() <= caller.maxConnections;
   }
 
+  /** Counts the body of its request or answer in the tenant's bytes a second. */
+  public void spendBytes(int bytes) {
+    if (caller.bytesPerSecond != 0)
+      caller.usage.bytes.spend(bytes, caller.bytesPerSecond, gate.loop);
+  }
+
   /** Answers a call that has ended after a while: see {@link QuotaGate}. */
   public void answerLater(Runnable answer) {
     gate.holdAnswer(caller.usage, answer);

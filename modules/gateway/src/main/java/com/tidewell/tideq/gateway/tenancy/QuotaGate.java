@@ -26,6 +26,8 @@ public final class QuotaGate {
 
   private final SqsException overRate =
       SqsError.THROTTLED.because("The tenant is over its quota of requests a second.");
+  private final SqsException overBytes =
+      SqsError.THROTTLED.because("The tenant is over its quota of bytes a second.");
   private final SqsException overConnections =
       SqsError.THROTTLED.because(
           "The tenant is over its quota of connections with a call under way.");
@@ -57,9 +59,14 @@ public final class QuotaGate {
     applicant.countConnection(caller.meter, caller.maxConnections);
     if (!permit.countCall()) {
       throttle(permit, overConnections);
-    } else if (!caller.usage.chargeRequest(caller.requestsPerSecond, loop)) {
+    } else if (!caller.usage.admits(caller.requestsPerSecond, loop)) {
       throttle(permit, overRate);
+    } else if (caller.bytesPerSecond != 0
+        && !caller.usage.bytes.admits(caller.bytesPerSecond, loop)) {
+      throttle(permit, overBytes);
     } else {
+      caller.usage.spend(1, caller.requestsPerSecond, loop);
+      permit.spendBytes(permit.bodyBytes);
       applicant.admit(permit);
     }
   }

@@ -1,15 +1,17 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.base.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One tenant on one loop. Its quotas are the node's, but each loop has a thousandth of them to
- * itself. So a tenant that is far from its quotas seldom writes what the loops share.
+ * One tenant on one loop, which has a thousandth of its quota of calls under way to itself. It is
+ * itself the purse for its requests, which spares every call a cache miss.
  */
-final class TenantUsage {
+final class TenantUsage extends Purse {
   final long account;
   final Usage.Meter meter;
+  final Purse bytes;
   final UnroutedCalls unrouted = new UnroutedCalls();
 
   /** All that have arrived, and their bodies. Monitoring reads them from another thread. */
@@ -29,12 +31,11 @@ final class TenantUsage {
 
   int heldAnswers;
 
-  /** Requests that the meter has been charged for, and that have yet to come. */
-  private int prepaid;
-
   private @Nullable CostlyWork costlyWork;
 
-  TenantUsage(long account, Usage.Meter meter) {
+  TenantUsage(long account, Usage.Meter meter, Rates rates) {
+    super(rates.bucket(account, Rates.Unit.REQUESTS));
+    bytes = new Purse(rates.bucket(account, Rates.Unit.BYTES));
     this.account = account;
     this.meter = meter;
   }
@@ -46,20 +47,5 @@ final class TenantUsage {
 
   static int slackOf(int quota) {
     return quota / 1024;
-  }
-
-  /** Returns false, and charges nothing, if the tenant is over that rate. */
-  boolean chargeRequest(int requestsPerSecond, Loop loop) {
-    int slack = slackOf(requestsPerSecond);
-    // More than the slack is left from a higher quota.
-    if (prepaid > 0 && prepaid <= slack) {
-      prepaid--;
-      return true;
-    }
-    long nowMillis = loop.nowMillis();
-    if (meter.isOverRate(nowMillis)) return false;
-    meter.charge(nowMillis, 1 + slack, requestsPerSecond);
-    prepaid = slack;
-    return true;
   }
 }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.gateway.http.ConnectionCount;
 import java.util.HashMap;
 import java.util.Map;
@@ -7,7 +8,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
-import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /** What tenants are using of one node. Safe for any thread. */
 public final class Usage {
@@ -30,25 +30,21 @@ public final class Usage {
   }
 
   /** For a loop that meets the tenant for the first time. */
-  TenantUsage newTenantUsage(long account) {
-    var usage = new TenantUsage(account, meters.computeIfAbsent(account, _ -> new Meter()));
+  TenantUsage newTenantUsage(long account, Rates rates) {
+    var usage = new TenantUsage(account, meters.computeIfAbsent(account, _ -> new Meter()), rates);
     usages.add(usage);
     return usage;
   }
 
   /**
-   * One tenant's calls, in one cache line. A second's worth of its rate may come at once. Its
-   * quotas are the node's, so these counts cannot be kept by each loop.
+   * One tenant's calls, in one cache line. Its quota of them is the node's, so these counts cannot
+   * be kept by each loop.
    */
   static final class Meter implements ConnectionCount {
-    private static final long NANOS_PER_MILLI = 1_000_000;
-    private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final AtomicIntegerFieldUpdater<Meter> CONNECTIONS =
         AtomicIntegerFieldUpdater.newUpdater(Meter.class, "connections");
     private static final AtomicIntegerFieldUpdater<Meter> CALLS =
         AtomicIntegerFieldUpdater.newUpdater(Meter.class, "calls");
-    private static final AtomicLongFieldUpdater<Meter> PAID_UNTIL =
-        AtomicLongFieldUpdater.newUpdater(Meter.class, "paidUntilNanos");
 
     /** Apart, so that a key whose audited calls are all denied cannot get real ones throttled. */
     final AuditBudget managersAudit = new AuditBudget();
@@ -59,9 +55,6 @@ public final class Usage {
 
     /** Its calls that are under way or waiting, beyond each loop's slack. */
     volatile int calls;
-
-    /** When the calls so far would have been made, had they kept to the rate. */
-    volatile long paidUntilNanos = Long.MIN_VALUE / 2;
 
     @Override
     public int connections() {
@@ -80,19 +73,6 @@ public final class Usage {
 
     void endCall() {
       CALLS.decrementAndGet(this);
-    }
-
-    boolean isOverRate(long nowMillis) {
-      return paidUntilNanos - nowMillis * NANOS_PER_MILLI >= NANOS_PER_SECOND;
-    }
-
-    void charge(long nowMillis, int requests, int requestsPerSecond) {
-      long costNanos = requests * NANOS_PER_SECOND / requestsPerSecond;
-      long paid;
-      do {
-        paid = paidUntilNanos;
-      } while (!PAID_UNTIL.compareAndSet(
-          this, paid, Math.max(paid, nowMillis * NANOS_PER_MILLI) + costNanos));
     }
   }
 }

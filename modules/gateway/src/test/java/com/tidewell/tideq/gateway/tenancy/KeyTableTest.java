@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.auth.Secret;
 import java.util.HashMap;
@@ -38,6 +39,9 @@ class KeyTableTest {
     var key = new TenantKey(id, Bytes.EMPTY, 1, Scope.ALL, 0, TenantKey.NEVER);
     var access = new Tenants.Access(new Tenant("t", 1), key);
     return new Caller(
-        access, new Caller.Proof(new Secret("")), new TenantUsage(1, new Usage.Meter()), 0);
+        access,
+        new Caller.Proof(new Secret("")),
+        new TenantUsage(1, new Usage.Meter(), new Rates(() -> {})),
+        0);
   }
 }

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.tenancy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.base.Loop;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,9 @@ class TenantUsageTest {
   private long nowMillis = 1_000;
   private final Loop clock = Reflection.newProxy(Loop.class, (_, _, _) -> nowMillis);
   private final Usage usage = new Usage();
-  private final List<TenantUsage> loops = List.of(usage.newTenantUsage(7), usage.newTenantUsage(7));
+  private final Rates rates = new Rates(() -> {});
+  private final List<TenantUsage> loops =
+      List.of(usage.newTenantUsage(7, rates), usage.newTenantUsage(7, rates));
 
   @Test
   void loopsThatPayAheadKeepToTheNodesRateWithinAThousandthEach() {
@@ -35,7 +38,9 @@ class TenantUsageTest {
   private int admittedOf(int requests, int quota) {
     int admitted = 0;
     for (int i = 0; i < requests; i++) {
-      if (loops.get(i % 2).chargeRequest(quota, clock)) admitted++;
+      if (!loops.get(i % 2).admits(quota, clock)) continue;
+      loops.get(i % 2).spend(1, quota, clock);
+      admitted++;
     }
     return admitted;
   }

@@ -1,11 +1,14 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.CallFailedException;
+import com.tidewell.tideq.server.UserException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -108,21 +111,52 @@ final class TenantCommand extends Subcommand {
     everyNode.run(tideq(), "SuspendTenant", Map.of("name", name), output, TenantCommand::summary);
   }
 
-  @Command(description = "Let a suspended tenant's keys work again.")
+  @Command(description = "Let a suspended tenant's keys work again, and call off its removal.")
   void resume(@Parameters(paramLabel = "NAME") String name, @Mixin Output output) {
     output.print(tideq().admin("ResumeTenant", Map.of("name", name)), TenantCommand::summary);
   }
 
-  @Command(description = "Remove a tenant for good, with its keys, queues and messages.")
+  @Command(
+      description =
+          "Suspend a tenant, and after a grace period destroy it with its keys, queues and messages.")
   void remove(
       @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--grace-seconds",
+              paramLabel = "N",
+              description = "How long 'tenant resume' can bring it back. By default a week.")
+          @Nullable Integer graceSeconds,
+      @Option(names = "--now", description = "Destroy it at once.") boolean now,
       @Mixin Confirmation confirmation,
       @Mixin EveryNode everyNode,
       @Mixin Output output) {
+    UserException.require(!now || graceSeconds == null, "give either --now or --grace-seconds.");
+    var grace = now ? Integer.valueOf(0) : graceSeconds;
+    boolean isAtOnce = Objects.equals(grace, 0);
+    // A node of the last release would ignore the grace period.
+    UserException.require(
+        isAtOnce || isFinalized(),
+        "add --now, or suspend the tenant: none can be removed later yet. "
+            + ClusterVersion.REMEDY);
     var queues = tideq().admin("DescribeTenant", Map.of("name", name)).path("queueCount").asInt();
     confirmation.require(
-        "destroys the tenant " + name + " and its " + Terminal.counted(queues, "queue"), name);
-    everyNode.run(tideq(), "RemoveTenant", Map.of("name", name), output, TenantCommand::summary);
+        (isAtOnce ? "" : "suspends and later ")
+            + "destroys the tenant "
+            + name
+            + " and its "
+            + Terminal.counted(queues, "queue"),
+        name);
+    var request =
+        grace == null ? Map.of("name", name) : Map.of("name", name, "graceSeconds", grace);
+    everyNode.run(tideq(), "RemoveTenant", request, output, TenantCommand::summary);
+  }
+
+  private boolean isFinalized() {
+    return tideq()
+        .admin("Status", Map.of())
+        .path("nodes")
+        .valueStream()
+        .anyMatch(node -> node.path("version").asInt(0) >= ClusterVersion.V9);
   }
 
   private static Table summary(JsonNode tenant) {
@@ -132,6 +166,9 @@ final class TenantCommand extends Subcommand {
   }
 
   private static String state(JsonNode tenant) {
-    return tenant.path("state").asString() + (tenant.path("full").asBoolean() ? ", full" : "");
+    var left = tenant.path("destroyedInSeconds");
+    return tenant.path("state").asString()
+        + (left.isNumber() ? ", destroyed in " + Terminal.age(left.asLong()) : "")
+        + (tenant.path("full").asBoolean() ? ", full" : "");
   }
 }

@@ -193,6 +193,7 @@ final class Wire {
         backend.tenants(),
         backend.admin(),
         backend.usage(),
+        backend.rates(),
         backend.version());
   }
 

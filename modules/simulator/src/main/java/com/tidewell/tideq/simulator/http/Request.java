@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.gateway.Gateway;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -27,11 +28,19 @@ record Request(
     return form(key, "sns", action, namesAndValues);
   }
 
-  static Request admin(AccessKey key, String action, String json) {
+  static Request sts(AccessKey key, String action, String... namesAndValues) {
+    return form(key, "sts", action, namesAndValues);
+  }
+
+  static Request iam(AccessKey key, String action, String... namesAndValues) {
+    return form(key, "iam", action, namesAndValues);
+  }
+
+  static Request admin(String action, String json) {
     var headers =
         Map.of(
             "content-type", "application/x-amz-json-1.0", "x-amz-target", "TideqAdmin." + action);
-    return new Request(key, "sqs", action, headers, json);
+    return new Request(Gateway.adminKey(Gateways.SECRET), "sqs", action, headers, json);
   }
 
   Request with(String... namesAndValues) {
@@ -39,6 +48,12 @@ record Request(
     for (int i = 0; i < namesAndValues.length; i += 2)
       form.append("&" + namesAndValues[i] + "=" + URLEncoder.encode(namesAndValues[i + 1], UTF_8));
     return new Request(key, service, action, headers, form.toString());
+  }
+
+  Request withHeader(String name, String value) {
+    var more = new TreeMap<>(headers);
+    more.put(name, value);
+    return new Request(key, service, action, more, body);
   }
 
   /** The whole of an HTTP request. The headers' names are in lower case. */

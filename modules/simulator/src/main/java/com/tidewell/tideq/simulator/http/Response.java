@@ -24,11 +24,15 @@ record Response(int status, String text) {
 
   /** "A node over 15 minutes off refuses signatures", and SDKs then try again. */
   boolean blamesTheClock() {
-    return isRefusal() && first("Message").startsWith("Signature expired");
+    return isRefusal() && text.contains("Signature expired");
   }
 
   boolean didNothing() {
     return isRefusal() || equals(UNSENT);
+  }
+
+  String body() {
+    return text.substring(text.indexOf("\r\n\r\n") + 4);
   }
 
   String code() {

@@ -40,7 +40,13 @@ final class Sdk {
     return wallOriginMillis + now();
   }
 
+  /** One attempt, past the proxy. {@link #awaitQuiet} does not wait for it. */
+  void once(Request request, Consumer<Response> listener) {
+    gateways.exchange(request.signed(wallMillis(), Map.of()), listener);
+  }
+
   /** The listener gets the result, while earlier attempts may still be on their way. */
+  @CanIgnoreReturnValue
   Call call(Request request, Call.Id id, Consumer<Response> listener) {
     var call = new Call(++calls, request, id, now());
     world.trace.say(

@@ -2,7 +2,6 @@ package com.tidewell.tideq.simulator.http;
 
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.base.ClusterVersion;
-import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.simulator.http.QueueLedger.Message;
 import com.tidewell.tideq.simulator.http.QueueLedger.Policy;
 import com.tidewell.tideq.simulator.world.Dice;
@@ -17,6 +16,9 @@ public final class Shop {
   private static final long OWNER = 111_111_111_111L;
   private static final long GUEST = 222_222_222_222L;
   private static final long BILLED = 333_333_333_333L;
+  private static final long KEYED = 444_444_444_444L;
+  private static final long FLOODING = 555_555_555_555L;
+  private static final long LEAVING = 666_666_666_666L;
   private static final String TOPIC = "arn:aws:sns:eu-west-1:" + OWNER + ":news";
   private static final List<String> COLOURS = List.of("red", "blue");
   private static final List<String> RED = List.of("red");
@@ -27,6 +29,9 @@ public final class Shop {
   private final AccessKey owner;
   private final AccessKey guest;
   private final @Nullable Bill bill;
+  private final @Nullable KeyLedger keys;
+  private final @Nullable Flood flood;
+  private final @Nullable Leaver leaver;
   private final List<QueueLedger> queues = new ArrayList<>();
   private final List<Message> publishes = new ArrayList<>();
   private int messages;
@@ -38,11 +43,17 @@ public final class Shop {
     sdk = new Sdk(world);
     owner = createTenant(OWNER);
     guest = createTenant(GUEST);
-    boolean keepsUsage =
+    boolean isFinalized =
         world.machines().stream()
             .allMatch(
                 machine -> machine.boot().node().backend(0).version().atLeast(ClusterVersion.V9));
-    bill = keepsUsage ? new Bill(world, sdk, createTenant(BILLED)) : null;
+    bill = isFinalized ? new Bill(world, sdk, createTenant(BILLED)) : null;
+    keys = isFinalized ? new KeyLedger(world, sdk, "t" + KEYED, createTenant(KEYED)) : null;
+    leaver = isFinalized ? new Leaver(world, sdk, "t" + LEAVING, createTenant(LEAVING)) : null;
+    flood =
+        isFinalized && dice.oneIn(3)
+            ? new Flood(world, sdk, "t" + FLOODING, createTenant(FLOODING))
+            : null;
   }
 
   /** The time by which requests are signed. */
@@ -67,6 +78,9 @@ public final class Shop {
 
     sdk.isRough = true;
     if (bill != null) bill.open();
+    if (keys != null) keys.open();
+    if (flood != null) flood.open();
+    if (leaver != null) leaver.open();
     keep(this::publish);
     keep(() -> send(shared, guest));
     for (var queue : queues) keep(() -> send(queue, owner));
@@ -85,6 +99,9 @@ public final class Shop {
   /** Empties the queues of a mended cluster, and holds each to its ledger. */
   public void judge() {
     sdk.awaitQuiet();
+    if (keys != null) keys.judge();
+    if (leaver != null) leaver.judge();
+    if (flood != null) flood.judge();
     if (bill != null) bill.judge();
     publishes.forEach(QueueLedger::judgeIds);
     // For the topic's last copies.
@@ -94,8 +111,7 @@ public final class Shop {
 
   private AccessKey createTenant(long account) {
     String json = "{\"name\":\"t%s\",\"accountId\":\"%s\"}".formatted(account, account);
-    var made =
-        sdk.demand(Request.admin(Gateway.adminKey(Gateways.SECRET), "CreateTenant", json)).result;
+    var made = sdk.demand(Request.admin("CreateTenant", json)).result;
     return new AccessKey(made.first("accessKey"), made.first("secretKey"), account);
   }
 

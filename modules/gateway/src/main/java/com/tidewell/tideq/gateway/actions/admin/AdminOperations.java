@@ -57,7 +57,13 @@ public final class AdminOperations {
           openTo(
               Duty.TENANTS,
               admin("ResumeTenant", CHANGES_CATALOG, ALWAYS, NOTE, "name", TenantActions::resume)),
-          admin("RemoveTenant", ENDS_KEYS, ALWAYS, NOTE, "name goneNodes[]", TenantActions::remove),
+          admin(
+              "RemoveTenant",
+              ENDS_KEYS,
+              ALWAYS,
+              NOTE,
+              "name graceSeconds goneNodes[]",
+              TenantActions::remove),
           openTo(
               Duty.TENANTS,
               admin(
@@ -65,7 +71,7 @@ public final class AdminOperations {
                   CHANGES_CATALOG,
                   ALWAYS,
                   NOTE,
-                  "name requestsPerSecond connections queues storedMb",
+                  "name requestsPerSecond bytesPerSecond connections queues storedMb",
                   TenantActions::setQuotas)),
           openTo(
               Duty.TENANTS,

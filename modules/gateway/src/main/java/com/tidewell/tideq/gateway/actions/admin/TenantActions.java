@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 /** What operators can do to tenants, their keys and their quotas. */
 final class TenantActions {
   private static final int DEFAULT_GRACE_SECONDS = 3_600;
+  private static final int USUAL_REMOVAL_SECONDS = 7 * 86_400;
+  private static final int MOST_REMOVAL_SECONDS = 90 * 86_400;
   private static final int MAX_REQUESTS_PER_SECOND = 100_000_000;
 
   private TenantActions() {}
@@ -85,7 +87,7 @@ final class TenantActions {
 
   private static Result withBytes(Exchange exchange, Tenant tenant, Map<Long, Long> stored) {
     return out -> {
-      show(tenant).write(out);
+      show(exchange, tenant).write(out);
       if (exchange.backend().version().atLeast(ClusterVersion.V9))
         out.number("storedBytes", stored.getOrDefault(tenant.account(), 0L));
     };
@@ -126,7 +128,16 @@ final class TenantActions {
 
   static CompletableFuture<Result> remove(Exchange exchange) {
     String name = exchange.params().text("name");
-    return tenants(exchange).remove(name, exchange.stamp(name, "")).thenApply(TenantActions::show);
+    int grace =
+        exchange.params().integer("graceSeconds", 0, MOST_REMOVAL_SECONDS, USUAL_REMOVAL_SECONDS);
+    if (grace > 0)
+      Issuing.checkVersion(
+          exchange, "Give a grace period of 0, or suspend the tenant: none can be removed later");
+    var removal =
+        grace == 0
+            ? tenants(exchange).remove(name, exchange.stamp(name, ""))
+            : tenants(exchange).removeLater(name, grace, exchange.stamp(name, "in " + grace));
+    return removal.thenApply(tenant -> show(exchange, tenant));
   }
 
   static CompletableFuture<Result> setQuotas(Exchange exchange) {
@@ -138,9 +149,13 @@ final class TenantActions {
                     "requestsPerSecond", 1, MAX_REQUESTS_PER_SECOND, old.requestsPerSecond()),
                 params.integer("connections", 1, Integer.MAX_VALUE, old.connections()),
                 params.integer("queues", 0, Integer.MAX_VALUE, old.queues()),
-                params.integer("storedMb", 0, Integer.MAX_VALUE, old.storedMb()));
+                params.integer("storedMb", 0, Integer.MAX_VALUE, old.storedMb()),
+                params.integer("bytesPerSecond", 0, Integer.MAX_VALUE, old.bytesPerSecond()));
     // A bad value is refused here, since the change itself must not throw.
-    String details = change.apply(Quotas.DEFAULT).toString();
+    var asked = change.apply(Quotas.DEFAULT);
+    if (asked.bytesPerSecond() != 0)
+      Issuing.checkVersion(exchange, "No quota of bytes a second can be set");
+    String details = asked.toString();
     return update(exchange, details, tenant -> tenant.with(change.apply(tenant.quotas())));
   }
 
@@ -238,19 +253,22 @@ final class TenantActions {
     String name = exchange.params().text("name");
     return tenants(exchange)
         .update(name, change, exchange.stamp(name, details))
-        .thenApply(TenantActions::show);
+        .thenApply(tenant -> show(exchange, tenant));
   }
 
-  private static Result show(Tenant tenant) {
+  private static Result show(Exchange exchange, Tenant tenant) {
+    var grace = tenants(exchange).graceSecondsOf(tenant.account());
     return out -> {
       out.text("name", tenant.name());
       out.text("accountId", QueueName.accountId(tenant.account()));
       out.text("state", word(tenant.state()));
+      grace.ifPresent(seconds -> out.number("destroyedInSeconds", seconds));
       out.bool("full", tenant.full());
       out.structure(
           "quotas",
           quotas -> {
             quotas.number("requestsPerSecond", tenant.quotas().requestsPerSecond());
+            quotas.number("bytesPerSecond", tenant.quotas().bytesPerSecond());
             quotas.number("connections", tenant.quotas().connections());
             quotas.number("queues", tenant.quotas().queues());
             quotas.number("storedMb", tenant.quotas().storedMb());
