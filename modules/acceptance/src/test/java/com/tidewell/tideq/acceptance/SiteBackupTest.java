@@ -186,7 +186,34 @@ class SiteBackupTest {
       site.restart(1);
       site.awaitReady(1);
 
+      site.run("backup", "start", "--to", store, "--every=1").succeeds();
       assertThat(bytesOfNextCut(site)).isLessThan(noise.length);
+    }
+  }
+
+  @Test
+  void aColdCopyAtItsOriginalsAddressesStoresNoCutAndIsNotSaidToBeWell() throws Exception {
+    var store = Files.createDirectory(dir.resolve("store"));
+    try (var site = DevCluster.start(1, "--shards", "1")) {
+      site.run("backup", "start", "--to", store, "--every=1").succeeds();
+      var data = site.nodeDir(1).resolve("data");
+      site.stop(1);
+      BackupTest.copy(data, dir.resolve("cold"));
+      site.restart(1);
+      site.awaitReady(1);
+      var _ = bytesOfNextCut(site);
+      site.stop(1);
+      var stopped = Instant.now();
+
+      Files.move(data, data.resolveSibling("original"));
+      BackupTest.copy(dir.resolve("cold"), data);
+      site.restart(1);
+      site.awaitReady(1);
+
+      while (!site.admin("Status", Map.of()).path("backupProblem").asString("").contains("past"))
+        assertThat(newestCut(site)).isBefore(stopped);
+      assertThat(newestCut(site)).isBefore(stopped);
+      assertThat(site.run("status").succeeds()).contains("no cut").doesNotContain("All is well");
     }
   }
 

@@ -38,6 +38,11 @@ public record ClusterStatus(
     /** A vital while a backup is set: the seconds since its newest cut, or else its start. */
     public static final String BACKUP_AGE = "backupAgeSeconds";
 
+    /**
+     * Beside {@link #BACKUP_AGE}: 1 if it knows of a cut. If not, that is the age of the setting.
+     */
+    public static final String BACKUP_HAS_CUT = "backupHasCut";
+
     public static final String VERSION = "version";
     public static final String BUILD_VERSION = "buildVersion";
 

@@ -117,7 +117,7 @@ public final class NodeBackup {
     var current = session;
     if (current == null) return null;
     var news = current.news();
-    return new BackupDesk.Standing(news.ageMillis() / 1000, news.problem());
+    return new BackupDesk.Standing(news.cutMillis() >= 0, news.ageMillis() / 1000, news.problem());
   }
 
   private @Nullable Session open(Loop home, Bytes row) {
@@ -131,6 +131,7 @@ public final class NodeBackup {
               Hashing.farmHashFingerprint64().hashBytes(row.asBuffer()).asLong(),
               Collections.disjoint(setting.site(), means.site),
               setting.startedMillis(),
+              setting.claimedMillis(),
               setting.everyMillis(),
               setting.keepMillis(),
               means.objectBytes);

@@ -12,26 +12,34 @@ import java.util.List;
  * What {@code backup start} has asked for. The catalog keeps it encrypted.
  *
  * @param site some addresses of the cluster, none of which a copy of it has
- * @param keepMillis how much older than the newest cut a cut may be
+ * @param claimedMillis cuts up to this time need not be of the cluster's own past
+ * @param keepMillis how old a cut may be, unless it is the newest
  */
 public record Setting(
     Place place,
     String chain,
     List<String> site,
     long startedMillis,
+    long claimedMillis,
     long everyMillis,
     long keepMillis) {
   private static final String NAME = "setting";
 
   public Bytes close(Envelope envelope) {
     var out = new Encoder(256).value(place).text(chain).list(site, Encoder::text);
-    out.number(startedMillis).number(everyMillis).number(keepMillis);
+    out.number(startedMillis).signed(claimedMillis).number(everyMillis).number(keepMillis);
     return Bytes.wrap(envelope.close(NAME, out.toBytes()));
   }
 
   public static Setting open(Envelope envelope, Bytes row) throws IOException {
     var in = new Decoder(envelope.open(NAME, row.toArray()));
     return new Setting(
-        Place.decode(in), in.text(), in.list(Decoder::text), in.number(), in.number(), in.number());
+        Place.decode(in),
+        in.text(),
+        in.list(Decoder::text),
+        in.number(),
+        in.signed(),
+        in.number(),
+        in.number());
   }
 }

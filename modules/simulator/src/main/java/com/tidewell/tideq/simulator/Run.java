@@ -24,6 +24,7 @@ import com.tidewell.tideq.simulator.faults.TightDisks;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The story of one seed: found a cluster, break it under load, mend it, drain it, and check. */
 final class Run {
@@ -105,7 +106,7 @@ final class Run {
     audit.demandEmptyLogs();
     boolean mayLose = workload.hasTopics() || Workload.hasRemovals(world);
     if (MajorityLoss.isPartOf(world.simulation.seed()) || (mayLose && dice.oneIn(3))) acceptALoss();
-    else if (dice.oneIn(4)) restoreOneBackupAgainAndAgain();
+    else if (dice.oneIn(4)) restoreOneBackupAgainAndAgain(backup);
     else if (dice.oneIn(2)) boundAStall();
     if (backup != null) backup.demandAWholeArchive();
     if (!ReuseRun.isPartOf(world)) return;
@@ -201,7 +202,7 @@ final class Run {
   }
 
   /** It comes last, since a restore undoes what the history has been promised. */
-  private void restoreOneBackupAgainAndAgain() {
+  private void restoreOneBackupAgainAndAgain(@Nullable BackupWatch cuts) {
     phase("restores");
     recover();
     var handouts = new Handouts(world);
@@ -214,6 +215,7 @@ final class Run {
       recover();
       handouts.useAfterRestore(clocksAreRight);
     }
+    if (cuts != null) cuts.startAgain();
     audit.demandEqualReplicas();
   }
 

@@ -80,7 +80,11 @@ public record Archive(Store store, Envelope envelope, String chain) {
 
   /** Their times, oldest first. */
   public List<Long> cuts() throws IOException {
-    return store.list(path(CUTS)).stream()
+    return cutsAfter(-1);
+  }
+
+  public List<Long> cutsAfter(long timeMillis) throws IOException {
+    return store.list(path(CUTS), timeMillis < 0 ? "" : digits(timeMillis)).stream()
         .filter(TIME.asMatchPredicate())
         .map(Long::valueOf)
         .toList();

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.backup.archive;
 
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Deletes old cuts, and the runs that only they need.
@@ -16,14 +18,25 @@ public final class Expiry {
 
   private Expiry() {}
 
-  /** Ages count from the newest cut, which therefore stays. A sealed chain is left alone. */
-  public static void run(Archive archive, long keepMillis) throws IOException {
+  /**
+   * The newest cut stays, however old it is. A sealed chain is left alone.
+   *
+   * @param building the parts that the next cut builds on
+   */
+  public static void run(Archive archive, long oldestMillis, List<Part> building)
+      throws IOException {
     var cuts = archive.cuts();
     if (cuts.isEmpty() || archive.isSealed()) return;
-    var kept = cuts.stream().filter(time -> time >= cuts.getLast() - keepMillis).toList();
-    var needed = new HashSet<String>();
+    var kept =
+        cuts.stream().filter(time -> time >= Math.min(oldestMillis, cuts.getLast())).toList();
+    var parts = new ArrayList<>(building);
     for (long time : kept.subList(0, Math.min(kept.size(), WITNESSES)))
-      archive.cut(time).runs().forEach(run -> needed.add(run.folder()));
+      parts.addAll(archive.cut(time).parts());
+    var needed =
+        parts.stream()
+            .flatMap(part -> part.keptRuns().stream())
+            .map(Run::folder)
+            .collect(Collectors.toSet());
     for (long time : cuts.subList(0, cuts.size() - kept.size()))
       archive.store().delete(archive.path(Archive.nameOfCut(time)));
     String oldest = Archive.digits(kept.getFirst());

@@ -8,6 +8,7 @@ import com.tidewell.tideq.raft.log.SnapshotPoint;
 import com.tidewell.tideq.stream.BodyRef;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group's share of a cut.
@@ -27,16 +28,26 @@ public record Part(
     List<Run> rows,
     long baseBytes,
     List<Run> bodies,
-    List<BodyRef> lost)
+    List<BodyRef> lost,
+    @Nullable Repack repack)
     implements Encodable {
+  /** Those that a restore reads. */
   public List<Run> runs() {
     return Stream.concat(rows.stream(), bodies.stream()).toList();
+  }
+
+  /** Also those that a later part may come to need. */
+  public List<Run> keptRuns() {
+    return repack == null
+        ? runs()
+        : Stream.concat(runs().stream(), repack.runs().stream()).toList();
   }
 
   @Override
   public void encode(Encoder out) {
     out.number(group).value(point).number(reachedMillis).value(lineage);
-    out.list(rows).number(baseBytes).list(bodies).list(lost);
+    out.list(rows).number(baseBytes).list(bodies).list(lost).bool(repack != null);
+    if (repack != null) out.value(repack);
   }
 
   public static Part decode(Decoder in) {
@@ -48,6 +59,7 @@ public record Part(
         in.list(Run::decode),
         in.number(),
         in.list(Run::decode),
-        in.list(BodyRef::decode));
+        in.list(BodyRef::decode),
+        in.bool() ? Repack.decode(in) : null);
   }
 }

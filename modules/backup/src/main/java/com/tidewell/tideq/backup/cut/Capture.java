@@ -1,5 +1,7 @@
 package com.tidewell.tideq.backup.cut;
 
+import com.tidewell.tideq.backup.archive.Part;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -72,6 +74,11 @@ final class Capture {
   /** Null once it may no longer be read. */
   Tap.@Nullable Still still() {
     return isClosed || replica.tap().isClosed() ? null : still;
+  }
+
+  /** Any thread may ask once it is confirmed. */
+  Kinship kinshipTo(Part earlier) {
+    return Kinship.of(earlier, Invariant.present(still, "the still of a confirmed leader"));
   }
 
   void letBodiesGo() {

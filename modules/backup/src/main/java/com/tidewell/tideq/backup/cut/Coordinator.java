@@ -5,16 +5,12 @@ import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.backup.archive.BadObjectException;
 import com.tidewell.tideq.backup.archive.Expiry;
 import com.tidewell.tideq.backup.archive.Manifest;
-import com.tidewell.tideq.backup.archive.Part;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,12 +39,7 @@ public final class Coordinator {
   private final Session session;
   private final Loop home;
 
-  /** By group, what the next cut builds on. Null until this leader has read the archive. */
-  private @Nullable SortedMap<Integer, Part> newest;
-
-  /** That of the last attempt. The times of cuts rise, whatever the clock does. */
-  private long timeMillis;
-
+  private Tip tip = new Tip();
   private long begunMillis;
   private long dueMillis;
   private long expiryDueMillis;
@@ -74,22 +65,23 @@ public final class Coordinator {
 
   private void tick() {
     if (session.isOver()) return;
-    if (!catalog.isLeader()) newest = null;
+    if (!catalog.isLeader()) tip = new Tip();
     if (!catalog.isLeader() || home.nowMillis() < dueMillis) {
       start();
       return;
     }
     dueMillis = home.nowMillis() + session.terms.everyMillis() - tickMillis() / 2;
-    boolean isNew = newest == null;
+    long knownMillis = tip.cutMillis;
     // Nothing is frozen while the store is down.
-    session.errands.run(home, () -> look(isNew), this::begin, this::ended);
+    session.errands.run(home, () -> look(knownMillis), this::begin, this::ended);
   }
 
-  private Optional<Manifest> look(boolean isNew) throws IOException {
+  /** Gives the newest cut, if it is later than that. */
+  private Optional<Manifest> look(long knownMillis) throws IOException {
     // A restore would take a copy's cut for the original's, and its expiry could delete theirs.
     if (session.terms.isElsewhere()) throw new IOException(ELSEWHERE);
     if (session.archive.isSealed()) throw new IOException("a restore has sealed the backup");
-    var cuts = isNew ? session.archive.cuts() : List.<Long>of();
+    var cuts = session.archive.cutsAfter(knownMillis);
     try {
       return cuts.isEmpty() ? Optional.empty() : Optional.of(session.archive.cut(cuts.getLast()));
     } catch (BadObjectException e) {
@@ -100,16 +92,9 @@ public final class Coordinator {
 
   private void begin(Optional<Manifest> found) {
     if (session.isOver()) return;
-    var parts = newest == null ? new TreeMap<Integer, Part>() : newest;
-    newest = parts;
-    found.ifPresent(cut -> {
-      cut.parts().forEach(part -> parts.put(part.group(), part));
-      timeMillis = Math.max(timeMillis, cut.timeMillis());
-      session.hear(new News(session.terms.id(), session.ageOf(cut.timeMillis()), ""));
-    });
+    found.ifPresent(cut -> tip.adopt(cut, cut.timeMillis() <= session.terms.claimedMillis()));
     begunMillis = home.nowMillis();
-    timeMillis = Math.max(timeMillis + 1, home.wallMillis());
-    new Round(self, session, exchange, catalog, timeMillis, parts, this::ended).start(nodes());
+    new Round(self, session, exchange, catalog, tip, this::ended).start(nodes());
   }
 
   private void ended(String problem) {
@@ -117,18 +102,26 @@ public final class Coordinator {
     if (problem.isEmpty()) {
       if (failures >= FAILURES_TO_WARN) LOG.info("The backup takes cuts again");
       failures = 0;
-      expireIfDue();
     } else {
       if (++failures == FAILURES_TO_WARN) LOG.warn("The backup takes no cuts: {}", problem);
       // Each attempt freezes every group, so a lasting fault gets no more of them than cuts would.
       dueMillis = home.nowMillis() + Math.min(failures - 1, TICKS_PER_CUT - 1) * tickMillis();
     }
-    long ageMillis =
-        problem.isEmpty() ? home.nowMillis() - begunMillis : session.news().ageMillis();
-    var news =
-        new News(session.terms.id(), ageMillis, Ascii.truncate(problem, LONGEST_PROBLEM, "..."));
+    // Also after a failure, or a store that is full would stay so.
+    if (tip.isOwn && tip.triedMillis >= 0) expireIfDue();
+    var news = news(problem);
     nodes().forEach(node -> exchange.ask(node, Protocol.TELL, news, tickMillis(), _ -> {}));
     start();
+  }
+
+  private News news(String problem) {
+    long id = session.terms.id();
+    if (problem.isEmpty()) return new News(id, tip.cutMillis, home.nowMillis() - begunMillis, "");
+    // Another site's cut protects nothing here.
+    if (!problem.equals(Round.FOREIGN)) session.hearOfCut(tip.cutMillis);
+    var known = session.news();
+    return new News(
+        id, known.cutMillis(), known.ageMillis(), Ascii.truncate(problem, LONGEST_PROBLEM, "..."));
   }
 
   private void expireIfDue() {
@@ -136,11 +129,13 @@ public final class Coordinator {
     expiryDueMillis = Long.MAX_VALUE;
     long gapMillis =
         Math.min(CUTS_PER_EXPIRY * session.terms.everyMillis(), session.terms.keepMillis());
+    long oldestMillis = tip.triedMillis - session.terms.keepMillis();
+    var building = List.copyOf(tip.parts.values());
     Runnable over = () -> expiryDueMillis = home.nowMillis() + gapMillis;
     session.errands.run(
         home,
         () -> {
-          Expiry.run(session.archive, session.terms.keepMillis());
+          Expiry.run(session.archive, oldestMillis, building);
           return true;
         },
         _ -> over.run(),

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.backup.cut;
 
 import com.tidewell.tideq.backup.archive.Part;
+import com.tidewell.tideq.backup.cut.Protocol.Armed;
 import com.tidewell.tideq.backup.cut.Protocol.Frozen;
+import com.tidewell.tideq.backup.cut.Protocol.Kin;
 import com.tidewell.tideq.backup.cut.Protocol.Order;
 import com.tidewell.tideq.backup.cut.Protocol.Token;
 import com.tidewell.tideq.backup.cut.Protocol.Uploaded;
@@ -36,6 +38,7 @@ public final class Participant {
     final ArrayDeque<Capture> waiting = new ArrayDeque<>();
     final List<Part> parts = new ArrayList<>();
     @Nullable Order order;
+    long orderedMillis;
     boolean isPassing;
     boolean isConfirmed;
     int unfinished;
@@ -76,6 +79,7 @@ public final class Participant {
     exchange.serve(Protocol.READY, (_, ticket, answer) -> answer.accept(ready(ticket)));
     exchange.serve(Protocol.PASS, (_, ticket, answer) -> pass(ticket, answer));
     exchange.serve(Protocol.CONFIRM, (_, ticket, answer) -> answer.accept(confirm(ticket)));
+    exchange.serve(Protocol.COMPARE, (_, order, answer) -> answer.accept(compare(order)));
     exchange.serve(Protocol.UPLOAD, (_, order, answer) -> answer.accept(upload(order)));
     exchange.serve(Protocol.TELL, (_, news, answer) -> answer.accept(hear(news)));
   }
@@ -87,11 +91,11 @@ public final class Participant {
       each.loop.execute(each.replica.tap()::forgetChanges);
   }
 
-  private void arm(Token asked, Consumer<Token> answer) {
+  private void arm(Token asked, Consumer<Armed> answer) {
     drop();
     var session = sessions.get();
     if (session == null || session.terms.id() != asked.value()) {
-      answer.accept(Token.NONE);
+      answer.accept(new Armed(Token.NONE, 0));
       return;
     }
     var begun = new Share(node, session);
@@ -104,7 +108,7 @@ public final class Participant {
           capture.arm();
           done.accept(true);
         },
-        _ -> answer.accept(begun.ticket));
+        _ -> answer.accept(new Armed(begun.ticket, home.wallMillis())));
   }
 
   private Frozen ready(Token ticket) {
@@ -138,6 +142,16 @@ public final class Participant {
     return asked.standing();
   }
 
+  private Kin compare(Order order) {
+    var asked = find(order.ticket());
+    var kin = new ArrayList<Kinship>();
+    for (var capture : asked == null || !asked.isConfirmed ? List.<Capture>of() : asked.frozen) {
+      var part = order.previousOf(capture.group);
+      kin.add(part == null ? Kinship.UNKNOWN : capture.kinshipTo(part));
+    }
+    return new Kin(kin);
+  }
+
   private Uploaded upload(Order order) {
     var asked = find(order.ticket());
     if (asked == null || !asked.isConfirmed)
@@ -152,6 +166,7 @@ public final class Participant {
    */
   private void begin(Share asked, Order order) {
     asked.order = order;
+    asked.orderedMillis = home.nowMillis();
     if (errands >= MOST_UPLOADS) {
       asked.problem = "the store has not answered its earlier calls";
       return;
@@ -183,11 +198,7 @@ public final class Participant {
 
   private void upload(Share asked, Capture capture) {
     var order = Invariant.present(asked.order, "the order to upload");
-    var previous =
-        order.previous().stream()
-            .filter(part -> part.group() == capture.group)
-            .findAny()
-            .orElse(null);
+    var task = new Task(asked.session, order.timeMillis(), asked.orderedMillis);
     Consumer<Upload.Outcome> done =
         outcome -> {
           capture.close();
@@ -196,7 +207,7 @@ public final class Participant {
     capture.loop.execute(() -> {
       var still = capture.still();
       if (still == null) done.accept(new Upload.Outcome(null, "its replica has left"));
-      else new Upload(asked.session, capture, still, order.timeMillis(), previous, done).start();
+      else new Upload(task, capture, still, order.previousOf(capture.group), done).start();
     });
   }
 

@@ -6,11 +6,12 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.rpc.RpcExchange.Method;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the coordinator of a cut asks of each node, in order. */
 final class Protocol {
-  /** The question is a session's ID. The answer is a ticket that the rest must show, or 0. */
-  static final Method<Token, Token> ARM = new Method<>(1, Token::decode, Token::decode);
+  /** The question is a session's ID. */
+  static final Method<Token, Armed> ARM = new Method<>(1, Token::decode, Armed::decode);
 
   static final Method<Token, Frozen> READY = new Method<>(2, Token::decode, Frozen::decode);
   static final Method<Token, Frozen> PASS = new Method<>(3, Token::decode, Frozen::decode);
@@ -20,6 +21,39 @@ final class Protocol {
   static final Method<Order, Uploaded> UPLOAD = new Method<>(5, Order::decode, Uploaded::decode);
 
   static final Method<News, Token> TELL = new Method<>(6, News::decode, Token::decode);
+
+  /** Asked before the upload, of a cut that the coordinator did not store itself. */
+  static final Method<Order, Kin> COMPARE = new Method<>(7, Order::decode, Kin::decode);
+
+  /**
+   * A node that takes part.
+   *
+   * @param ticket what the later questions must show, or none if it does not
+   */
+  record Armed(Token ticket, long wallMillis) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.value(ticket).signed(wallMillis);
+    }
+
+    static Armed decode(Decoder in) {
+      return new Armed(Token.decode(in), in.signed());
+    }
+  }
+
+  /**
+   * What a node's frozen groups say of an order's parts. It is empty if the node has dropped out.
+   */
+  record Kin(List<Kinship> ofParts) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.list(ofParts, Encoder::choice);
+    }
+
+    static Kin decode(Decoder in) {
+      return new Kin(in.list(each -> each.choice(Kinship.values())));
+    }
+  }
 
   record Token(long value) implements Encodable {
     static final Token NONE = new Token(0);
@@ -60,6 +94,10 @@ final class Protocol {
    * @param previous the newest parts that the archive has of those groups
    */
   record Order(Token ticket, long timeMillis, List<Part> previous) implements Encodable {
+    @Nullable Part previousOf(int group) {
+      return previous.stream().filter(part -> part.group() == group).findAny().orElse(null);
+    }
+
     @Override
     public void encode(Encoder out) {
       out.value(ticket).number(timeMillis).list(previous);

@@ -3,8 +3,9 @@ package com.tidewell.tideq.backup.cut;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.backup.archive.Manifest;
-import com.tidewell.tideq.backup.archive.Part;
+import com.tidewell.tideq.backup.cut.Protocol.Armed;
 import com.tidewell.tideq.backup.cut.Protocol.Frozen;
+import com.tidewell.tideq.backup.cut.Protocol.Kin;
 import com.tidewell.tideq.backup.cut.Protocol.Order;
 import com.tidewell.tideq.backup.cut.Protocol.Token;
 import com.tidewell.tideq.backup.cut.Protocol.Uploaded;
@@ -15,8 +16,10 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import com.tidewell.tideq.cluster.rpc.RpcExchange.Method;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * ends before the next begins. No client's call waits for any of them. See {@link Wave}.
  *
  * <pre>
- * arm ──▶ ready ──▶ pass ──▶ confirm ──▶ upload ──▶ write the manifest
+ * arm ──▶ ready ──▶ pass ──▶ confirm ──▶ compare ──▶ upload ──▶ write the manifest
  * </pre>
  */
 final class Round {
@@ -39,47 +42,54 @@ final class Round {
 
   private static final long POLL_MILLIS = 200;
 
+  static final String FOREIGN =
+      "its newest cut is not of this cluster's past. If the cluster has gone back to a cold copy, run 'tideq backup start' again. If a copy of it runs too, run 'tideq backup stop' on the copy, and 'start' on the original";
+
   private final int self;
   private final Session session;
   private final RpcExchange exchange;
   private final Catalog catalog;
-  private final long timeMillis;
-
-  /** By group, the newest parts in the archive. It adds to them, even if it then fails. */
-  private final SortedMap<Integer, Part> newest;
+  private final Tip tip;
 
   /** Takes the problem, which is empty if the cut is stored. */
   private final Consumer<String> done;
 
   private final SortedMap<Integer, Token> tickets = new TreeMap<>();
 
+  private long timeMillis;
+
   Round(
       int self,
       Session session,
       RpcExchange exchange,
       Catalog catalog,
-      long timeMillis,
-      SortedMap<Integer, Part> newest,
+      Tip tip,
       Consumer<String> done) {
     this.self = self;
     this.session = session;
     this.exchange = exchange;
     this.catalog = catalog;
-    this.timeMillis = timeMillis;
-    this.newest = newest;
+    this.tip = tip;
     this.done = done;
   }
 
   void start(List<Integer> nodes) {
-    Gather.<Integer, @Nullable Token>all(
+    Gather.<Integer, @Nullable Armed>all(
         nodes,
         (node, answer) ->
             exchange.ask(node, Protocol.ARM, new Token(session.terms.id()), ARM_MILLIS, answer),
         answers -> {
+          var clocks = new ArrayList<Long>();
           for (int i = 0; i < nodes.size(); i++) {
-            var ticket = answers.get(i);
-            if (ticket != null && !ticket.equals(Token.NONE)) tickets.put(nodes.get(i), ticket);
+            var armed = answers.get(i);
+            if (armed == null || armed.ticket().equals(Token.NONE)) continue;
+            tickets.put(nodes.get(i), armed.ticket());
+            clocks.add(armed.wallMillis());
           }
+          // By the middle clock, so that one which jumps neither misdates cuts nor expires them.
+          clocks.sort(null);
+          long nowMillis = clocks.isEmpty() ? 0 : clocks.get((clocks.size() - 1) / 2);
+          timeMillis = Math.max(Math.max(tip.cutMillis, tip.triedMillis) + 1, nowMillis);
           askAll(
               Protocol.READY,
               _ -> askAll(Protocol.PASS, _ -> askAll(Protocol.CONFIRM, this::countShards)));
@@ -122,15 +132,45 @@ final class Round {
       done.accept(flaw);
       return;
     }
+    var orders = new TreeMap<Integer, Order>();
+    byNode.forEach((node, frozen) -> {
+      if (frozen.groups().isEmpty()) return;
+      var previous = Maps.filterKeys(tip.parts, frozen.groups()::contains).values();
+      var ticket = Invariant.present(tickets.get(node), "a ticket");
+      orders.put(node, new Order(ticket, timeMillis, List.copyOf(previous)));
+    });
+    if (tip.isOwn) upload(orders);
+    else compare(orders);
+  }
+
+  /** A restore takes the newest cut, so of two sites that share a past only one may go on. */
+  private void compare(SortedMap<Integer, Order> orders) {
+    Gather.<Map.Entry<Integer, Order>, @Nullable Kin>all(
+        orders.entrySet(),
+        (node, answer) ->
+            exchange.ask(node.getKey(), Protocol.COMPARE, node.getValue(), STEP_MILLIS, answer),
+        answers -> {
+          var kin =
+              answers.stream()
+                  .filter(Objects::nonNull)
+                  .flatMap(each -> each.ofParts().stream())
+                  .toList();
+          if (kin.size() <= lastGroup()) done.accept("a node dropped out of the cut");
+          else if (kin.contains(Kinship.FOREIGN) || !kin.contains(Kinship.OWN))
+            done.accept(FOREIGN);
+          else upload(orders);
+        });
+  }
+
+  private void upload(SortedMap<Integer, Order> orders) {
+    tip.isOwn = true;
+    session.hearOfCut(tip.cutMillis);
+    tip.triedMillis = timeMillis;
     // A cluster that has gone back to a cold copy lacks the shards that were added since.
-    newest.keySet().removeIf(group -> group > lastGroup());
-    Gather.<Map.Entry<Integer, Frozen>, String>all(
-        Maps.filterValues(byNode, frozen -> !frozen.groups().isEmpty()).entrySet(),
-        (node, problem) -> {
-          var previous = Maps.filterKeys(newest, node.getValue().groups()::contains).values();
-          var ticket = Invariant.present(tickets.get(node.getKey()), "a ticket");
-          poll(node.getKey(), new Order(ticket, timeMillis, List.copyOf(previous)), problem);
-        },
+    tip.parts.keySet().removeIf(group -> group > lastGroup());
+    Gather.<Map.Entry<Integer, Order>, String>all(
+        orders.entrySet(),
+        (node, problem) -> poll(node.getKey(), node.getValue(), problem),
         problems ->
             problems.stream()
                 .filter(each -> !each.isEmpty())
@@ -170,7 +210,7 @@ final class Round {
           } else if (answer.isPending()) {
             session.home.schedule(POLL_MILLIS, () -> poll(node, order, problem));
           } else {
-            answer.parts().forEach(part -> newest.put(part.group(), part));
+            answer.parts().forEach(part -> tip.parts.put(part.group(), part));
             problem.accept(
                 answer.problem().isEmpty() ? "" : "node " + node + ": " + answer.problem());
           }
@@ -178,14 +218,17 @@ final class Round {
   }
 
   private void publish() {
-    var cut = new Manifest(timeMillis, List.copyOf(newest.values()));
+    var cut = new Manifest(timeMillis, List.copyOf(tip.parts.values()));
     session.errands.run(
         session.home,
         () -> {
           session.archive.add(cut);
-          return "";
+          return true;
         },
-        done,
+        _ -> {
+          tip.cutMillis = timeMillis;
+          done.accept("");
+        },
         done);
   }
 }

@@ -16,15 +16,19 @@ final class RunWriter {
   private final long timeMillis;
   private final List<Run> runs;
 
-  RunWriter(Session session, Loop loop, long timeMillis, List<Run> earlier) {
-    this.session = session;
+  RunWriter(Task task, Loop loop, List<Run> earlier) {
+    session = task.session();
     this.loop = loop;
-    this.timeMillis = timeMillis;
+    timeMillis = task.timeMillis();
     runs = new ArrayList<>(earlier);
   }
 
+  int objectBytes() {
+    return session.terms.objectBytes();
+  }
+
   boolean isFull() {
-    return out.size() >= session.terms.objectBytes();
+    return out.size() >= objectBytes();
   }
 
   List<Run> runs() {

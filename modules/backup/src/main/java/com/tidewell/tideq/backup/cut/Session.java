@@ -12,11 +12,13 @@ public final class Session {
    *
    * @param id equal on the nodes that go by the same setting
    * @param isElsewhere whether the setting was made for a cluster at other addresses
+   * @param claimedMillis as in the setting
    */
   public record Terms(
       long id,
       boolean isElsewhere,
       long startedMillis,
+      long claimedMillis,
       long everyMillis,
       long keepMillis,
       int objectBytes) {}
@@ -27,7 +29,9 @@ public final class Session {
   final Terms terms;
 
   /** When the newest cut was taken, by the loop's clock: a time of day may lie in the future. */
-  private volatile long cutMillis;
+  private volatile long takenMillis;
+
+  private volatile long cutMillis = -1;
 
   private volatile String problem = "";
   private boolean isOver;
@@ -37,15 +41,15 @@ public final class Session {
     this.archive = archive;
     this.errands = errands;
     this.terms = terms;
-    cutMillis = home.nowMillis() - ageOf(terms.startedMillis);
+    takenMillis = home.nowMillis() - ageOf(terms.startedMillis);
   }
 
   /** Safe for any thread. */
   public News news() {
-    return new News(terms.id, Math.max(0, home.nowMillis() - cutMillis), problem);
+    return new News(terms.id, cutMillis, Math.max(0, home.nowMillis() - takenMillis), problem);
   }
 
-  long ageOf(long wallMillis) {
+  private long ageOf(long wallMillis) {
     return Math.max(0, home.wallMillis() - wallMillis);
   }
 
@@ -69,9 +73,15 @@ public final class Session {
     return isOver;
   }
 
+  /** For a cut that was found in the store. */
+  void hearOfCut(long timeMillis) {
+    if (timeMillis > cutMillis) hear(new News(terms.id, timeMillis, ageOf(timeMillis), problem));
+  }
+
   void hear(News told) {
     if (told.session() != terms.id) return;
-    cutMillis = Math.max(cutMillis, home.nowMillis() - told.ageMillis());
+    cutMillis = Math.max(cutMillis, told.cutMillis());
+    takenMillis = Math.max(takenMillis, home.nowMillis() - told.ageMillis());
     problem = told.problem();
   }
 }

@@ -51,8 +51,10 @@ final class DirectoryStore implements Store {
   }
 
   @Override
-  public List<String> list(String folder) throws IOException {
-    return namesIn(folder).stream().filter(name -> !name.startsWith(DRAFT)).toList();
+  public List<String> list(String folder, String after) throws IOException {
+    return namesIn(folder).stream()
+        .filter(name -> !name.startsWith(DRAFT) && name.compareTo(after) > 0)
+        .toList();
   }
 
   @Override

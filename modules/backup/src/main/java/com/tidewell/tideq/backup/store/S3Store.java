@@ -73,12 +73,16 @@ final class S3Store implements Store {
   }
 
   @Override
-  public List<String> list(String folder) throws IOException {
+  public List<String> list(String folder, String after) throws IOException {
     String start = folder.isEmpty() ? prefix : prefix + folder + "/";
     return call(s3 -> {
       var names = new TreeSet<String>();
       for (var page :
-          s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(start).delimiter("/"))) {
+          s3.listObjectsV2Paginator(list ->
+              list.bucket(bucket)
+                  .prefix(start)
+                  .delimiter("/")
+                  .startAfter(after.isEmpty() ? null : start + after))) {
         page.contents().forEach(object -> names.add(object.key().substring(start.length())));
         for (var inner : page.commonPrefixes())
           names.add(inner.prefix().substring(start.length(), inner.prefix().length() - 1));

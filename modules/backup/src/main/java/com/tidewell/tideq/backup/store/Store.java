@@ -13,7 +13,12 @@ public interface Store extends AutoCloseable {
   byte @Nullable [] read(String name) throws IOException;
 
   /** The objects and folders right inside that folder, in order. The top one's name is empty. */
-  List<String> list(String folder) throws IOException;
+  default List<String> list(String folder) throws IOException {
+    return list(folder, "");
+  }
+
+  /** Those of them whose names sort after that one. */
+  List<String> list(String folder, String after) throws IOException;
 
   /** An absent one is no error. */
   void delete(String name) throws IOException;

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,11 +69,29 @@ class ArchiveTest {
     cut(archive, 200, deep);
     cut(archive, 300, deep, run(300));
 
-    Expiry.run(archive, 100);
+    Expiry.run(archive, 200, List.of());
 
     assertThat(archive.cuts()).containsExactly(200L, 300L);
     assertThat(archive.read(deep.name(0))).isEqualTo(CONTENT);
     assertThat(archive.read(unfinished.name(0))).isEqualTo(CONTENT);
+    assertThatThrownBy(() -> archive.read(dead.name(0))).hasMessageEndingWith("is missing");
+  }
+
+  @Test
+  void whileNoCutCanBeStoredOldOnesStillExpireButNotTheNewestOrWhatTheNextNeeds()
+      throws IOException {
+    var dead = run(100);
+    var builtOn = run(101);
+    var repacked = run(150);
+    var live = run(200);
+    cut(archive, 101, dead, builtOn);
+    archive.add(new Manifest(200, List.of(part(new Repack(1, 0, null, List.of(repacked)), live))));
+
+    Expiry.run(archive, 9_000, List.of(part(null, builtOn)));
+
+    assertThat(archive.cuts()).containsExactly(200L);
+    for (var run : List.of(builtOn, repacked, live))
+      assertThat(archive.read(run.name(0))).isEqualTo(CONTENT);
     assertThatThrownBy(() -> archive.read(dead.name(0))).hasMessageEndingWith("is missing");
   }
 
@@ -83,7 +102,7 @@ class ArchiveTest {
     assertThat(archive.seal()).isTrue();
 
     assertThatThrownBy(() -> cut(archive, 1_000)).hasMessageContaining("sealed");
-    Expiry.run(archive, 1);
+    Expiry.run(archive, 899, List.of());
     assertThat(archive.cuts()).containsExactly(100L, 900L);
   }
 
@@ -133,8 +152,12 @@ class ArchiveTest {
   }
 
   private static void cut(Archive into, long timeMillis, Run... runs) throws IOException {
+    into.add(new Manifest(timeMillis, List.of(part(null, runs))));
+  }
+
+  private static Part part(@Nullable Repack repack, Run... runs) {
     var point = new SnapshotPoint(1, 1, 0, Membership.ofVoters(List.of(1)));
-    var part = new Part(0, point, 0, Lineage.from(point), List.of(), 0, List.of(runs), List.of());
-    into.add(new Manifest(timeMillis, List.of(part)));
+    return new Part(
+        0, point, 0, Lineage.from(point), List.of(), 0, List.of(runs), List.of(), repack);
   }
 }

@@ -18,7 +18,7 @@ public final class BackupDesk {
    * @param ageSeconds that of the newest cut, or with none that of the backup's start
    * @param problem why the last attempt at a cut failed, or empty
    */
-  public record Standing(long ageSeconds, String problem) {}
+  public record Standing(boolean hasCut, long ageSeconds, String problem) {}
 
   private final Catalog catalog;
   private volatile Supplier<@Nullable Standing> source = () -> null;

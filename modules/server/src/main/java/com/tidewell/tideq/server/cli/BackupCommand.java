@@ -75,23 +75,25 @@ final class BackupCommand extends Subcommand {
     var before = Current.of(tideq());
     long nowMillis = System.currentTimeMillis();
     var kept = chainAt(before, place);
-    var setting =
-        new Setting(
-            place,
-            kept.map(Setting::chain)
-                .orElse(Archive.newChain(nowMillis, new SecureRandom().nextLong())),
-            site(),
-            kept.map(Setting::startedMillis).orElse(nowMillis),
-            everySeconds * 1000L,
-            Math.round(keepHours * Duration.ofHours(1).toMillis()));
+    String chain =
+        kept.map(Setting::chain).orElse(Archive.newChain(nowMillis, new SecureRandom().nextLong()));
     try (var store = place.open()) {
-      var archive = new Archive(store, before.envelope(), setting.chain());
+      var archive = new Archive(store, before.envelope(), chain);
       try {
         archive.begin();
       } catch (IOException e) {
         throw new UserException("the store cannot be used: " + Errands.explain(e), e);
       }
       long lastMillis = Iterables.getLast(archive.cuts(), -1L);
+      var setting =
+          new Setting(
+              place,
+              chain,
+              site(),
+              kept.map(Setting::startedMillis).orElse(nowMillis),
+              lastMillis,
+              everySeconds * 1000L,
+              Math.round(keepHours * Duration.ofHours(1).toMillis()));
       String row = Base64.getEncoder().encodeToString(setting.close(before.envelope()).toArray());
       replace(before.row(), row);
       var first = awaitCut(archive, lastMillis);

@@ -118,7 +118,13 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
             .min();
     if (age.isEmpty()) return "";
     String problem = status.path("backupProblem").asString("");
-    return "\n\nThe backup's age is %s.".formatted(Terminal.age(age.getAsLong()))
+    boolean hasCut =
+        !nodesThat(status, node -> node.path("vitals").path(NodeStatus.BACKUP_HAS_CUT).asInt(0) > 0)
+            .isEmpty();
+    return (hasCut
+                ? "\n\nThe backup's age is %s."
+                : "\n\nThe backup began %s ago, and has no cut yet.")
+            .formatted(Terminal.age(age.getAsLong()))
         + (problem.isEmpty() ? "" : " Its last attempt at a cut failed: " + problem);
   }
 

@@ -33,7 +33,10 @@ final class Vitals {
     var vitals = new TreeMap<>(keyring.vitals(backend.tenants(), backend.loop().wallMillis()));
     vitals.putAll(certificates.vitals());
     var backup = node.backupDesk().standing();
-    if (backup != null) vitals.put(NodeStatus.BACKUP_AGE, backup.ageSeconds());
+    if (backup != null) {
+      vitals.put(NodeStatus.BACKUP_AGE, backup.ageSeconds());
+      vitals.put(NodeStatus.BACKUP_HAS_CUT, backup.hasCut() ? 1L : 0L);
+    }
     var disk = storage.stats();
     vitals.put("diskUsedBytes", disk.logBytes() + disk.pagesBytes());
     vitals.put("diskRoomBytes", disk.roomBytes());

@@ -12,6 +12,7 @@ import com.tidewell.tideq.backup.store.Place;
 import com.tidewell.tideq.backup.store.Store;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.simkit.SimProcess;
+import com.tidewell.tideq.simulator.world.Boot;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.SimStore;
@@ -34,11 +35,15 @@ public final class BackupWatch {
   private final Dice dice;
   private final SimStore store;
   private final AppliedTimes times;
-  private final Setting setting;
+  private final long everyMillis;
+  private final long keepMillis;
   private final List<Taken> taken = new ArrayList<>();
   private boolean isCollecting = true;
+  private Bytes row = Bytes.EMPTY;
   private boolean isSet;
   private long newestMillis;
+  private long newestNanos;
+  private long claimedMillis;
   private int cuts;
 
   public BackupWatch(World world, SimStore store) {
@@ -46,15 +51,8 @@ public final class BackupWatch {
     this.store = store;
     dice = world.dice;
     times = new AppliedTimes(world);
-    long everyMillis = dice.between(500, 3_000);
-    setting =
-        new Setting(
-            Place.directory("/"),
-            CHAIN,
-            SimStore.SITE,
-            0,
-            everyMillis,
-            dice.between(1, 30) * everyMillis);
+    everyMillis = dice.between(500, 3_000);
+    keepMillis = dice.between(1, 30) * everyMillis;
   }
 
   /** On an earlier version it is refused, until that is finalized. */
@@ -66,7 +64,32 @@ public final class BackupWatch {
     });
     store.onCreate(this::created);
     store.behave(dice.oneIn(3) ? dice.between(20, 200) : 0, dice.oneIn(4) ? 1_000 : 20);
-    set(setting.close(SimStore.ENVELOPE));
+    set(-1);
+  }
+
+  /**
+   * For a sound cluster that has gone back to a cold copy. It may store no cut until its operator
+   * says so.
+   */
+  public void startAgain() {
+    if (!isSet) return;
+    store.behave(0, 20);
+
+    int before = cuts;
+    world.demand(
+        "the backup goes on, or says why not", PATIENCE_MILLIS, () -> cuts > before || isRefused());
+    if (cuts > before) return;
+    world.trace.count("chains refused as another past's", 1);
+    set(newestMillis);
+    world.demand("the backup is started again", PATIENCE_MILLIS, () -> isSet);
+  }
+
+  private boolean isRefused() {
+    return world.machines().stream()
+        .map(Machine::boot)
+        .filter(Boot::isListening)
+        .map(boot -> boot.node().backupDesk().standing())
+        .anyMatch(standing -> standing != null && standing.problem().contains("past"));
   }
 
   /** For a sound cluster whose clients rest. Every cut so far must hold what the history says. */
@@ -99,16 +122,33 @@ public final class BackupWatch {
     world.demand("the backup takes a cut", PATIENCE_MILLIS, () -> !isSet || cuts >= wanted);
   }
 
-  private void set(Bytes row) {
+  private void set(long throughMillis) {
+    claimedMillis = throughMillis;
+    var seen = row;
+    row =
+        new Setting(
+                Place.directory("/"),
+                CHAIN,
+                SimStore.SITE,
+                0,
+                claimedMillis,
+                everyMillis,
+                keepMillis)
+            .close(SimStore.ENVELOPE);
+    isSet = false;
+    replace(seen);
+  }
+
+  private void replace(Bytes seen) {
     if (isSet) return;
-    world.simulation.afterMillis(500, () -> set(row));
+    world.simulation.afterMillis(500, () -> replace(seen));
     var boot = dice.anyOf(world.machines()).boot();
     if (!boot.isListening()) return;
     var backend = boot.node().backend(0);
     backend
         .loop()
         .execute(() -> {
-          var _ = backend.admin().replaceBackup(Bytes.EMPTY, row).thenRun(() -> isSet = true);
+          var _ = backend.admin().replaceBackup(seen, row).thenRun(() -> isSet = true);
         });
   }
 
@@ -116,7 +156,10 @@ public final class BackupWatch {
     if (!name.contains("/cuts/")) return;
     cuts++;
     long time = Long.parseLong(name.substring(name.lastIndexOf('/') + 1));
+    if (world.isUndone(newestNanos) && newestMillis > claimedMillis)
+      throw new AssertionError("backups: a cold copy has added a cut to another site's chain");
     newestMillis = Math.max(newestMillis, time);
+    newestNanos = world.nowNanos();
     if (!isCollecting) return;
     var archive = archiveIn(store.copy());
     taken.add(new Taken(archive, time, times.of(surely(() -> archive.cut(time)))));

@@ -116,12 +116,13 @@ public final class SimStore implements Store {
   }
 
   @Override
-  public List<String> list(String folder) throws IOException {
+  public List<String> list(String folder, String after) throws IOException {
     perhapsFail();
     int start = folder.isEmpty() ? 0 : folder.length() + 1;
     return (folder.isEmpty() ? objects : inside(folder))
         .keySet().stream()
             .map(name -> Splitter.on('/').splitToList(name.substring(start)).getFirst())
+            .filter(name -> name.compareTo(after) > 0)
             .distinct()
             .toList();
   }

@@ -404,14 +404,17 @@ final class Diagnosis {
 
   /** A node that has just started, or is cut off, may not have heard of the newest cut. */
   private Stream<String> oldBackup() {
+    boolean hasCut = !nodesWith(NodeStatus.BACKUP_HAS_CUT, 1).isEmpty();
     return nodes.stream()
         .map(node -> node.vitals().get(NodeStatus.BACKUP_AGE))
         .filter(Objects::nonNull)
         .min(Comparator.naturalOrder())
-        .filter(seconds -> seconds > NOTABLE_BACKUP_SECONDS)
+        .filter(seconds -> !hasCut || seconds > NOTABLE_BACKUP_SECONDS)
         .map(seconds ->
-            "The backup has stored no cut for %d s, and a lost site would lose all since. See TideqBackupIsOld in docs/operations/alerts.md."
-                .formatted(seconds))
+            !hasCut
+                ? "The backup has no cut of this cluster yet, as far as the nodes know, so a lost site may lose everything. The first uploads all that is held. See TideqBackupIsOld in docs/operations/alerts.md."
+                : "The backup has stored no cut for %d s, and a lost site would lose all since. See TideqBackupIsOld in docs/operations/alerts.md."
+                    .formatted(seconds))
         .stream();
   }
 
