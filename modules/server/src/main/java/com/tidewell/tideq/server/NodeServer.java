@@ -91,7 +91,12 @@ public final class NodeServer implements AutoCloseable {
             .formatted(NodeConfig.dataDir(nodeDir), nodeDir));
     storage = NodeStorage.open(disk, storageSettings(config));
     ownership.mark();
-    isFirstRun = storage.condition() == Storage.Condition.SOUND && storage.groups().isEmpty();
+    isFirstRun =
+        switch (storage.condition()) {
+          // 'tideq init' makes the directories in one place, and they are copied to their machines.
+          case SOUND, COPIED -> storage.groups().isEmpty();
+          case DAMAGED, EMPTY -> false;
+        };
     founderAddresses = new FounderAddresses(disk, peersOfFounders(config));
     tls = resultOf(tlsLoad);
     loopGroup = new LoopGroup(config.loopCount(), onFailure);
