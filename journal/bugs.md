@@ -30,7 +30,6 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [`metrics-token` waits in silence for hung nodes](bugs/metrics-token-waits.md)
 - [A mass expiry behind a long delay holds up its queue](bugs/mass-expiry-behind-a-long-delay.md)
 - [A large tenant was held below what its node could serve](bugs/large-tenant-was-held-back.md)
-- [A node with weak links keeps all its leads](one-owner-for-leads.md#the-price)
 - [Markers of deleted queues stay for ever](bugs/markers-stay.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bugs/restarts-after-a-clock-step.md)
 - [A late receive claimed for nobody after a failover](bugs/retries-forgotten-at-a-failover.md)

@@ -23,7 +23,6 @@ import com.tidewell.tideq.server.monitor.TenantScrapes;
 import com.tidewell.tideq.storage.FounderAddresses;
 import com.tidewell.tideq.storage.Migration;
 import com.tidewell.tideq.storage.NodeStorage;
-import com.tidewell.tideq.storage.Storage;
 import com.tidewell.tideq.storage.StorageSettings;
 import com.tidewell.tideq.storage.local.LocalDisk;
 import com.tidewell.tideq.transport.Acceptor;

@@ -93,6 +93,9 @@ public final class Tables {
   public final Table<Integer, Weight> weights =
       new Table<>(10, ID, new Codec<>(Encoder::value, Weight::decode));
 
+  /** From version 9: by node, its percent in the {@code Capacities}, unless that is full. */
+  public final Table<Integer, Integer> capacities = new Table<>(32, ID, ID);
+
   /** From version 9, by the ID of a tenant's key. A row may outlast its key for a moment. */
   public final Table<String, LastUse> lastUses =
       new Table<>(70, TEXT, new Codec<>(Encoder::value, LastUse::decode));
@@ -193,6 +196,7 @@ public final class Tables {
           markers,
           storedBytes,
           cells,
+          capacities,
           addedShards,
           gaps,
           bequests,

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.cluster.placement.Capacities;
 import com.tidewell.tideq.cluster.placement.FirstPlacement;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
@@ -177,6 +178,10 @@ public final class Topology implements RpcExchange.AddressBook {
 
   public Weight weight(int shard) {
     return Objects.requireNonNullElse(tables.weights.get(shard), Weight.AVERAGE);
+  }
+
+  public Capacities capacities() {
+    return new Capacities(tables.capacities.sorted());
   }
 
   /**

@@ -37,6 +37,9 @@ public record Report(
   /** The vital that is there while the node's loops, disk or links have no time to spare. */
   static final String SATURATED = "saturated";
 
+  /** The vital that is there while the node is far slower than its partners, and yet leads. */
+  static final String STRAINED = "strained";
+
   /** The vital that is there while the node's replica of that shard recovers from a loss. */
   static String recovering(int shard) {
     return "recoveringShard" + shard;

@@ -202,6 +202,17 @@ public final class Survey {
     return up().stream().filter(node -> says(node, NodeStatus.SLOW)).toList();
   }
 
+  /** Those that lead a shard. */
+  Set<Integer> strained() {
+    return byNode.values().stream()
+        .filter(report -> says(report.node(), Report.STRAINED))
+        .filter(report ->
+            report.groups().stream()
+                .anyMatch(seen -> seen.leads() && seen.group() != Groups.CATALOG))
+        .map(Report::node)
+        .collect(Collectors.toSet());
+  }
+
   /** Whether a node is saturated that has just served the shard. It may have passed the lead on. */
   boolean isSaturated(int shard) {
     return usage().stream()

@@ -5,7 +5,6 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.placement.LeadPlan;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.ShardLanes;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -88,8 +87,8 @@ public final class Hosting {
         .forEach(present::add);
     catalog.tables().placements.listen((shard, _, after) -> placementChanged(shard, after));
     catalog.tables().addedShards.listen((_, _, _) -> reviewSoon());
-    catalog.tables().weights.listen((_, _, _) -> reviewSoon());
     catalog.tables().members.listen((_, _, _) -> reviewSoon());
+    new Replanner(self, home, catalog, plan -> lanes.forEach(lane -> lane.plan = plan)).start();
     catalog
         .tables()
         .eras
@@ -258,9 +257,6 @@ public final class Hosting {
 
   private void review() {
     shardLanes.extend(topology.firstPlacements());
-    var weights = catalog.tables().weights.sorted();
-    var plan = LeadPlan.around(self, topology.members(), topology.placements(), weights);
-    lanes.forEach(lane -> lane.plan = plan);
     for (int shard : topology.shardsOn(self)) {
       if (!running.add(shard)) continue;
       present.add(shard);

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import com.tidewell.tideq.base.Backoff;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.LeadPlan;
 import com.tidewell.tideq.cluster.placement.Placement;
@@ -48,8 +49,8 @@ final class ShardLead {
   private final Streak streamLeaderless = new Streak();
   private final Streak unable = new Streak();
   private final Streak trial = new Streak();
-  private final Backoff returns = new Backoff(4_000, 300_000, 30_000);
-  private final Backoff escapes = new Backoff(200, 5_000, 5_000);
+  private final Backoff returns = new Backoff(4_000, 300_000, 2, 30_000);
+  private final Backoff escapes = new Backoff(200, 5_000, 2, 5_000);
   private List<Integer> ranking = List.of();
   private int onTrial;
 

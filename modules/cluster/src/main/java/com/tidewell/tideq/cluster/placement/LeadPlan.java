@@ -18,25 +18,32 @@ import java.util.function.IntPredicate;
 
 /**
  * Who should lead each shard: its preferred node while all its replicas are there, and otherwise
- * whoever loads the survivors evenly if the absent one's whole failure domain is gone.
+ * whoever loads the survivors by their {@link Capacities} if the absent one's whole failure domain
+ * is gone.
  *
  * <p>It is a function of the catalog's copy alone, and a shard needs to know only which of its own
  * replicas are away. So all nodes have the answer before a failure, and ask nobody during one.
  */
 public final class LeadPlan {
-  public static final LeadPlan NONE = new LeadPlan(Map.of(), Map.of());
+  public static final LeadPlan NONE = new LeadPlan(Set.of(), Map.of(), Map.of());
 
   /** A shard's place among those that prefer the same node, the heaviest first. */
   public record Turn(int index, int of) {}
 
   private static final Turn ONLY_TURN = new Turn(0, 1);
 
+  private final Set<Integer> nodes;
+
   /** By absent node, and then by shard. */
   private final Map<Integer, Map<Integer, Integer>> leadersWithout;
 
   private final Map<Integer, Turn> turns;
 
-  private LeadPlan(Map<Integer, Map<Integer, Integer>> leadersWithout, Map<Integer, Turn> turns) {
+  private LeadPlan(
+      Set<Integer> nodes,
+      Map<Integer, Map<Integer, Integer>> leadersWithout,
+      Map<Integer, Turn> turns) {
+    this.nodes = nodes;
     this.leadersWithout = leadersWithout;
     this.turns = turns;
   }
@@ -46,8 +53,9 @@ public final class LeadPlan {
       int node,
       Collection<Member> members,
       SortedMap<Integer, Placement> placements,
-      Map<Integer, Weight> weights) {
-    var loads = new Loads(weights, Map.of(), Map.of(), false);
+      Map<Integer, Weight> weights,
+      Capacities capacities) {
+    var loads = new Loads(weights, capacities, Map.of(), Map.of(), false);
     var linked = linkedTo(node, placements.tailMap(0));
     var heaviestFirst = new ArrayList<>(linked.entrySet());
     heaviestFirst.sort(Comparator.comparingInt(each -> -loads.weight(each.getKey()).traffic()));
@@ -70,7 +78,9 @@ public final class LeadPlan {
       var leaders = share(heaviestFirst, loads, survivors, absent);
       absent.forEach(each -> leadersWithout.put(each, leaders));
     }
-    return new LeadPlan(leadersWithout, turns(heaviestFirst));
+    var hosts = new TreeSet<>(List.of(node));
+    linked.values().forEach(placement -> hosts.addAll(placement.hosts()));
+    return new LeadPlan(hosts, leadersWithout, turns(heaviestFirst));
   }
 
   /** The shard's replicas, from the one that should lead it most. Those that are away come last. */
@@ -90,6 +100,16 @@ public final class LeadPlan {
       if (isAway.test(ranking.get(i))) ranking.add(ranking.remove(/* index */ i));
     }
     return ranking;
+  }
+
+  /** Whether it rests on that shard's weight and placement. */
+  public boolean coversShard(int shard) {
+    return turns.containsKey(shard);
+  }
+
+  /** Whether it rests on that node's capacity, and on which shards it has. */
+  public boolean coversNode(int node) {
+    return nodes.contains(node);
   }
 
   public Turn turn(int shard) {
@@ -123,6 +143,7 @@ public final class LeadPlan {
     Multiset<Integer> traffic = HashMultiset.create();
     for (var each : heaviestFirst)
       traffic.add(each.getValue().preferred(), loads.weight(each.getKey()).traffic());
+    loads.capacities().handicap(traffic, survivors, traffic.size());
     for (var each : heaviestFirst) {
       int shard = each.getKey();
       var placement = each.getValue();

@@ -6,15 +6,26 @@ import java.util.Map;
  * What has been measured, when moves are planned.
  *
  * @param weights by shard, for those that have been weighed
+ * @param capacities by which leads are shared
  * @param heldBytes by shard
  * @param roomBytes by node
  * @param mayExchange whether replicas may now be moved for the sake of their weights
  */
 public record Loads(
     Map<Integer, Weight> weights,
+    Capacities capacities,
     Map<Integer, Long> heldBytes,
     Map<Integer, Long> roomBytes,
     boolean mayExchange) {
+
+  /** Of nodes that are all sound. */
+  public Loads(
+      Map<Integer, Weight> weights,
+      Map<Integer, Long> heldBytes,
+      Map<Integer, Long> roomBytes,
+      boolean mayExchange) {
+    this(weights, Capacities.ALL_FULL, heldBytes, roomBytes, mayExchange);
+  }
 
   Weight weight(int shard) {
     return weights.getOrDefault(shard, Weight.AVERAGE);

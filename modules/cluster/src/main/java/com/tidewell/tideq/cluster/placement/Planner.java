@@ -305,12 +305,15 @@ public final class Planner {
     var movable = new TreeMap<Integer, Placement>();
     forEachSettled(movable::put);
     movable.remove(Groups.CATALOG_SHARD);
-    var balancer = new LeadBalancer(movable, leadTraffic, loads, this::isServing);
+    var serving = Sets.filter(members.keySet(), this::isServing);
+    long total = serving.stream().mapToLong(leadTraffic::count).sum();
+    var traffic = HashMultiset.create(leadTraffic);
+    loads.capacities().handicap(traffic, serving, total);
+    var balancer = new LeadBalancer(movable, traffic, loads, this::isServing);
     balancer.relieve(node -> !isActive(node));
     // While a node's replicas move, its traffic is not final, and a lead could be passed to and
     // fro.
-    balancer.balance(
-        Sets.filter(members.keySet(), node -> isServing(node) && !moves.contains(node)));
+    balancer.balance(Sets.filter(serving, node -> !moves.contains(node)));
     movable.forEach((shard, placement) -> {
       if (!placement.equals(placements.get(shard))) changes.put(shard, placement);
     });

@@ -11,7 +11,6 @@ import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.Traffic;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -130,7 +129,6 @@ class BalancingTest {
   }
 
   @Test
-  @KnownBug("A node whose links carry only some of its leads keeps them all")
   void nodesWhoseLinksFillTakeFewerLeadsWithoutOverloadingTheRest() {
     for (long seed : new long[] {90, 95, 99}) {
       var cluster = nineNodes(seed);
@@ -167,14 +165,13 @@ class BalancingTest {
   }
 
   @Test
-  @KnownBug("A node whose links carry only some of its leads keeps them all")
   void aSurvivorWithFullLinksLeadsLessWhileAZoneIsAway() {
     assertThat(leadsOfASurvivorWithFullLinks()).isLessThan(5);
   }
 
   @Test
   void aSurvivorWithFullLinksDoesNotLeaveAllItsLeadsToItsOnlyPartner() {
-    assertThat(leadsOfASurvivorWithFullLinks()).isEqualTo(6);
+    assertThat(leadsOfASurvivorWithFullLinks()).isGreaterThan(2);
   }
 
   private long leadsOfASurvivorWithFullLinks() {

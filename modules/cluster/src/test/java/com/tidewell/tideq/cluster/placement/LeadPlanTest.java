@@ -20,6 +20,7 @@ class LeadPlanTest {
   private final List<Member> members = new ArrayList<>();
   private final SortedMap<Integer, Placement> placements = new TreeMap<>();
   private final Map<Integer, Weight> weights = new HashMap<>();
+  private final Map<Integer, Integer> capacities = new HashMap<>();
 
   private void found(int nodes, int shards) {
     IntStream.rangeClosed(1, nodes)
@@ -31,7 +32,8 @@ class LeadPlanTest {
   /** Each shard goes by the plan of one of its own nodes. */
   private int leader(int shard, IntPredicate isAway) {
     var placement = placements.get(shard);
-    return LeadPlan.around(placement.preferred(), members, placements, weights)
+    return LeadPlan.around(
+            placement.preferred(), members, placements, weights, new Capacities(capacities))
         .ranking(shard, placement, isAway)
         .getFirst();
   }
@@ -97,6 +99,15 @@ class LeadPlanTest {
   }
 
   @Test
+  void survivorsShareByTheirCapacities() {
+    found(3, 12);
+    capacities.put(2, 50);
+
+    assertThat(placements.keySet().stream().filter(shard -> leader(shard, node -> node == 1) == 2))
+        .hasSize(4);
+  }
+
+  @Test
   void allReplicasOfAShardAgreeOnItsHeir() {
     found(27, 108);
     var random = new SplittableRandom(1);
@@ -105,7 +116,7 @@ class LeadPlanTest {
     placements.forEach((shard, placement) -> {
       IntPredicate isAway = node -> node == placement.preferred();
       for (int node : placement.replicas()) {
-        var plan = LeadPlan.around(node, members, placements, weights);
+        var plan = LeadPlan.around(node, members, placements, weights, new Capacities(capacities));
         assertThat(plan.ranking(shard, placement, isAway).getFirst())
             .isEqualTo(leader(shard, isAway));
       }

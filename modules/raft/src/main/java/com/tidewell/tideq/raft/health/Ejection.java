@@ -1,5 +1,7 @@
 package com.tidewell.tideq.raft.health;
 
+import com.tidewell.tideq.base.Backoff;
+
 /**
  * Whether a node is a lone outlier, which should lead nothing and be spared calls.
  *
@@ -14,13 +16,10 @@ final class Ejection {
   private static final long LEAST_WELL_MILLIS = 5_000;
 
   private static final long MOST_WELL_MILLIS = 300_000;
-  private static final int GROWTH = 8;
-  private static final long RELAPSE_MILLIS = 20_000;
 
+  private final Backoff probation = new Backoff(LEAST_WELL_MILLIS, MOST_WELL_MILLIS, 8, 20_000);
   private long notOutlierMillis;
   private long slowerMillis;
-  private long wellMillis = LEAST_WELL_MILLIS;
-  private long endedMillis = Long.MIN_VALUE / 2;
   private long barredUntilMillis = Long.MIN_VALUE;
   private volatile boolean inForce;
 
@@ -36,7 +35,7 @@ final class Ejection {
 
   /** Its partners now have its trouble, which was therefore overload. */
   void revoke(long now) {
-    inForce = false;
+    end(now);
     barredUntilMillis = now + MOST_WELL_MILLIS;
   }
 
@@ -49,12 +48,18 @@ final class Ejection {
     if (!isOutlier || isNeeded || now < barredUntilMillis) notOutlierMillis = now;
     if (isOutlier || isSlower) slowerMillis = now;
     if (!inForce && now - notOutlierMillis > SURE_MILLIS) {
-      boolean relapse = now - endedMillis < RELAPSE_MILLIS;
-      wellMillis = relapse ? Math.min(GROWTH * wellMillis, MOST_WELL_MILLIS) : LEAST_WELL_MILLIS;
+      probation.begin(now);
       inForce = true;
-    } else if (inForce && now - slowerMillis >= (isNeeded ? LEAST_WELL_MILLIS : wellMillis)) {
-      endedMillis = now;
-      inForce = false;
+    } else if (inForce && slowerMillis == now) {
+      probation.restart(now);
+    } else if (inForce
+        && (isNeeded ? now - slowerMillis >= LEAST_WELL_MILLIS : probation.isOver(now))) {
+      end(now);
     }
+  }
+
+  private void end(long now) {
+    probation.end(now);
+    inForce = false;
   }
 }
