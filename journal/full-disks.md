@@ -138,8 +138,24 @@ The files are a new stored form, so they are written from version 9. Before that
 - The layer is bounded, by the heap's share and its file. Past that, the log runs to the end of its spares and waits.
 - A node that is pulling a snapshot has [unflushed batches](snapshots-on-a-slow-disk.md) that it can no longer name, and cannot spill until RocksDB has flushed once.
 - A segment's new name can need a new block of `log/`, once that directory has outgrown its first.
-- A start needs new files, for RocksDB and for `identity`. The ballast stays for that.
+- Each start takes a spare. Two within the seconds that it takes to free a segment can leave none, and the log then waits.
 - ZFS and Btrfs do not overwrite in place. There the ballast is all that helps, as before.
 
 **Tests.** `FullDeviceTest`, `PagesPropertyTest.soTheyDoWhileRoomComesAndGoes`, and the simulator's full disks, of which one in four now gives nothing back.
 Two tests changed with the design: an idle node has three files in `log/` where it had two, and the writer waits only once its spares are used up.
+
+## A start with no room
+
+A start made new files for RocksDB and for `identity`, so a node that had gone on beside root's fill could not be restarted there.
+
+| Needs room | Now | Not chosen |
+|---|---|---|
+| RocksDB's new manifest | It is opened read-only, and the layer above takes the changes. The first write that finds room opens it again. A view from before then gets its snapshot at that moment, since nothing has changed yet. | Keeping the reader open for old views: the writer's compactions delete files that it opens lazily. |
+| `identity` | The old file stays, if it says the same. Otherwise the start fails, since damage must be recorded before the log leaves it behind. | Overwriting it in place, which a power cut can tear |
+| A new segment | A spare, as before | Going on in the last segment. A torn batch's records there would pass their checksums under a new header. |
+
+**A wrong guess** was that the spares were ready for this. In 6 of 8 seeds a power cut took their room or their names, which nothing had synced. They are synced now, and are made on the housekeeper so that no commit waits for that.
+
+**Measured** on three ext4 volumes that root had filled, with all nodes killed four times while full: 1,900 messages were received and deleted, exactly 100 were left, and the purge worked. Once there was room, sends resumed with no restart. One run.
+
+**Tests.** `FullDeviceTest.nodeStartsAgainAndAgainOnADeviceThatGivesNothingBack` failed before. `NoSpaceTest` has the reopening, on real files.

@@ -1,6 +1,6 @@
 # A device with no room stalls its node
 
-**Fixed** for a running node, and **open** for a start. The node now works in [room that it keeps](../full-disks.md#room-that-the-node-keeps), which also lists what is left. Nothing is lost.
+**Fixed.** The node now works in [room that it keeps](../full-disks.md#room-that-the-node-keeps), which also lists what is left. Nothing is lost.
 
 **Found by** the fault tests: see [full disks](../full-disks.md).
 
@@ -11,7 +11,7 @@ A node can also take the last byte itself. It measures its room once a tick, so 
 **Why we waited.** The log could overwrite the ballast in place. But no segment is freed without a checkpoint, and RocksDB makes new files for that, as it does at a start. The fix gives checkpoints files of their own too.
 
 **Tests.** `FullDeviceTest.smallRecordIsSyncedBesideAProgramThatTakesEachByteAsItIsFreed`, and `OverrunBallastTest` for the move, where the node kept its replica in 10 of 40 seeds and now does in none of 100.
-The spare segments take that burst, so one that is larger than they are would still stall the node. `FullDeviceTest.nodeStartsOnADeviceThatGivesNothingBack` is expected to fail.
+The spare segments take that burst, so one that is larger than they are would still stall the node.
 
 Two earlier fixes for the move were undone.
 

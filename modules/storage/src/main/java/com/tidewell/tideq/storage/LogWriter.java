@@ -144,7 +144,7 @@ final class LogWriter {
     allocatedBytes = segments.nextWasWritten() ? fileBytes : 0;
     file = segments.begin(Addresses.segment(first.start), fileBytes);
     fileSegment = Addresses.segment(first.start);
-    segments.stock();
+    segments.stockSoon();
   }
 
   /** A task of its own, so that a simulated power cut can fall between the write and the sync. */

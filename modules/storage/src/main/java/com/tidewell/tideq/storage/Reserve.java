@@ -21,6 +21,16 @@ final class Reserve {
 
   private Reserve() {}
 
+  /** Like {@link #allocate}, for a new file whose room must outlast a power cut. */
+  static boolean create(Disk disk, String name, long bytes) {
+    if (!allocate(disk, name, bytes)) return false;
+    try (var file = disk.openToWrite(name, false)) {
+      file.sync();
+    }
+    disk.syncDirectory(DIRECTORY);
+    return true;
+  }
+
   /** Returns whether the file has that much room now. It takes none from a device that is tight. */
   @CanIgnoreReturnValue
   static boolean allocate(Disk disk, String name, long bytes) {

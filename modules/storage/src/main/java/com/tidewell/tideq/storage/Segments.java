@@ -88,7 +88,7 @@ final class Segments {
   void stock() {
     while (spareCount() < Reserve.SEGMENTS) {
       String name = NEW_SPARE + lastNewSpare.incrementAndGet();
-      if (!Reserve.allocate(disk, name, settings.segmentBytes())) {
+      if (!Reserve.create(disk, name, settings.segmentBytes())) {
         if (size(disk, name) > 0) disk.delete(name);
         return;
       }
@@ -96,6 +96,11 @@ final class Segments {
         spares.add(new Spare(name, settings.segmentBytes(), /* isNew= */ true));
       }
     }
+  }
+
+  /** For the log's writer, whose commits should not wait for those syncs. */
+  void stockSoon() {
+    worker.execute(this::stock);
   }
 
   /** Whether the next segment will overwrite an earlier one. */
@@ -126,7 +131,10 @@ final class Segments {
     return file;
   }
 
-  /** Needs no sync: should a crash bring the name back, the segment is found dead again. */
+  /**
+   * Should a crash bring the name back, the segment is found dead again. So only a full device
+   * needs a sync, where the next start has nothing else to write to.
+   */
   void free(Segment segment) {
     inUse.remove(segment.number);
     String name = name(segment.number);
@@ -135,6 +143,7 @@ final class Segments {
       disk.delete(name);
       return;
     }
+    if (disk.freeBytes() < settings.segmentBytes()) disk.syncDirectory(DIRECTORY);
     var spare = found(spareName(segment.number), /* isNew= */ false);
     synchronized (this) {
       spares.add(spare);

@@ -41,7 +41,7 @@ final class SpillFiles {
   }
 
   void allocate(long bytesEach) {
-    if (!allocated) allocated = NAMES.stream().allMatch(n -> Reserve.allocate(disk, n, bytesEach));
+    if (!allocated) allocated = NAMES.stream().allMatch(n -> Reserve.create(disk, n, bytesEach));
   }
 
   /** The newest that is whole and goes on from that checkpoint, if any. */

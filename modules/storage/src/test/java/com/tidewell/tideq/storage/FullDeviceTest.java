@@ -1,10 +1,10 @@
 package com.tidewell.tideq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.base.disk.NoSpaceException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,13 +76,48 @@ class FullDeviceTest {
     node.commit(1, "a delete");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void nodeStartsAgainAndAgainOnADeviceThatGivesNothingBack(long seed) {
+    var victim = TestNode.started(seed);
+    var history = new Shelf.History();
+    var shelf = new Shelf(victim.group(1), history);
+    while (shelf.size() < 150) add(victim, shelf);
+    victim.simulation.runFor(2_000);
+    victim.disk.withholdRoom();
+
+    for (int start = 0; start < 6; start++) {
+      if (start == 5) victim.disk.freeUp();
+      victim.cutPowerAndStart();
+
+      assertThat(victim.storage.condition()).isEqualTo(Storage.Condition.SOUND);
+      var recovered = new Shelf(victim.group(1), history);
+      recovered.verifyRecovered();
+      var unread = recovered.verifyBodies();
+      victim.simulation.runUntil(() -> unread.get() == 0);
+      for (int step = 0; step < 20; step++) {
+        recovered.remove(victim.simulation.random());
+        victim.await(victim.group(1)::whenSynced);
+        victim.simulation.runFor(100);
+      }
+    }
+  }
+
   @Test
-  @KnownBug("A node cannot start on a device that root has filled")
-  void nodeStartsOnADeviceThatGivesNothingBack() {
-    node.commit(1, "kept");
+  void butNotIfItCannotSaveThatItsLogIsDamaged() {
+    node.commit(1, "first");
+    node.commit(1, "second");
+    node.commit(1, "third");
+    node.process.kill();
+    var place = node.disk.find("log", Bytes.utf8("second")).getFirst();
+    node.disk.flipBit(place.file(), place.position());
     node.disk.withholdRoom();
 
-    assertThatCode(node::start).doesNotThrowAnyException();
+    assertThatThrownBy(node::start).isInstanceOf(NoSpaceException.class);
+
+    node.disk.freeUp();
+    node.start();
+    assertThat(node.storage.condition()).isEqualTo(Storage.Condition.DAMAGED);
   }
 
   @Test

@@ -248,6 +248,8 @@ class ReclaimTest {
 
     node.disk.setCapacity(1 << 30);
     node.await(node.group(1)::whenSynced);
+    // A checkpoint's note has waited behind it, in a batch of its own.
+    node.simulation.runFor(1);
 
     assertThat(node.group(1).stalledMillis()).isZero();
   }

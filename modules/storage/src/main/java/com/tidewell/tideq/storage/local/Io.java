@@ -46,11 +46,14 @@ final class Io {
 
   /** Java hides the error's number. Its text depends on the locale, and free space can return. */
   private static boolean isOutOfSpace(Path subject, UncheckedIOException e) {
-    String text = String.valueOf(e.getMessage());
     var directory = subject.resolveSibling("").toFile();
-    return text.contains("No space left on device")
-        || text.contains("Disk quota exceeded")
+    return saysNoSpace(e)
         || (directory.getTotalSpace() > 0 && directory.getUsableSpace() < NEXT_TO_NOTHING_BYTES);
+  }
+
+  static boolean saysNoSpace(UncheckedIOException e) {
+    String text = String.valueOf(e.getMessage());
+    return text.contains("No space left on device") || text.contains("Disk quota exceeded");
   }
 
   static <T extends @Nullable Object> T get(Path subject, Call<T> call) {

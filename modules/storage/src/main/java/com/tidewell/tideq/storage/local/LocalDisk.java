@@ -9,6 +9,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
 import com.tidewell.tideq.base.disk.Mark;
+import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.io.IOException;
@@ -52,7 +53,7 @@ public final class LocalDisk implements Disk {
   private final Arena memory = Arena.ofShared();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean direct;
-  private volatile @Nullable RocksPages pages;
+  private volatile @Nullable PageDatabase pages;
 
   private LocalDisk(
       Path root,
@@ -236,13 +237,10 @@ public final class LocalDisk implements Disk {
 
   @Override
   public PageDatabase openPages() {
-    var mode =
-        readOnly
-            ? RocksPages.Mode.INSPECT
-            : hasPages() ? RocksPages.Mode.OPEN : RocksPages.Mode.CREATE;
     var opened =
-        RocksPages.open(
-            root.resolve(PageDatabase.DIRECTORY), mode, settings.pageCacheBytes(), pageFiles);
+        readOnly
+            ? openPages(RocksPages.Mode.INSPECT)
+            : hasPages() ? openStoredPages() : openPages(RocksPages.Mode.CREATE);
     pages = opened;
     return opened;
   }
@@ -272,6 +270,26 @@ public final class LocalDisk implements Disk {
     if (opened != null) opened.close();
     memory.close();
     lock.close();
+  }
+
+  private PageDatabase openStoredPages() {
+    try {
+      return openPagesToWrite();
+    } catch (NoSpaceException e) {
+      LOG.warn("The device is full, so the pages are only read for now: {}", e.getMessage());
+      return new RoomlessPages(openPages(RocksPages.Mode.INSPECT), this::openPagesToWrite);
+    }
+  }
+
+  /** Each attempt that fails leaves a file behind. */
+  private PageDatabase openPagesToWrite() {
+    if (freeBytes() == 0) throw new NoSpaceException(root + " has no room", null);
+    return openPages(RocksPages.Mode.OPEN);
+  }
+
+  private PageDatabase openPages(RocksPages.Mode mode) {
+    return RocksPages.open(
+        root.resolve(PageDatabase.DIRECTORY), mode, settings.pageCacheBytes(), pageFiles);
   }
 
   private FileChannel openChannel(Path path, boolean aligned) throws IOException {

@@ -151,7 +151,11 @@ final class RocksPages implements PageDatabase {
       return new RocksPages(directory, mode, options, db);
     } catch (RocksDBException e) {
       options.close();
-      throw translate(directory, e);
+      var failure = translate(directory, e);
+      // Where its file of options finds no room, only the text says so.
+      throw failure instanceof UncheckedIOException io && mode != Mode.INSPECT && Io.saysNoSpace(io)
+          ? new NoSpaceException(directory + ": " + e.getMessage(), e)
+          : failure;
     }
   }
 

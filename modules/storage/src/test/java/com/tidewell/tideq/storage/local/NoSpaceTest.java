@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -77,6 +79,43 @@ class NoSpaceTest {
     try (var disk = LocalDisk.open(directory, SETTINGS, _ -> {})) {
       assertThat(disk.openPages().get(key)).isEqualTo(Bytes.utf8("value"));
     }
+  }
+
+  @Test
+  void pagesAreReadUntilThereIsRoomToOpenThemForWriting() {
+    var key = Bytes.utf8("key");
+    try (var pages = open(RocksPages.Mode.CREATE)) {
+      pages.write(List.of(new PageChange.Put(key, Bytes.utf8("old"))));
+      pages.flush();
+    }
+    var change = List.<PageChange>of(new PageChange.Put(key, Bytes.utf8("new")));
+    var hasRoom = new AtomicBoolean();
+    Supplier<PageDatabase> toWrite =
+        () -> {
+          if (!hasRoom.get()) throw new NoSpaceException("full", null);
+          return open(RocksPages.Mode.OPEN);
+        };
+
+    try (var pages = new RoomlessPages(open(RocksPages.Mode.INSPECT), toWrite);
+        var before = pages.snapshot()) {
+      pages.snapshot().close();
+      assertThatThrownBy(() -> pages.write(change)).isInstanceOf(NoSpaceException.class);
+      assertThat(pages.get(key)).isEqualTo(Bytes.utf8("old"));
+
+      hasRoom.set(true);
+      pages.write(change);
+      pages.flush();
+
+      assertThat(pages.get(key)).isEqualTo(Bytes.utf8("new"));
+      assertThat(before.get(key)).isEqualTo(Bytes.utf8("old"));
+    }
+    try (var pages = open(RocksPages.Mode.OPEN)) {
+      assertThat(pages.get(key)).isEqualTo(Bytes.utf8("new"));
+    }
+  }
+
+  private RocksPages open(RocksPages.Mode mode) {
+    return RocksPages.open(directory, mode, SETTINGS.pageCacheBytes(), 32);
   }
 
   private static boolean flushes(PageDatabase pages) {
