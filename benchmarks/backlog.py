@@ -18,6 +18,8 @@ GENERATOR_CORES gives the generators cores of their own.
 
 import argparse
 import json
+import signal
+import sys
 import tempfile
 import threading
 import time
@@ -29,6 +31,7 @@ from lib.nodes import Nodes
 STEPS = ["fill", "settle", "expire", "restart", "rebuild", "join", "drain"]
 DEDUP_SECONDS = 340
 CALM_SECONDS = 15
+SEGMENT_BYTES = 64 << 20
 
 
 class Live:
@@ -94,7 +97,8 @@ class Backlog:
     def settle(self):
         def is_settled():
             disk = self.nodes.metrics()
-            return disk["disk_used_bytes"] != 0 and disk["disk_cold_bytes"] > 0.97 * disk["disk_live_bytes"]
+            in_log = disk["disk_live_bytes"] - disk["disk_cold_bytes"]
+            return disk["disk_cold_bytes"] and in_log <= 3 * SEGMENT_BYTES
 
         self.nodes.until(is_settled, pause=1)
         took = time.monotonic() - self.filled_at
@@ -135,17 +139,15 @@ class Backlog:
         with self.evicting():
             began = time.time()
             nodes.start(3)
-            nodes.until(lambda: nodes.get(3, "/health/live"), pause=0.05)
-            up = time.time()
-            nodes.until(lambda: nodes.is_ready(3) and not nodes.metrics(3)["group_suspect"]
-                        and nodes.metrics()["group_voters"] >= voters)
+            nodes.until(lambda: (own := nodes.metrics(3)) and not own["group_suspect"])
+            nodes.until(lambda: nodes.metrics()["group_voters"] >= voters)
             voting = time.time()
-            nodes.until(lambda: not nodes.metrics(3)["bodies_missing"])
+            nodes.until(lambda: (own := nodes.metrics(3)) and not own["bodies_missing"], pause=0.5)
             ended = time.time()
         donors = nodes.cpu_seconds(1) + nodes.cpu_seconds(2) - donors
         return (
-            f"up {up - began:.1f} s, votes {voting - began:.1f}, whole {ended - began:.1f}:"
-            f" {wanted / 1e6 / (ended - up):.0f} MB/s; CPU {nodes.cpu_seconds(3):.0f} s,"
+            f"votes {voting - began:.1f} s, whole {ended - began:.1f}:"
+            f" {wanted / 1e6 / (ended - began):.0f} MB/s; CPU {nodes.cpu_seconds(3):.0f} s,"
             f" donors' {donors:.0f}{self.live_sends(began)}"
         )
 
@@ -229,6 +231,7 @@ def parse_options():
 
 def main():
     options = parse_options()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with tempfile.TemporaryDirectory(prefix="tideq-bench.") as scratch:
         with Nodes(options.dir or scratch, options.memory_mb) as nodes:
             nodes.until(lambda: all(map(nodes.is_ready, nodes.processes)))
