@@ -51,6 +51,9 @@ final class Checkpointer {
   /** Cuts this far apart delay no call twice: journal/checkpoints-in-rounds.md. */
   private static final long CUT_GAP_MILLIS = 25;
 
+  /** Spans the pause between one snapshot and the next. */
+  private static final long BULK_GAP_MILLIS = 300;
+
   private final StorageSettings settings;
   private final Loop worker;
   private final LoopLog log;
@@ -69,6 +72,7 @@ final class Checkpointer {
   private volatile boolean changed;
   private volatile boolean awaited;
   private volatile boolean bulkCame;
+  private volatile long bulkUntilMillis = Long.MIN_VALUE;
   private volatile long dueAtSyncedBytes;
   private final ClusterVersion version;
   private volatile CheckpointHead head;
@@ -127,8 +131,14 @@ final class Checkpointer {
   }
 
   /** See {@link GroupStorage#noteBulkPages}. Safe for any thread. */
-  void noteBulk() {
+  void noteBulk(long nowMillis) {
     bulkCame = true;
+    bulkUntilMillis = nowMillis + BULK_GAP_MILLIS;
+  }
+
+  /** Safe for any thread. */
+  boolean isBulkComing(long nowMillis) {
+    return nowMillis < bulkUntilMillis;
   }
 
   /** Whether changed pages take more of the heap than their share. Safe for any thread. */

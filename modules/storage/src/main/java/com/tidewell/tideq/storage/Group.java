@@ -228,7 +228,12 @@ final class Group implements GroupStorage {
 
   @Override
   public void noteBulkPages() {
-    node.checkpointer.noteBulk();
+    node.checkpointer.noteBulk(loop().nowMillis());
+  }
+
+  @Override
+  public boolean areBulkPagesComing() {
+    return node.checkpointer.isBulkComing(loop().nowMillis());
   }
 
   @Override

@@ -168,6 +168,9 @@ public interface GroupStorage {
    */
   void noteBulkPages();
 
+  /** Whether any group of this node has just said so. */
+  boolean areBulkPagesComing();
+
   /** Whether so many pages wait on the heap for a checkpoint that no bulk of them should follow. */
   boolean arePagesBackedUp();
 

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Walks all the unreleased messages of a saved index, a batch at a time. */
@@ -76,8 +77,15 @@ final class BacklogCursor {
    * be empty before the walk is finished.
    */
   List<BodyRef> next(PageReader index, int batchBytes, Predicate<BodyRef> filter) {
-    if (ahead.isEmpty() && !sawLastRow) readRows(index);
+    if (ahead.isEmpty() && !sawLastRow) readRows(index, this::list);
     return takeBatch(ahead, batchBytes, filter);
+  }
+
+  /** Passes over what has been listed already, and then over some whole pages. */
+  void skip(PageReader index, Consumer<List<BodyRef>> listed, Consumer<IndexPage> pages) {
+    listed.accept(List.copyOf(ahead));
+    ahead.clear();
+    if (!sawLastRow) readRows(index, pages);
   }
 
   /** As {@link #next}, for the live index. */
@@ -85,7 +93,14 @@ final class BacklogCursor {
     return next(context.state().table(), context.settings().batchBytes(), context.index()::holds);
   }
 
-  private void readRows(PageReader index) {
+  private void list(IndexPage page) {
+    for (long rest = page.filled(); rest != 0; rest &= rest - 1) {
+      int slot = SlotPage.firstOf(rest);
+      if (page.timeMillis(slot) <= untilMillis) ahead.add(page.ref(slot));
+    }
+  }
+
+  private void readRows(PageReader index, Consumer<IndexPage> pages) {
     boolean inTails = RowKind.SUBJECT.owns(position);
     var keys = new ArrayList<Bytes>();
     index.scan(
@@ -93,11 +108,8 @@ final class BacklogCursor {
         (inTails ? RowKind.SUBJECT : RowKind.INDEX_PAGE).end(),
         (key, row) -> {
           var id = RowKind.pageOf(key);
-          var page = inTails ? Subject.decode(id.subject(), row).tail : IndexPage.decode(id, row);
-          for (long rest = page.filled(); rest != 0; rest &= rest - 1) {
-            int slot = SlotPage.firstOf(rest);
-            if (page.timeMillis(slot) <= untilMillis) ahead.add(page.ref(slot));
-          }
+          pages.accept(
+              inTails ? Subject.decode(id.subject(), row).tail : IndexPage.decode(id, row));
           keys.add(key);
           return keys.size() < ROWS_PER_SEEK && ahead.size() < MAX_BATCH_BODIES;
         });

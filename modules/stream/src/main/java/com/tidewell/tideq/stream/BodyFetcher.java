@@ -29,13 +29,16 @@ final class BodyFetcher {
       List<BodyRef> missing,
       List<Integer> lackingNodes,
       boolean wasTurnedAway,
-      boolean showsDamage) {}
+      boolean showsDamage) {
+    static final Result NOTHING_MISSING = new Result(null, List.of(), List.of(), false, false);
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(BodyFetcher.class);
 
   private final StreamContext context;
   private final BooleanSupplier isFilling;
   private final Map<Long, Round> waiting = new TreeMap<>();
+  private final Silences silences = new Silences();
 
   /** The node that last gave a body. Asking it first avoids waiting for one that is down. */
   private int helpfulNode;
@@ -43,6 +46,10 @@ final class BodyFetcher {
   BodyFetcher(StreamContext context, BooleanSupplier isFilling) {
     this.isFilling = isFilling;
     this.context = context;
+  }
+
+  int helpfulNode() {
+    return helpfulNode;
   }
 
   void fetch(List<BodyRef> wanted, long timeoutMillis, Consumer<Result> done) {
@@ -65,12 +72,15 @@ final class BodyFetcher {
   }
 
   void fetchOnlyFrom(int node, List<BodyRef> wanted, long timeoutMillis, Consumer<Result> done) {
-    new Round(wanted, List.of(node).iterator(), timeoutMillis, () -> {}, done).askNext();
+    var round = new Round(wanted, List.of(node).iterator(), timeoutMillis, () -> {}, done);
+    round.isAside = true;
+    round.askNext();
   }
 
   /** Asks that node for a body that is on its way from another too, and so does not store it. */
   void probe(int node, BodyRef ref, long timeoutMillis, Consumer<Result> done) {
     var round = new Round(List.of(ref), List.of(node).iterator(), timeoutMillis, () -> {}, done);
+    round.isAside = true;
     round.stores = false;
     round.askNext();
   }
@@ -121,6 +131,7 @@ final class BodyFetcher {
   }
 
   void receive(int node, BodyMessage.Reply reply) {
+    silences.heard(node);
     var round = waiting.remove(reply.id());
     if (round != null) round.take(node, reply.answers());
   }
@@ -143,6 +154,10 @@ final class BodyFetcher {
     private @Nullable Bytes onlyBody;
     private int asked;
     private boolean stores = true;
+
+    /** Whether it leaves {@link #helpfulNode} as it is. */
+    private boolean isAside;
+
     private boolean wasTurnedAway;
     private boolean showsDamage;
 
@@ -168,11 +183,19 @@ final class BodyFetcher {
         done.accept(new Result(onlyBody, missing, lackingNodes, wasTurnedAway, showsDamage));
         return;
       }
+      int node = nodes.next();
+      // A snapshot asks again and again before it gives a body up.
+      if (showsDamage
+          && context.isPreparingSnapshot()
+          && !silences.isWorthAsking(node, context.loop().nowMillis())) {
+        askNext();
+        return;
+      }
       // Random, so that a reply to this node's previous process matches nothing.
       long id = context.loop().random().nextLong();
       waiting.put(id, this);
-      context.send(nodes.next(), new BodyMessage.Request(id, missing));
-      expireLater(id, timeoutMillis);
+      context.send(node, new BodyMessage.Request(id, missing));
+      expireLater(id, node, timeoutMillis);
     }
 
     void take(int node, List<BodyMessage.Answer> answers) {
@@ -190,7 +213,7 @@ final class BodyFetcher {
         if (answer.status() == BodyMessage.Status.HERE && ref.matches(answer.body())) {
           refs.add(ref);
           bodies.add(answer.body());
-          helpfulNode = node;
+          if (!isAside) helpfulNode = node;
         } else if (answer.status() == BodyMessage.Status.RELEASED) {
           // That is committed, however far behind this replica is.
           context.bodies().gaps().forget(ref.subject(), ref.sequence());
@@ -214,12 +237,14 @@ final class BodyFetcher {
   }
 
   /** The timer holds only the ID, so it keeps no fetched body alive. */
-  private void expireLater(long id, long timeoutMillis) {
+  private void expireLater(long id, int node, long timeoutMillis) {
     context.later(
         timeoutMillis,
         () -> {
           var round = waiting.remove(id);
-          if (round != null) round.askNext();
+          if (round == null) return;
+          silences.expired(node, timeoutMillis);
+          round.askNext();
         });
   }
 }

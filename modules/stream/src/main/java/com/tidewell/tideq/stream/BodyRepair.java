@@ -1,14 +1,10 @@
 package com.tidewell.tideq.stream;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +20,6 @@ final class BodyRepair {
   private static final long LEAST_PAUSE_MILLIS = 20;
   private static final long MOST_PAUSE_MILLIS = 10_000;
   private static final long LEAST_TIMEOUT_MILLIS = 1_000;
-  private static final int PAGES_PER_SEEK = BacklogCursor.MAX_BATCH_BODIES / PageId.SLOTS;
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
@@ -119,7 +114,7 @@ final class BodyRepair {
   private void passAfter(long delayMillis) {
     if (nextPass != null) nextPass.cancel();
     pauseMillis = delayMillis;
-    nextPass = context.loop().schedule(delayMillis, () -> new Pass().step());
+    nextPass = context.loop().schedule(delayMillis, this::beginPass);
   }
 
   private void logLoss(@Nullable BodyRef example) {
@@ -136,120 +131,60 @@ final class BodyRepair {
   }
 
   /** Asks once for every body that is missing, and then makes the outcome durable. */
-  private final class Pass {
-    private final List<Runnable> ownWaiters = waiters;
-    private final long openedBefore = gaps.openedCount();
-    private final ArrayDeque<BodyRef> ahead = new ArrayDeque<>();
-    private @Nullable Bytes position = RowKind.GAPS.key();
+  private void beginPass() {
+    passing = true;
+    nextPass = null;
+    var ownWaiters = waiters;
+    waiters = new ArrayList<>();
+    long openedBefore = gaps.openedCount();
+    // It grows with the pause, or a slow link would never get a batch through.
+    long timeoutMillis = Math.max(LEAST_TIMEOUT_MILLIS, pauseMillis);
+    RepairPass.begin(
+        context,
+        fetcher,
+        isFilling,
+        timeoutMillis,
+        outcome -> {
+          Runnable end =
+              () -> {
+                endPass(outcome, openedBefore);
+                ownWaiters.forEach(Runnable::run);
+              };
+          if (outcome.wasCutShort()) end.run();
+          else save(end);
+        });
+  }
 
-    /** The nodes that have lacked all that is left so far. Null while nothing is. */
-    private @Nullable Set<Integer> lacking;
-
-    private @Nullable BodyRef example;
-
-    Pass() {
-      passing = true;
-      nextPass = null;
-      waiters = new ArrayList<>();
+  private void save(Runnable done) {
+    long opened = gaps.openedCount();
+    long filled = gaps.filledCount();
+    if (opened == durableOpened && filled == durableFilled) {
+      done.run();
+      return;
     }
+    context
+        .storage()
+        .checkpoint(() -> {
+          durableOpened = opened;
+          durableFilled = filled;
+          if (!context.isClosed()) done.run();
+        });
+  }
 
-    void step() {
-      if (context.isClosed()) return;
-      if (context.storage().isExhausted()) {
-        leave(List.of());
-        end();
-      } else if (context.storage().isBackedUp()) {
-        context.later(LEAST_PAUSE_MILLIS, this::step);
-      } else if (!ahead.isEmpty()) {
-        mend(BacklogCursor.takeBatch(ahead, context.settings().batchBytes(), _ -> true));
-      } else if (position != null) {
-        seek(position);
-        context.later(0, this::step);
-      } else {
-        save();
-      }
-    }
-
-    private void seek(Bytes from) {
-      var pages = gaps.from(from, PAGES_PER_SEEK);
-      position = pages.isEmpty() ? null : RowKind.after(RowKind.GAPS.key(pages.lastKey()));
-      pages.forEach((page, slots) -> {
-        long held = context.index().heldSlots(page);
-        if (!context.isPreparingSnapshot()) gaps.forget(page, ~held);
-        else if ((slots & ~held) != 0) leave(List.of());
-        for (long rest = slots & held; rest != 0; rest &= rest - 1) {
-          var ref = context.index().find(page.subject(), page.sequenceOf(SlotPage.firstOf(rest)));
-          if (ref != null) ahead.add(ref);
-        }
-      });
-    }
-
-    /** This node's own copy is tried first: it may be cached, or its read may work this time. */
-    private void mend(List<BodyRef> batch) {
-      Gather.<BodyRef, @Nullable Bytes>all(
-          batch,
-          context.bodies()::read,
-          own -> {
-            if (context.isClosed()) return;
-            var found = new ArrayList<BodyRef>();
-            var bodies = new ArrayList<Bytes>();
-            var wanted = new ArrayList<BodyRef>();
-            for (int i = 0; i < batch.size(); i++) {
-              var body = own.get(i);
-              (body == null ? wanted : found).add(batch.get(i));
-              if (body != null) bodies.add(body);
-            }
-            // It grows with the pause, or a slow link would never get a batch through.
-            long timeoutMillis = Math.max(LEAST_TIMEOUT_MILLIS, pauseMillis);
-            fetcher.keep(found, bodies, () -> fetcher.fetch(wanted, timeoutMillis, this::fetched));
-          });
-    }
-
-    private void fetched(BodyFetcher.Result result) {
-      if (!result.missing().isEmpty()) {
-        example = result.missing().getFirst();
-        leave(result.lackingNodes());
-      }
-      // Copies that ran ahead of the disk would back the log up, and have sends refused.
-      if (!context.isClosed()) context.storage().whenSynced(() -> context.catchUp(this::step));
-    }
-
-    private void leave(List<Integer> nodesWithout) {
-      if (lacking == null) lacking = new TreeSet<>(nodesWithout);
-      else lacking.retainAll(nodesWithout);
-    }
-
-    private void save() {
-      long opened = gaps.openedCount();
-      long filled = gaps.filledCount();
-      if (opened == durableOpened && filled == durableFilled) {
-        end();
-        return;
-      }
-      context
-          .storage()
-          .checkpoint(() -> {
-            durableOpened = opened;
-            durableFilled = filled;
-            if (!context.isClosed()) end();
-          });
-    }
-
-    private void end() {
-      passing = false;
-      if (health().lost() == 0) lostSinceMillis = context.loop().nowMillis();
-      lastLacking = lacking == null ? Set.of() : Set.copyOf(lacking);
-      // One that has said so and then fallen silent is no copy that anyone can count on.
-      // But a fill may outlast the rebuild of a replica that has said so.
-      if (lacking != null && lackingAsOfOpened == openedBefore && !isFilling.getAsBoolean())
-        lacking.addAll(lackingNodes);
-      lackingNodes = lacking == null ? List.of() : List.copyOf(lacking);
-      lackingAsOfOpened = openedBefore;
-      logLoss(example);
-      boolean hasNews = gaps.openedCount() != openedBefore || !waiters.isEmpty();
-      if (hasNews) passAfter(LEAST_PAUSE_MILLIS);
-      else if (missingCount() > 0) passAfter(Math.min(2 * pauseMillis, MOST_PAUSE_MILLIS));
-      ownWaiters.forEach(Runnable::run);
-    }
+  private void endPass(RepairPass.Outcome outcome, long openedBefore) {
+    var lacking = outcome.lacking();
+    passing = false;
+    if (health().lost() == 0) lostSinceMillis = context.loop().nowMillis();
+    lastLacking = lacking == null ? Set.of() : Set.copyOf(lacking);
+    // One that has said so and then fallen silent is no copy that anyone can count on.
+    // But a fill may outlast the rebuild of a replica that has said so.
+    if (lacking != null && lackingAsOfOpened == openedBefore && !isFilling.getAsBoolean())
+      lacking.addAll(lackingNodes);
+    lackingNodes = lacking == null ? List.of() : List.copyOf(lacking);
+    lackingAsOfOpened = openedBefore;
+    logLoss(outcome.example());
+    boolean hasNews = gaps.openedCount() != openedBefore || !waiters.isEmpty();
+    if (hasNews) passAfter(LEAST_PAUSE_MILLIS);
+    else if (missingCount() > 0) passAfter(Math.min(2 * pauseMillis, MOST_PAUSE_MILLIS));
   }
 }

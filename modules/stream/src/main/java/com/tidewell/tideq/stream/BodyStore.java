@@ -59,6 +59,11 @@ final class BodyStore {
     return locate(ref.subject(), ref.sequence()) == null || gaps.has(ref.subject(), ref.sequence());
   }
 
+  /** The same, for each slot of a page. */
+  long lackingSlots(PageId id) {
+    return ~peek(id).filled() | gaps.slots(id);
+  }
+
   @Nullable Location locate(long subject, long sequence) {
     var page = pages.get(subject, PageId.numberOf(sequence));
     int slot = PageId.slotOf(sequence);

@@ -62,10 +62,31 @@ final class Filling {
     return true;
   }
 
+  /** These must be lacking. */
   void leave(List<BodyRef> refs) {
-    for (var ref : refs) gaps.open(ref.subject(), ref.sequence());
-    bodies += refs.size();
-    for (var ref : refs) bytes += GroupStorage.copyBytes(ref.bodyBytes());
+    for (var ref : refs) {
+      open(PageId.of(ref.subject(), ref.sequence()), 1L << PageId.slotOf(ref.sequence()));
+      bytes += GroupStorage.copyBytes(ref.bodyBytes());
+    }
+    if (!refs.isEmpty()) save();
+  }
+
+  /** Leaves those of its bodies that this node lacks. */
+  void leave(IndexPage page) {
+    long lacking = page.filled() & context.bodies().lackingSlots(page.id());
+    if (lacking == 0) return;
+    open(page.id(), lacking);
+    for (long rest = lacking; rest != 0; rest &= rest - 1)
+      bytes += GroupStorage.copyBytes(page.bodyBytes(SlotPage.firstOf(rest)));
+    save();
+  }
+
+  private void open(PageId page, long slots) {
+    gaps.open(page, slots);
+    bodies += Long.bitCount(slots);
+  }
+
+  private void save() {
     var row = new Encoder(20).number(bodies).number(bytes);
     context.localTable().put(RowKind.FILLING.key(), row.toBytes());
   }

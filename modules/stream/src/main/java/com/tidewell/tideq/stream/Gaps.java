@@ -60,10 +60,15 @@ final class Gaps {
   }
 
   void open(long subject, long sequence) {
-    if (has(subject, sequence)) return;
-    var page = PageId.of(subject, sequence);
-    openedCount++;
-    write(page, slots(page) | bit(sequence), 1);
+    open(PageId.of(subject, sequence), bit(sequence));
+  }
+
+  void open(PageId page, long missing) {
+    long before = slots(page);
+    int added = Long.bitCount(missing & ~before);
+    if (added == 0) return;
+    openedCount += added;
+    write(page, before | missing, added);
   }
 
   /** Takes note that this node now has a good copy. */
@@ -109,7 +114,7 @@ final class Gaps {
     else table.put(RowKind.GAP_COUNT.key(), new Encoder(10).number(count).toBytes());
   }
 
-  private long slots(PageId page) {
+  long slots(PageId page) {
     return rows.get(page.subject(), page.number()).slots;
   }
 

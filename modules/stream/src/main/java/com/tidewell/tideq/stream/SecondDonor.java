@@ -2,11 +2,12 @@ package com.tidewell.tideq.stream;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
- * Another replica from which a snapshot's bodies are fetched, while its donor's window is full. A
- * replica gets batches only after it has given a body, so that no snapshot waits for one that is
- * down or behind.
+ * Another replica from which bodies are fetched, while the first donor's window is full. A replica
+ * gets batches only after it has given a body, so that no transfer waits for one that is down or
+ * behind.
  */
 final class SecondDonor {
   private static final long TIMEOUT_MILLIS = 1_000;
@@ -14,7 +15,7 @@ final class SecondDonor {
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
-  private final int firstDonor;
+  private final IntSupplier firstDonor;
   private final FetchWindow window;
 
   /** 0 while there is none. */
@@ -22,7 +23,7 @@ final class SecondDonor {
 
   private long probeDueMillis;
 
-  SecondDonor(StreamContext context, BodyFetcher fetcher, int firstDonor) {
+  SecondDonor(StreamContext context, BodyFetcher fetcher, IntSupplier firstDonor) {
     this.context = context;
     this.fetcher = fetcher;
     this.firstDonor = firstDonor;
@@ -30,7 +31,11 @@ final class SecondDonor {
   }
 
   boolean isFree() {
-    return node != 0 && window.hasRoom() && !context.peers().isCongested(node);
+    return isKnown() && window.hasRoom() && !context.peers().isCongested(node);
+  }
+
+  private boolean isKnown() {
+    return node != 0 && node != firstDonor.getAsInt();
   }
 
   boolean isIdle() {
@@ -40,16 +45,16 @@ final class SecondDonor {
   /** Looks for one, unless there is one, with a body that the first donor is asked for too. */
   void probe(BodyRef ref, Runnable found) {
     long now = context.loop().nowMillis();
-    if (node != 0 || now < probeDueMillis) return;
+    if (isKnown() || now < probeDueMillis) return;
     probeDueMillis = now + PROBE_EVERY_MILLIS;
-    for (int other : context.otherReplicas(firstDonor)) {
-      if (other == firstDonor) continue;
+    for (int other : context.otherReplicas(0)) {
+      if (other == firstDonor.getAsInt()) continue;
       fetcher.probe(
           other,
           ref,
           TIMEOUT_MILLIS,
           result -> {
-            if (node != 0 || result.onlyBody() == null) return;
+            if (isKnown() || result.onlyBody() == null) return;
             node = other;
             found.run();
           });

@@ -72,7 +72,7 @@ final class SnapshotBodies {
     this.pruner = pruner;
     this.snapshot = snapshot;
     this.donorNode = donorNode;
-    second = new SecondDonor(context, fetcher, donorNode);
+    second = new SecondDonor(context, fetcher, () -> donorNode);
     window = new FetchWindow(context.settings());
     this.done = done;
   }
@@ -118,6 +118,12 @@ final class SnapshotBodies {
       stepAfter(1);
     } else if (mustWait()) {
       stepAfter(PAUSE_MILLIS);
+    } else if (leavesRest) {
+      context.storage().noteBulkPages();
+      filling.leave(held);
+      held = List.of();
+      cursor.skip(snapshot, filling::leave, filling::leave);
+      stepAfter(0);
     } else {
       var batch = held.isEmpty() ? nextBatch() : held;
       held = List.of();
@@ -134,8 +140,7 @@ final class SnapshotBodies {
   }
 
   private List<BodyRef> nextBatch() {
-    int bytes = leavesRest ? Integer.MAX_VALUE : context.settings().requestBytes();
-    var batch = cursor.next(snapshot, bytes, context.bodies()::lacks);
+    var batch = cursor.next(snapshot, context.settings().requestBytes(), context.bodies()::lacks);
     listedBytes += BodyRef.bytesOf(batch);
     return batch;
   }
@@ -143,9 +148,7 @@ final class SnapshotBodies {
   /** A small snapshot is over before anybody could have answered. */
   private void take(List<BodyRef> batch) {
     long nowMillis = context.loop().nowMillis();
-    if (leavesRest) {
-      filling.leave(batch);
-    } else if (listedBytes < context.storage().fileBytes() / 4 || nowMillis < askAgainMillis) {
+    if (listedBytes < context.storage().fileBytes() / 4 || nowMillis < askAgainMillis) {
       begin(batch);
     } else {
       held = batch;

@@ -40,6 +40,7 @@ final class SnapshotKeys {
 
   private void step(DedupTable loading, Runnable done) {
     if (!loading.equals(table)) return;
+    context.storage().noteBulkPages();
     if (loading.load(ROWS_PER_STEP)) done.run();
     else context.catchUp(() -> step(loading, done));
   }

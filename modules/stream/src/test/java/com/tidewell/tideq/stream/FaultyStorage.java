@@ -163,6 +163,11 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public boolean areBulkPagesComing() {
+    return real.areBulkPagesComing();
+  }
+
+  @Override
   public boolean arePagesBackedUp() {
     return real.arePagesBackedUp();
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.raft.Terms;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +35,25 @@ class VoteFirstTest {
     fill();
     assertThat(cluster.nodes.storage(wiped).stats().expected().bytes()).isZero();
     cluster.assertHoldsIntact(wiped, ORDERS, BACKLOG);
+  }
+
+  @Test
+  void fillKeepsSeveralBatchesUnderWayFromBothPeers() {
+    gather();
+    rebuildUpToItsVote();
+    for (int peer : List.of(leader, other)) {
+      cluster.nodes.network().delay(peer, wiped, 40);
+      cluster.faults(peer).reads = 0;
+    }
+    long beganMillis = cluster.simulation.nowMillis();
+
+    cluster.faults(wiped).backedUpAfterCopies = Long.MAX_VALUE;
+    cluster.simulation.runUntil(() -> health(wiped).isFullCopy());
+
+    // One batch at a time would take 85 round trips.
+    assertThat(cluster.simulation.nowMillis() - beganMillis).isLessThan(45 * 40);
+    for (int peer : List.of(leader, other))
+      assertThat(cluster.faults(peer).reads).isGreaterThan(BACKLOG / 4);
   }
 
   @Test
@@ -113,8 +131,6 @@ class VoteFirstTest {
   }
 
   @Test
-  @KnownBug(
-      "After a loss amid a fill, a shard takes no sends for long if one of its nodes stays away")
   void andItHasASecondVoterWithinSeconds() {
     acceptLossAmidTheFill();
 
