@@ -31,7 +31,7 @@ public final class AutoWidener {
   /** A shorter burst is over before more parts could repay what they cost for good. */
   private static final long LASTING_MILLIS = 30_000;
 
-  /** It takes some seconds to saturate the next leader. */
+  /** A queue's rate is unknown for some seconds after its lead has moved. */
   private static final long MOST_GAP_MILLIS = 8_000;
 
   /**
@@ -49,7 +49,15 @@ public final class AutoWidener {
   /** The deep part goes on getting its share of the sends, so that must fall steeply. */
   private static final int DEEP_WIDENING = 4;
 
-  private record Streak(long version, long sinceMillis, long seenMillis) {}
+  /**
+   * A time in which a queue has stayed busy, and has saturated one leader after another. A leader
+   * that is saturated passes the lead on, and the next may take half a minute to look so.
+   */
+  private record Streak(long version, long sinceMillis, long saturatedMillis, long busyMillis) {
+    boolean isOver(long now) {
+      return now - busyMillis > MOST_GAP_MILLIS || now - saturatedMillis > LASTING_MILLIS;
+    }
+  }
 
   private final Catalog catalog;
   private final BusyQueues busyQueues;
@@ -108,18 +116,17 @@ public final class AutoWidener {
   }
 
   private void widenBusy(Survey survey, int widest, long now) {
-    streaks.values().removeIf(streak -> now - streak.seenMillis > MOST_GAP_MILLIS);
+    streaks.values().removeIf(streak -> streak.isOver(now));
     busyQueues
         .byName(survey)
         .forEach((name, busy) -> {
           var queue = settled(name);
-          int width = Math.min(busy.advisedWidth(), widest);
           // Only a doubling is worth its look-ups, and so a queue is widened a few times at most.
-          if (queue != null
-              && width > busy.width()
-              && busy.advisedWidth() >= 2 * busy.width()
-              && queue.parts().stream().anyMatch(part -> survey.isSaturated(part.shard()))
-              && hasLasted(name, queue, now)) {
+          if (queue == null || busy.advisedWidth() < 2 * busy.width()) return;
+          boolean saturates =
+              queue.parts().stream().anyMatch(part -> survey.isSaturated(part.shard()));
+          int width = Math.min(busy.advisedWidth(), widest);
+          if (hasLasted(name, queue, saturates, now) && width > busy.width()) {
             streaks.remove(name);
             directory.widen(queue, width, MOST_BACKLOG_SECONDS * busy.sendsPerSecond());
           }
@@ -133,11 +140,15 @@ public final class AutoWidener {
     return entry.queue().formerWidths().isEmpty() ? entry.queue() : null;
   }
 
-  private boolean hasLasted(QueueName name, Queue queue, long now) {
+  private boolean hasLasted(QueueName name, Queue queue, boolean saturates, long now) {
     var earlier = streaks.get(name);
-    long since = earlier != null && earlier.version == queue.version() ? earlier.sinceMillis : now;
-    streaks.put(name, new Streak(queue.version(), since, now));
-    return now - since >= LASTING_MILLIS;
+    if (earlier == null || earlier.version != queue.version()) {
+      if (saturates) streaks.put(name, new Streak(queue.version(), now, now, now));
+      return false;
+    }
+    long saturatedMillis = saturates ? now : earlier.saturatedMillis;
+    streaks.put(name, new Streak(earlier.version, earlier.sinceMillis, saturatedMillis, now));
+    return saturatedMillis - earlier.sinceMillis >= LASTING_MILLIS;
   }
 
   /**

@@ -188,6 +188,20 @@ class AutoWideningTest {
   }
 
   @Test
+  void aQueueThatTakesSomeTimeToSaturateEachLeaderIsWidened() {
+    var queue = start(6);
+
+    for (int leader = 0; leader < 3; leader++) {
+      capacity = 10 * HOT;
+      queue = load(queue, HOT, 14);
+      capacity = HOT;
+      queue = load(queue, HOT, 6);
+    }
+
+    assertThat(queue.parts()).hasSize(6);
+  }
+
+  @Test
   void aLeaderWithSlowLinksOfItsOwnLeavesItNarrow() {
     capacity = 10 * HOT;
     var queue = load(start(6), HOT, 5);
