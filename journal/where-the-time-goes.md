@@ -10,3 +10,71 @@ The admission, the owner of leads, HTTP/2, cold files and the catch-up budget ha
 4. Does it hold through the shipped balancer, with all of the load?
 
 The smallest cluster that answers them is that of [the last run](where-the-other-half-goes.md): 27 nodes of eight cores, and 39 generators of four. One more machine records a history for the checker.
+
+## The machines
+
+Virtual, with AMD EPYC cores whose hosts took from nothing to nearly three of the eight. Packets pass through a tunnel that runs on **one thread** of the same machine, and pays by the packet. An idle round trip took 3.5 ms.
+A process could open 20,000 files, so a node took 14,063 connections. Nodes had TLS, `memoryMb: 10240` and 108 shards. The load was that of [the manual](../docs/internals/benchmarking.md#the-runs-on-27-machines), routed to leaders.
+Each figure is one run, and every message of every run passed the generator's checks. `benchmarks/hosts/sample.py` watched each machine, and `report.py` joined the results.
+
+## The table
+
+Build `fb0ca812`, at 150,000 messages a second over HTTP/2, for the minute that began 100 s into the run. The two busiest queues had been widened by hand.
+
+| A send, in ms | Typical | Mean | Slowest 1% | Counted by |
+|---|--:|--:|--:|---|
+| **As its client saw it** | **25** | **33.3** | **123** | All generators' histograms, from the intended time |
+| **The limit:** two round trips and a sync, on idle machines | **8** | | 13 or more | A byte to a node and back, 4.0; the same between nodes, 3.5; a synced write, 0.6 |
+| The same probes, on the loaded machines | 13 | 19.6 | 51 or more | 4.7, 7.7 and 0.6. A probe waits for the tunnel and for a core, as a call does. |
+| Inside the node that was called | 17 | 22.1 | 93 | `tideq_call_duration_seconds`, read between its buckets |
+| Of that, waiting in a line | 0 | 0.02 | | `tideq_flow_waited_seconds`. Nearly all was for a leader that was changing. |
+| Of that, young collections | 0 | 0.01 | 17 | One pause of 17 ms in 23 s a node |
+| Of that, computing | 0.3 | | | The three calls of a message take 324 µs on three nodes |
+| Of that, neither wire nor disk: waiting for a loop's next turn, at each of about seven steps | 8 | 9.6 | | What is left |
+
+| The 27 machines | Half | 90% | The last |
+|---|--:|--:|--:|
+| Mean time of a send inside the node, ms | 19 | 40 | 45 |
+| Cores in the node's loops, system calls included | 1.68 | 2.07 | 2.25 |
+| Its fullest loop | 0.68 | 0.78 | 0.82 |
+| Cores in the log's writer, RocksDB and the compilers | 0.11 | | |
+| **The tunnel's one thread** | **0.64** | **0.72** | **0.73** |
+| Cores in the rest of the machine's network, outside the node | 1.1 | 1.3 | 1.4 |
+| Loops that were ready, and waited for a core | 0.15 | 0.53 | 0.68 |
+| Cores taken by the host | 0.02 | 0.94 | 1.26 |
+| Idle cores | 3.9 | 4.5 | 5.0 |
+| The disk's busy share, at 49 MB/s | 0.13 | 0.25 | 0.28 |
+
+**The last ones were last because their hosts took their cores.** Five machines had lost 0.55 to 1.26 cores, and their sends took 34 to 45 ms, of which 11 to 28% were over 50 ms. The other 22 had lost at most 0.26, and took 15 to 24 ms, with 2 to 5% over 50.
+It was not more work: two of the five served under 4,000 sends a second, and the quickest node 6,400. Yet three of the five kept over 5,800, since the plan knew nothing of a node's speed.
+
+So the typical send takes three times the limit. A third of it is the idle network, a fifth is the queue in the tunnel, and a third is [turns that we chose](turns-sockets-and-syncs.md) to save CPU. The machines mostly wait.
+The slowest 1% are the starved machines' calls, and ours to mend by moving leads off them.
+
+## The ceiling
+
+Closed loops of 39,000 messages, on the same build and machines.
+
+| | Messages a second | µs a message | Packets a message | The tunnel: median and fullest | The fullest loop |
+|---|--:|--:|--:|---|--:|
+| The bare network: `bare.c`, a connection a call | 373,000 | | | | |
+| HTTP/1.1 | 172,000 | 316 | 10.3 | 82 and 97% | 63% |
+| HTTP/2, one socket from each of 117 threads to each node | **284,000** | 230 | 3.8 | 68 and 80% | 72% |
+
+These machines are slower than those of the last run, whose bare network carried 462,000 and the cluster 227,000. The share is the same: 46% for 49%.
+
+**A wrong guess.** We first put the tunnel's limit down to bytes: a message moves 23 KB through its nodes, twice the bare program's, which would give 183,000. HTTP/2 moves the same bytes, and went 65% further. The limit is packets.
+With it nothing was full, so a wider window would have served more.
+
+## 150,000 over HTTP/1.1 did not hold
+
+That is 87% of these machines' ceiling, and it failed twice.
+
+| Run | Served | Send p99 | Why |
+|---|--:|--:|---|
+| From cold, with no `Width` set | 143,000 | 21 s | The busiest queue got 8,000 to 9,000 of its 13,000, and was never widened. The other generators had a p99 of 0.1 to 1.3 s. |
+| With widths set, beside 100,000 idle polls | 143,000 | 20 s, and a median of 2 s | Pools grew until nodes met their limit on connections. They then closed 1,200 a second that were about to be used, and clients dialled 4,000 a second. |
+
+Once a call takes over 40 ms, the kernel acknowledges it and its answer with packets of their own. Those were 33 to 42% of the clients' packets in the second run. So a full tunnel makes itself fuller.
+
+In the first run the busiest queue went from replica to replica, and each was ejected as slow in turn. Leads were planned anew 564 times in three minutes, and 40 replicas were traded as the load climbed. 64 elections began with no fault made.
