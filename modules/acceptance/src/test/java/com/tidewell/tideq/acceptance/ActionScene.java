@@ -181,6 +181,7 @@ final class ActionScene {
         yield withRevision(message);
       }
       case "RedriveMessageById" -> withRevision(queue("MessageId", makeADeadLetter()));
+      case "ReadQueueBackup" -> queue("From", "Cut");
       case "SearchMessages" -> queue("Text", "job");
       case "GetQueueAttributes" -> queue("AttributeNames", List.of("All"));
       case "CreateQueue" ->

@@ -67,6 +67,7 @@ class OversizedRequestsTest {
       SQS.DeleteMessageById {'QueueUrl':'jobs','MessageId':'m','Revision':'r'}
       SQS.RedriveMessageById {'QueueUrl':'jobs','MessageId':'m','Revision':'r','DestinationArn':'Q'}
       SQS.GetQueueHistory {'QueueUrl':'jobs'}
+      SQS.ReadQueueBackup {'QueueUrl':'jobs','From':'Cut','Time':'2027-01-31T09:30:00Z'}
       SQS.ListDeadLetterSourceQueues {'QueueUrl':'jobs','NextToken':''}
       SQS.StartMessageMoveTask {'SourceArn':'Q','DestinationArn':'Q'}
       SQS.ListMessageMoveTasks {'SourceArn':'Q'}

@@ -90,6 +90,61 @@ class RestoreQueueTest {
   }
 
   @Test
+  void aTenantUndoesItsOwnPurgeAndDeletionWithMessagesThatNoCutHadSeen(@TempDir Path store)
+      throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "3");
+        var owner = new Tenant(cluster);
+        var stranger = new Tenant(cluster)) {
+      cluster.run("backup", "start", "--to", store, "--every=5").succeeds();
+      String wide = owner.createQueue("jobs", "Width", "3");
+      var bodies = IntStream.range(0, 40).mapToObj(i -> i + " job".repeat(5_000)).toList();
+      bodies.forEach(body -> owner.send(wide, body));
+      var done = owner.take(wide);
+      var _ = owner.take(wide);
+      owner.delete(wide, done);
+      owner.sqs().purgeQueue(purge -> purge.queueUrl(wide));
+      owner.send(wide, "after the purge");
+      String brief = owner.createQueue("brief");
+      owner.send(brief, "only one");
+      owner.sqs().deleteQueue(delete -> delete.queueUrl(brief));
+      cluster.kill(3);
+
+      assertThat(restoreBeforePurge(owner, "jobs").succeeds()).contains("Restored 39 messages");
+      assertThat(bodiesIn(owner, "jobs-again"))
+          .containsExactlyInAnyOrderElementsOf(
+              bodies.stream().filter(body -> !body.equals(done.body())).toList());
+      assertThat(restoreBeforePurge(stranger, "jobs").fails()).contains("no purge or deletion");
+      cluster
+          .run("backup", "restore-queue", owner.name() + "/brief", "--into=again", "--before-purge")
+          .succeeds();
+      assertThat(bodiesIn(owner, "again")).containsExactly("only one");
+    }
+  }
+
+  private static Program restoreBeforePurge(Tenant tenant, String name) throws Exception {
+    return Program.run(
+        tenant.commandEnvironment(),
+        "",
+        List.of(
+            DevCluster.LAUNCHER,
+            "backup",
+            "restore-queue",
+            name,
+            "--into",
+            name + "-again",
+            "--before-purge"));
+  }
+
+  private static List<String> bodiesIn(Tenant tenant, String name) {
+    var sqs = tenant.sqs(1);
+    String url = sqs.getQueueUrl(get -> get.queueName(name)).queueUrl();
+    var bodies = new ArrayList<String>();
+    for (var batch = receive(sqs, url); !batch.isEmpty(); batch = receive(sqs, url))
+      batch.forEach(message -> bodies.add(message.body()));
+    return bodies;
+  }
+
+  @Test
   void theAdminKeyAloneOpensNoBackup(@TempDir Path store, @TempDir Path elsewhere)
       throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {

@@ -38,6 +38,9 @@ public interface Admin {
   /** It is rejected unless the setting is still the one that was seen. An empty one stops it. */
   CompletableFuture<Boolean> replaceBackup(Bytes seen, Bytes next);
 
+  /** Any node can go on from any token. It is rejected if the backup has no such thing. */
+  CompletableFuture<SavedQueue.Page> readBackup(SavedQueue queue, Bytes token);
+
   Orphans orphans();
 
   /** This node alone. */

@@ -8,6 +8,8 @@ import com.tidewell.tideq.backup.cut.Coordinator;
 import com.tidewell.tideq.backup.cut.Participant;
 import com.tidewell.tideq.backup.cut.Session;
 import com.tidewell.tideq.backup.cut.WaveGreeter;
+import com.tidewell.tideq.backup.restore.QueueReader;
+import com.tidewell.tideq.backup.restore.QueueReadings;
 import com.tidewell.tideq.backup.store.Place;
 import com.tidewell.tideq.backup.store.Store;
 import com.tidewell.tideq.base.Bytes;
@@ -87,6 +89,8 @@ public final class NodeBackup {
           if (ended != null) ended.end();
           var begun = row == null ? null : open(home, row);
           session = begun;
+          node.backupDesk()
+              .readQueuesFrom(begun == null ? null : readingsOf(home, begun.archive()));
           if (begun == null) return;
           begun.watchForSeal(isSealed -> {
             if (isSealed) sealed.complete(true);
@@ -118,6 +122,11 @@ public final class NodeBackup {
     if (current == null) return null;
     var news = current.news();
     return new BackupDesk.Standing(news.cutMillis() >= 0, news.ageMillis() / 1000, news.problem());
+  }
+
+  private QueueReadings readingsOf(Loop home, Archive archive) {
+    return new QueueReadings(
+        home, means.errands, queue -> new QueueReader(archive, queue, means.objectBytes));
   }
 
   private @Nullable Session open(Loop home, Bytes row) {

@@ -17,6 +17,7 @@ import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.SavedQueue;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.DedupKey;
@@ -327,6 +328,11 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  @Override
+  public CompletableFuture<SavedQueue.Page> readBackup(SavedQueue queue, Bytes token) {
+    return completedFuture(SavedQueue.Page.empty(Bytes.EMPTY));
   }
 
   @Override

@@ -87,6 +87,11 @@ public interface Engine {
     long latestLoss(int shard);
 
     Subscribers subscribers();
+
+    /** Whether messages are backed up. Never before version 9. */
+    default boolean isBackedUp() {
+      return false;
+    }
   }
 
   /** A call that has not been answered. It is another call's once this one has been. */

@@ -87,8 +87,18 @@ final class Management {
         .seal(
             subject,
             exchange.ifDone(last ->
-                stores.updateProfile(
-                    subject, Profile::asDropped, exchange.ifSure(() -> close(exchange, last)))));
+                shard
+                    .purgeHolds()
+                    .note(
+                        subject,
+                        /* call= */ 0,
+                        last,
+                        exchange.ifSure(() -> markDropped(exchange, last)))));
+  }
+
+  private void markDropped(ShardExchange exchange, long last) {
+    stores.updateProfile(
+        exchange.subject(), Profile::asDropped, exchange.ifSure(() -> close(exchange, last)));
   }
 
   /** A deleted topic still delivers what it has acknowledged. */
@@ -129,8 +139,8 @@ final class Management {
   void purge(ShardExchange exchange, Call.Purge call) {
     var key = LookUps.streamKey(call.key());
     var marked =
-        exchange.ifDone(
-            last -> finishPurge(exchange, last, new Reply.Purged(Standing.OWN, key.attempt())));
+        exchange.ifDone(last ->
+            finishPurge(exchange, key, last, new Reply.Purged(Standing.OWN, key.attempt())));
     Runnable mark =
         () ->
             stores.stream()
@@ -164,17 +174,22 @@ final class Management {
     boolean isKnown =
         earlier.ageMillis() < Stream.DEDUP_WINDOW_MILLIS - CallLimits.UNDER_WAY_MILLIS;
     var standing = isKnown ? Standing.POSSIBLY_OWN : Standing.POSSIBLY_OWN_LONG_AGO;
-    finishPurge(exchange, earlier.sequence(), new Reply.Purged(standing, earlier.attempt()));
+    finishPurge(exchange, key, earlier.sequence(), new Reply.Purged(standing, earlier.attempt()));
   }
 
-  private void finishPurge(ShardExchange exchange, long last, Reply reply) {
+  private void finishPurge(ShardExchange exchange, Stream.Key key, long last, Reply reply) {
     Runnable purge =
         () ->
             stores.purgeThrough(
                 exchange.subject(),
                 last,
                 exchange.ifSure(() -> awaitMoves(exchange, last, reply, MOVES_POLLS)));
-    shard.arrivalNoter().awaitNotes(exchange.ifSure(purge));
+    Runnable note =
+        () ->
+            shard
+                .purgeHolds()
+                .note(exchange.subject(), key.low() | 1, last, exchange.ifSure(purge));
+    shard.arrivalNoter().awaitNotes(exchange.ifSure(note));
   }
 
   /**

@@ -8,6 +8,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.queue.call.Operation;
+import com.tidewell.tideq.queue.cleanup.PurgeHolds;
 import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.queue.metrics.CensusTaker;
@@ -189,6 +190,10 @@ public final class QueueEngine implements Engine {
   @Override
   public OldWork oldWork() {
     return shard.oldWork();
+  }
+
+  public PurgeHolds purgeHolds() {
+    return shard.purgeHolds();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.queue.call.MemoryAdmission;
 import com.tidewell.tideq.queue.call.ShardCore;
+import com.tidewell.tideq.queue.cleanup.PurgeHolds;
 import com.tidewell.tideq.queue.cleanup.Retention;
 import com.tidewell.tideq.queue.cleanup.Sweeper;
 import com.tidewell.tideq.queue.lease.BodyBudget;
@@ -44,6 +45,7 @@ public final class Shard implements Views.Observer {
   private final Leases leases;
   private final Workspace workspace;
   private final Sweeper sweeper;
+  private final PurgeHolds purgeHolds;
   private final Waker waker;
   private final MoveMemory moveMemory;
   private final OpenBatches openBatches;
@@ -80,12 +82,13 @@ public final class Shard implements Views.Observer {
     var retention = new Retention(stores);
     doorstep = new Doorstep(this);
     core = new ShardCore(stores, views, retention, admission, doorstep, gate);
+    purgeHolds = new PurgeHolds(id, stores, views, this::leads, names::isBackedUp);
     sweeper =
         new Sweeper(
             stores,
             views,
             retention,
-            subject -> missesALoss() || awaitsCopy(subject),
+            subject -> missesALoss() || awaitsCopy(subject) || purgeHolds.holds(subject),
             () -> recall().followedMillis());
     waker = new Waker(stores, views, this::leads);
     oldWork = new Finishers(this);
@@ -197,6 +200,10 @@ public final class Shard implements Views.Observer {
 
   public Workspace workspace() {
     return workspace;
+  }
+
+  PurgeHolds purgeHolds() {
+    return purgeHolds;
   }
 
   public Waker waker() {
@@ -329,6 +336,7 @@ public final class Shard implements Views.Observer {
     led = !led;
     doorstep.restart();
     sampler.leaderChanged();
+    purgeHolds.reload();
     oldWork.restart();
     if (led) {
       views.promoted();

@@ -6,6 +6,7 @@ import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Errands;
 import com.tidewell.tideq.backup.restore.Cut;
 import com.tidewell.tideq.backup.restore.NodeRestore;
+import com.tidewell.tideq.backup.restore.QueueReadings;
 import com.tidewell.tideq.backup.store.Place;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.disk.Mark;
@@ -28,9 +29,10 @@ import java.util.stream.Stream;
 /** Puts the backup module on real threads and disks. */
 public final class BackupRuntime {
   /**
-   * Four uploads, the coordinator, expiry and the look for a seal. A restore reads as many ahead.
+   * Four uploads, the coordinator, expiry, the look for a seal, and tenants' readings. A restore
+   * reads as many ahead.
    */
-  private static final int THREADS = 8;
+  private static final int THREADS = 8 + QueueReadings.AT_ONCE;
 
   /** Four are filled at a time, and each is copied twice. */
   private static final int OBJECTS_PER_MEMORY = 1_024;

@@ -3,7 +3,11 @@ package com.tidewell.tideq.state;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.storage.Pages;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one space from a store's saved pages, with no replica. */
@@ -19,8 +23,16 @@ public final class SavedSpace {
     space = records.space(id);
   }
 
-  public static boolean needs(Bytes row, long id) {
-    return row.equals(Rows.HEADER) || Rows.spaceOf(row) == id;
+  /** Tells the rows that a read of those keys needs. */
+  public static Predicate<Bytes> needs(long id, LongCollection keys) {
+    var pages = new HashSet<Bytes>();
+    var numbers = LongOpenHashSet.toSet(keys.longStream().map(RecordPage::numberOf));
+    numbers.forEach(number -> pages.add(Rows.page(id, number)));
+    return row ->
+        row.equals(Rows.HEADER)
+            || (Rows.spaceOf(row) == id
+                && (new Decoder(row).choice(Rows.Kind.values()) != Rows.Kind.RECORDS
+                    || pages.contains(row)));
   }
 
   /** Points the decoder at the key's record, and returns its revision, or 0 if it has none. */

@@ -1,35 +1,68 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.storage.Pages;
-import java.util.OptionalLong;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one subject's index from a stream's saved pages, with no replica. */
+/**
+ * Gathers a stretch of one subject's index from a stream's saved rows, with no replica. It keeps
+ * only the first pages after a message, so a queue of any depth can be read in stretches.
+ */
 public final class SavedSubject {
-  private static final long CACHE_BYTES = 1 << 20;
-
-  private final MessageIndex index;
   private final long subject;
+  private final long afterSequence;
+  private final int mostPages;
+  private final NavigableMap<Long, Bytes> pages = new TreeMap<>();
+  private @Nullable Bytes tailRow;
 
-  /** The pages need have only the rows that it {@link #needs}. */
-  public SavedSubject(Pages pages, long subject) {
+  /** The first page that it has had no room for. */
+  private long endPage = Long.MAX_VALUE;
+
+  public SavedSubject(long subject, long afterSequence, int mostPages) {
     this.subject = subject;
-    index = new MessageIndex(pages, CACHE_BYTES);
+    this.afterSequence = afterSequence;
+    this.mostPages = mostPages;
   }
 
-  public static boolean needs(Bytes row, long subject) {
-    return (RowKind.SUBJECT.owns(row) || RowKind.INDEX_PAGE.owns(row))
-        && RowKind.pageOf(row).subject() == subject;
+  /** Give it all rows, in the order in which they were written. A null value is a deletion. */
+  public void offer(Bytes key, @Nullable Bytes value) {
+    boolean isTail = RowKind.SUBJECT.owns(key);
+    if (!isTail && !RowKind.INDEX_PAGE.owns(key)) return;
+    var id = RowKind.pageOf(key);
+    if (id.subject() != subject) return;
+    if (isTail) tailRow = value == null ? null : value.compact();
+    else if (value == null) pages.remove(id.number());
+    else if (id.number() >= PageId.numberOf(afterSequence + 1) && id.number() < endPage)
+      pages.put(id.number(), value.compact());
+    if (pages.size() > mostPages) endPage = pages.pollLastEntry().getKey();
   }
 
-  /** Visits the unreleased messages in order. */
-  public void scan(Stream.Visitor visitor) {
-    index.scan(subject, 0, visitor);
+  /** Where the stretch ends, or {@link Long#MAX_VALUE} if the subject has nothing after it. */
+  public long lastSequence() {
+    return endPage == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : new PageId(subject, endPage).sequenceOf(0) - 1;
   }
 
-  /** Empty if the message is released. */
-  public OptionalLong tagOf(long sequence) {
-    var page = index.pageHolding(subject, sequence);
-    return page == null ? OptionalLong.empty() : OptionalLong.of(page.tag(PageId.slotOf(sequence)));
+  /** The tag of each unreleased message of the stretch, by its sequence number. */
+  public Long2LongMap tags() {
+    var tags = new Long2LongOpenHashMap();
+    var tail = Subject.decode(subject, tailRow).tail;
+    pages
+        .headMap(tail.id().number())
+        .forEach((number, row) -> add(IndexPage.decode(new PageId(subject, number), row), tags));
+    if (tail.id().number() < endPage) add(tail, tags);
+    return tags;
+  }
+
+  private void add(IndexPage page, Long2LongMap tags) {
+    for (long rest = page.filled(); rest != 0; rest &= rest - 1) {
+      int slot = SlotPage.firstOf(rest);
+      long sequence = page.id().sequenceOf(slot);
+      if (sequence > afterSequence) tags.put(sequence, page.tag(slot));
+    }
   }
 }

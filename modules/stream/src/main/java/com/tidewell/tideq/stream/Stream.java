@@ -161,6 +161,9 @@ public interface Stream {
 
   Replica<?> replica();
 
+  /** Whether this node's disk has only its reserve left. */
+  boolean isDiskFull();
+
   void listen(Listener listener);
 
   /**

@@ -4,6 +4,8 @@ import com.google.common.base.Strings;
 import com.tidewell.tideq.backup.store.Store;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.queue.cleanup.PurgeNote;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -16,13 +18,15 @@ import java.util.regex.Pattern;
  * CHAIN/begun           shows that this is the store, and whose chain it is
  * CHAIN/sealed          a restore has replaced the site
  * CHAIN/cuts/TIME       a {@link Manifest}
+ * CHAIN/purges/TIME     the purges whose messages that cut has, if there are any
  * CHAIN/data/TIME-ID/N  the objects of a {@link Run}
  * </pre>
  */
 public record Archive(Store store, Envelope envelope, String chain) {
   static final String DATA = "data";
-  static final String CUTS = "cuts";
+  private static final String CUTS = "cuts";
 
+  private static final String PURGES = "purges";
   private static final String BEGUN = "begun";
   private static final String SEALED = "sealed";
   private static final Pattern CHAIN = Pattern.compile("chain-\\d{15}-[0-9a-f]{16}");
@@ -84,7 +88,22 @@ public record Archive(Store store, Envelope envelope, String chain) {
   }
 
   public List<Long> cutsAfter(long timeMillis) throws IOException {
-    return store.list(path(CUTS), timeMillis < 0 ? "" : digits(timeMillis)).stream()
+    return timesIn(CUTS, timeMillis);
+  }
+
+  /**
+   * The times of the cuts that list purges, oldest first. Some of those may not have been stored.
+   */
+  public List<Long> cutsWithPurges() throws IOException {
+    return timesIn(PURGES, -1);
+  }
+
+  public List<PurgeNote> purges(long timeMillis) throws IOException {
+    return new Decoder(read(nameOfPurges(timeMillis))).list(PurgeNote::decode);
+  }
+
+  private List<Long> timesIn(String folder, long timeMillis) throws IOException {
+    return store.list(path(folder), timeMillis < 0 ? "" : digits(timeMillis)).stream()
         .filter(TIME.asMatchPredicate())
         .map(Long::valueOf)
         .toList();
@@ -94,9 +113,12 @@ public record Archive(Store store, Envelope envelope, String chain) {
     return Manifest.decode(new Decoder(read(nameOfCut(timeMillis))));
   }
 
-  public void add(Manifest cut) throws IOException {
+  public void add(Manifest cut, List<PurgeNote> purges) throws IOException {
     if (isSealed()) throw new IOException("a restore has sealed the backup");
-    if (!create(nameOfCut(cut.timeMillis()), cut.toBytes()))
+    long time = cut.timeMillis();
+    boolean isListed =
+        purges.isEmpty() || create(nameOfPurges(time), new Encoder(0).list(purges).toBytes());
+    if (!isListed || !create(nameOfCut(time), cut.toBytes()))
       throw new IOException("another node has stored a cut of the same time");
   }
 
@@ -113,6 +135,10 @@ public record Archive(Store store, Envelope envelope, String chain) {
 
   String path(String name) {
     return chain + "/" + name;
+  }
+
+  static String nameOfPurges(long timeMillis) {
+    return PURGES + "/" + digits(timeMillis);
   }
 
   static String nameOfCut(long timeMillis) {

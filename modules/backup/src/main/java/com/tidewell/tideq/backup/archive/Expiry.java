@@ -39,6 +39,9 @@ public final class Expiry {
             .collect(Collectors.toSet());
     for (long time : cuts.subList(0, cuts.size() - kept.size()))
       archive.store().delete(archive.path(Archive.nameOfCut(time)));
+    for (long time : archive.cutsWithPurges()) {
+      if (time < kept.getFirst()) archive.store().delete(archive.path(Archive.nameOfPurges(time)));
+    }
     String oldest = Archive.digits(kept.getFirst());
     for (var run : archive.store().list(archive.path(Archive.DATA))) {
       String folder = Archive.DATA + "/" + run;

@@ -5,6 +5,8 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.queue.cleanup.PurgeHolds;
+import com.tidewell.tideq.queue.cleanup.PurgeNote;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.snapshot.Tap;
 import com.tidewell.tideq.stream.HeldBodies;
@@ -22,14 +24,24 @@ final class Capture {
   /** Null unless the group is a stream. */
   final @Nullable HeldBodies bodies;
 
+  /** Null unless the group is a state store. */
+  private final @Nullable PurgeHolds holds;
+
   private final Wave wave;
+  private PurgeHolds.Listing purges = new PurgeHolds.Listing(List.of(), 0);
   private Tap.@Nullable Still still;
   private Runnable endHold = () -> {};
   private boolean isWatching;
   private boolean isClosed;
 
   private Capture(
-      int group, Loop loop, Replica<?> replica, @Nullable HeldBodies bodies, Wave wave) {
+      int group,
+      Loop loop,
+      Replica<?> replica,
+      @Nullable HeldBodies bodies,
+      @Nullable PurgeHolds holds,
+      Wave wave) {
+    this.holds = holds;
     this.group = group;
     this.loop = loop;
     this.replica = replica;
@@ -42,13 +54,21 @@ final class Capture {
     var all = new ArrayList<Capture>();
     var catalog = node.replicas().get(Groups.CATALOG);
     if (catalog != null)
-      all.add(new Capture(Groups.CATALOG, node.backend(0).loop(), catalog, null, wave));
+      all.add(new Capture(Groups.CATALOG, node.backend(0).loop(), catalog, null, null, wave));
     for (var local : node.shards()) {
       var stream = local.stream();
       int shard = local.shard();
       all.add(
-          new Capture(Groups.stream(shard), local.loop(), stream.replica(), stream.held(), wave));
-      all.add(new Capture(Groups.state(shard), local.loop(), local.state().replica(), null, wave));
+          new Capture(
+              Groups.stream(shard), local.loop(), stream.replica(), stream.held(), null, wave));
+      all.add(
+          new Capture(
+              Groups.state(shard),
+              local.loop(),
+              local.state().replica(),
+              null,
+              local.purgeHolds(),
+              wave));
     }
     return all;
   }
@@ -81,6 +101,16 @@ final class Capture {
     return Kinship.of(earlier, Invariant.present(still, "the still of a confirmed leader"));
   }
 
+  /** Those whose messages its cut has. Any thread may ask once it is confirmed. */
+  List<PurgeNote> purges() {
+    return purges.notes();
+  }
+
+  /** Its cut is in the store. */
+  void published() {
+    if (holds != null) holds.saved(purges.throughKey());
+  }
+
   void letBodiesGo() {
     endHold.run();
   }
@@ -98,6 +128,7 @@ final class Capture {
     stopWatching();
     still = replica.tap().freezeIfLeader();
     if (still != null && bodies != null) endHold = bodies.hold();
+    if (still != null && holds != null) purges = holds.list();
   }
 
   private void stopWatching() {

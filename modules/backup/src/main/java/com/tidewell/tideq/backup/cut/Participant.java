@@ -155,10 +155,11 @@ public final class Participant {
   private Uploaded upload(Order order) {
     var asked = find(order.ticket());
     if (asked == null || !asked.isConfirmed)
-      return new Uploaded(false, List.of(), "it has restarted, or has lost touch");
+      return new Uploaded(false, List.of(), List.of(), "it has restarted, or has lost touch");
     if (asked.order == null) begin(asked, order);
-    boolean isPending = asked.unfinished > 0;
-    return new Uploaded(isPending, isPending ? List.of() : asked.parts, asked.problem);
+    if (asked.unfinished > 0) return new Uploaded(true, List.of(), List.of(), asked.problem);
+    var purges = asked.frozen.stream().flatMap(each -> each.purges().stream()).toList();
+    return new Uploaded(false, asked.parts, purges, asked.problem);
   }
 
   /**
@@ -222,6 +223,9 @@ public final class Participant {
   private Token hear(News news) {
     var session = sessions.get();
     if (session != null) session.hear(news);
+    var ended = share;
+    if (ended != null && ended.order != null && ended.order.timeMillis() == news.cutMillis())
+      ended.frozen.forEach(each -> each.loop.execute(each::published));
     drop();
     return Token.NONE;
   }

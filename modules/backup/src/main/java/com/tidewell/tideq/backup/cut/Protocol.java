@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.rpc.RpcExchange.Method;
+import com.tidewell.tideq.queue.cleanup.PurgeNote;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -114,14 +115,15 @@ final class Protocol {
    * @param parts each can be built on, even if there is a problem
    * @param problem why the cut cannot be whole, or empty
    */
-  record Uploaded(boolean isPending, List<Part> parts, String problem) implements Encodable {
+  record Uploaded(boolean isPending, List<Part> parts, List<PurgeNote> purges, String problem)
+      implements Encodable {
     @Override
     public void encode(Encoder out) {
-      out.bool(isPending).list(parts).text(problem);
+      out.bool(isPending).list(parts).list(purges).text(problem);
     }
 
     static Uploaded decode(Decoder in) {
-      return new Uploaded(in.bool(), in.list(Part::decode), in.text());
+      return new Uploaded(in.bool(), in.list(Part::decode), in.list(PurgeNote::decode), in.text());
     }
   }
 

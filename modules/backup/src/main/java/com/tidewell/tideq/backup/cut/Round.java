@@ -16,6 +16,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import com.tidewell.tideq.cluster.rpc.RpcExchange.Method;
+import com.tidewell.tideq.queue.cleanup.PurgeNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,7 @@ final class Round {
 
   private final SortedMap<Integer, Token> tickets = new TreeMap<>();
 
+  private final List<PurgeNote> purges = new ArrayList<>();
   private long timeMillis;
 
   Round(
@@ -210,6 +212,7 @@ final class Round {
           } else if (answer.isPending()) {
             session.home.schedule(POLL_MILLIS, () -> poll(node, order, problem));
           } else {
+            purges.addAll(answer.purges());
             answer.parts().forEach(part -> tip.parts.put(part.group(), part));
             problem.accept(
                 answer.problem().isEmpty() ? "" : "node " + node + ": " + answer.problem());
@@ -222,7 +225,7 @@ final class Round {
     session.errands.run(
         session.home,
         () -> {
-          session.archive.add(cut);
+          session.archive.add(cut, purges);
           return true;
         },
         _ -> {

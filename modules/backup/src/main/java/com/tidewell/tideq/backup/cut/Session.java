@@ -44,6 +44,10 @@ public final class Session {
     takenMillis = home.nowMillis() - ageOf(terms.startedMillis);
   }
 
+  public Archive archive() {
+    return archive;
+  }
+
   /** Safe for any thread. */
   public News news() {
     return new News(terms.id, cutMillis, Math.max(0, home.nowMillis() - takenMillis), problem);

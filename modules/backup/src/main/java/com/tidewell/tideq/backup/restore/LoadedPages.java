@@ -20,15 +20,19 @@ final class LoadedPages implements Pages {
   /** It blocks. */
   static LoadedPages of(Archive archive, Part part, Predicate<Bytes> isWanted) throws IOException {
     var pages = new LoadedPages();
-    for (var name : Run.namesOf(part.rows())) {
-      Records.readRows(
-          archive.read(name),
-          (key, value) -> {
-            if (value == null) pages.delete(key);
-            else if (isWanted.test(key)) pages.put(key, value);
-          });
-    }
+    readRows(
+        archive,
+        part,
+        (key, value) -> {
+          if (value == null) pages.delete(key);
+          else if (isWanted.test(key)) pages.put(key, value);
+        });
     return pages;
+  }
+
+  /** It blocks. */
+  static void readRows(Archive archive, Part part, Records.RowVisitor visitor) throws IOException {
+    for (var name : Run.namesOf(part.rows())) Records.readRows(archive.read(name), visitor);
   }
 
   @Override

@@ -1,83 +1,173 @@
 package com.tidewell.tideq.backup.restore;
 
-import com.tidewell.tideq.backup.archive.Part;
+import com.tidewell.tideq.api.Payloads;
+import com.tidewell.tideq.api.RejectedException;
+import com.tidewell.tideq.api.SavedQueue;
+import com.tidewell.tideq.api.SavedQueue.Page;
+import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.Records;
-import com.tidewell.tideq.backup.archive.Run;
+import com.tidewell.tideq.backup.archive.Shelf;
+import com.tidewell.tideq.backup.restore.QueueSearch.Plan;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.queue.store.Envelope;
-import com.tidewell.tideq.queue.store.MessageRecord;
-import com.tidewell.tideq.queue.store.Spaces;
-import com.tidewell.tideq.state.SavedSpace;
-import com.tidewell.tideq.stream.SavedSubject;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the messages that one part of a queue had in a cut, oldest first. It blocks. */
+/**
+ * Reads one queue from the backup, a page at a time. It blocks, and one thread at a time may use
+ * it.
+ *
+ * <p>A token holds all that a page needs, so what this keeps of the last page only saves time.
+ */
 public final class QueueReader {
-  @FunctionalInterface
-  public interface Taker {
-    /** The payload is the gateway's, and still encrypted. */
-    void take(long sequence, Bytes payload) throws IOException;
-  }
-
-  private final Cut cut;
-  private final long subject;
-  private final Part stream;
-  private final SavedSubject index;
-  private final SavedSpace records;
-  private final MessageRecord record = new MessageRecord();
-  private final Decoder stored = new Decoder();
-  private long unread;
-
-  public QueueReader(Cut cut, int shard, long subject) throws IOException {
-    this.cut = cut;
-    this.subject = subject;
-    stream = cut.manifest().parts().get(Groups.stream(shard));
-    var state = cut.manifest().parts().get(Groups.state(shard));
-    long space = Spaces.messages(subject);
-    index =
-        new SavedSubject(
-            LoadedPages.of(cut.archive(), stream, row -> SavedSubject.needs(row, subject)),
-            subject);
-    records =
-        new SavedSpace(
-            LoadedPages.of(cut.archive(), state, row -> SavedSpace.needs(row, space)), space);
-    index.scan((sequence, _, _, _) -> {
-      if (isInQueue(sequence)) unread++;
-      return true;
-    });
-  }
-
-  /** Returns how many it found no body of, since the cluster had lost them. */
-  public long read(Taker taker) throws IOException {
-    // A subject's bodies were uploaded in order, some of them twice.
-    long last = 0;
-    for (var name : Run.namesOf(stream.bodies())) {
-      if (unread == 0) break;
-      var bodies = new TreeMap<Long, Bytes>();
-      Records.readBodies(
-          cut.archive().read(name),
-          (of, sequence, body) -> {
-            if (of == subject) bodies.put(sequence, body);
-          });
-      for (var body : bodies.tailMap(last, false).entrySet()) {
-        var tag = index.tagOf(body.getKey());
-        if (tag.isEmpty() || !isInQueue(body.getKey())) continue;
-        last = body.getKey();
-        unread--;
-        taker.take(last, Envelope.open(tag.getAsLong(), body.getValue()).payload());
-      }
+  /**
+   * A token after the first.
+   *
+   * @param foundMillis the time of the cut or purge, so that no later one takes its place
+   * @param cutMillis that of the part's cut, whose objects it counts
+   */
+  private record Position(
+      long foundMillis, int part, long cutMillis, long afterSequence, int object)
+      implements Encodable {
+    Position at(long sequence, int inObject) {
+      return new Position(foundMillis, part, cutMillis, sequence, inObject);
     }
-    return unread;
+
+    @Override
+    public void encode(Encoder out) {
+      out.fixed64(foundMillis).number(part).number(cutMillis).number(afterSequence).number(object);
+    }
+
+    static Position decode(Decoder in) {
+      return new Position(
+          in.fixed64(), in.smallNumber(), in.number(), in.number(), in.smallNumber());
+    }
   }
 
-  /** One that is in flight counts, as does one that has begun to move and may not arrive. */
-  private boolean isInQueue(long sequence) {
-    long revision = records.read(sequence, stored);
-    if (revision == 0) return !records.isClosed(sequence);
-    record.decode(revision, stored);
-    return record.isMoving() || (record.isLeased() && !records.isClosed(sequence));
+  /** A page ends after so many, even if none had a body of the queue. */
+  private static final int OBJECTS_PER_PAGE = 16;
+
+  /** A page of the index, with its records, takes about so much while a stretch is read. */
+  private static final int PAGE_BYTES = 2_048;
+
+  private final Archive current;
+  private final SavedQueue wanted;
+  private final int objectBytes;
+
+  private @Nullable Plan plan;
+  private @Nullable Stretch stretch;
+  private String objectName = "";
+  private Bytes object = Bytes.EMPTY;
+
+  /** It also looks in the other chains of that store. */
+  public QueueReader(Archive current, SavedQueue wanted, int objectBytes) {
+    this.current = current;
+    this.wanted = wanted;
+    this.objectBytes = objectBytes;
+  }
+
+  /** It gives the same token back while the cut that must show a purge is still to come. */
+  public Page read(Bytes token) throws IOException {
+    if (token.length() == Long.BYTES) {
+      long askedMillis = Math.min(new Decoder(token).fixed64(), wanted.untilMillis());
+      if (wanted.isBeforePurge() && current.cutsAfter(askedMillis).isEmpty())
+        return Page.empty(token);
+      var found = search(wanted.untilMillis());
+      return new Page(found.found(), List.of(), 0, startOf(found, 0));
+    }
+    var position = positionOf(token);
+    var known =
+        plan != null && plan.found().timeMillis() == position.foundMillis
+            ? plan
+            : search(position.foundMillis);
+    var source = position.part < known.sources().size() ? known.sources().get(position.part) : null;
+    if (source == null
+        || source.cut().timeMillis() != position.cutMillis
+        || known.found().timeMillis() != position.foundMillis)
+      throw new RejectedException("The cut that was being read has expired.");
+    if (stretch == null || !stretch.covers(source, position.afterSequence))
+      stretch = Stretch.read(source, position.afterSequence, Math.max(1, objectBytes / PAGE_BYTES));
+    return read(known, stretch, position);
+  }
+
+  private Plan search(long untilMillis) throws IOException {
+    var until =
+        new SavedQueue(wanted.account(), wanted.name(), wanted.isBeforePurge(), untilMillis);
+    plan = new QueueSearch(Shelf.in(current.store(), current.envelope()), until).find();
+    return plan;
+  }
+
+  /**
+   * A subject's bodies were uploaded in order, some of them twice. So one that is passed is lost.
+   */
+  private Page read(Plan known, Stretch messages, Position from) throws IOException {
+    long[] sequences = messages.sequences();
+    var payloads = new ArrayList<Bytes>();
+    int first = messages.indexAfter(from.afterSequence);
+    int next = first;
+    int at = from.object;
+    long bytes = 0;
+    boolean isFull = false;
+    int end = (int) Math.min(messages.bodies().size(), (long) at + OBJECTS_PER_PAGE);
+    while (next < sequences.length && at < end && !isFull) {
+      for (var body : bodiesIn(messages, at).tailMap(sequences[next]).entrySet()) {
+        while (next < sequences.length && sequences[next] < body.getKey()) next++;
+        if (next == sequences.length) break;
+        if (sequences[next] != body.getKey()) continue;
+        var payload = Envelope.open(messages.tags()[next], body.getValue()).payload();
+        bytes += Payloads.allowanceFor(payload);
+        isFull =
+            !payloads.isEmpty()
+                && (bytes > Page.MOST_BYTES || payloads.size() == Page.MOST_MESSAGES);
+        if (isFull) break;
+        payloads.add(payload.compact());
+        next++;
+      }
+      if (!isFull && next < sequences.length) at++;
+    }
+    if (at >= messages.bodies().size()) next = sequences.length;
+    Bytes token;
+    if (next < sequences.length) token = from.at(sequences[next] - 1, at).toBytes();
+    else if (messages.lastSequence() == Long.MAX_VALUE) token = startOf(known, from.part + 1);
+    else token = from.at(messages.lastSequence(), at).toBytes();
+    return new Page(known.found(), payloads, next - first - payloads.size(), token);
+  }
+
+  private NavigableMap<Long, Bytes> bodiesIn(Stretch messages, int position) throws IOException {
+    String name = messages.bodies().get(position);
+    if (!name.equals(objectName)) object = messages.source().cut().archive().read(name);
+    objectName = name;
+    var bodies = new TreeMap<Long, Bytes>();
+    Records.readBodies(
+        object,
+        (subject, sequence, body) -> {
+          if (subject == messages.source().subject()) bodies.put(sequence, body);
+        });
+    return bodies;
+  }
+
+  private static Bytes startOf(Plan plan, int part) {
+    if (part == plan.sources().size()) return Bytes.EMPTY;
+    return new Position(
+            plan.found().timeMillis(), part, plan.sources().get(part).cut().timeMillis(), 0, 0)
+        .toBytes();
+  }
+
+  private static Position positionOf(Bytes token) {
+    try {
+      var position = Position.decode(new Decoder(token));
+      if (position.afterSequence >= 0 && position.afterSequence < Long.MAX_VALUE) return position;
+    } catch (MalformedException _) {
+      // It is rejected below.
+    }
+    throw new RejectedException("The NextToken is not one of this action's.");
   }
 }

@@ -85,7 +85,9 @@ class ArchiveTest {
     var repacked = run(150);
     var live = run(200);
     cut(archive, 101, dead, builtOn);
-    archive.add(new Manifest(200, List.of(part(new Repack(1, 0, null, List.of(repacked)), live))));
+    archive.add(
+        new Manifest(200, List.of(part(new Repack(1, 0, null, List.of(repacked)), live))),
+        List.of());
 
     Expiry.run(archive, 9_000, List.of(part(null, builtOn)));
 
@@ -152,7 +154,7 @@ class ArchiveTest {
   }
 
   private static void cut(Archive into, long timeMillis, Run... runs) throws IOException {
-    into.add(new Manifest(timeMillis, List.of(part(null, runs))));
+    into.add(new Manifest(timeMillis, List.of(part(null, runs))), List.of());
   }
 
   private static Part part(@Nullable Repack repack, Run... runs) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.google.common.collect.Iterables;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog as the pages of a backup have it, for the nodes that are restored from it. */
 public final class CatalogImage {
@@ -30,6 +32,18 @@ public final class CatalogImage {
       if (!entry.isRemoval()) entries.add(entry);
     });
     entries.forEach(tables::show);
+  }
+
+  /** The key of that queue's page. */
+  public static Bytes keyOf(QueueName queue) {
+    return new Tables().queues.remove(queue).key();
+  }
+
+  /** Null if the page is that of a removal. */
+  public static @Nullable QueueEntry queueIn(Bytes page) {
+    var tables = new Tables();
+    tables.show(CatalogEntry.decode(new Decoder(page)));
+    return Iterables.getFirst(tables.queues.sorted().values(), null);
   }
 
   /** For a replica of the catalog. */

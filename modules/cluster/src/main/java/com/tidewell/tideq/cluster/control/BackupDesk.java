@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.control;
 
+import com.tidewell.tideq.api.SavedQueue;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -20,7 +21,14 @@ public final class BackupDesk {
    */
   public record Standing(boolean hasCut, long ageSeconds, String problem) {}
 
+  /** Ends the job, on the job's own loop. Any thread may call it. */
+  @FunctionalInterface
+  public interface QueueSource {
+    void read(Job<SavedQueue.Page> job, SavedQueue queue, Bytes token);
+  }
+
   private final Catalog catalog;
+  private volatile @Nullable QueueSource queues;
   private volatile Supplier<@Nullable Standing> source = () -> null;
 
   public BackupDesk(Catalog catalog) {
@@ -30,6 +38,19 @@ public final class BackupDesk {
   /** Any thread may ask the source. */
   public void hearFrom(Supplier<@Nullable Standing> source) {
     this.source = source;
+  }
+
+  /** With null, no backup is set. */
+  public void readQueuesFrom(@Nullable QueueSource source) {
+    queues = source;
+  }
+
+  void read(Job<SavedQueue.Page> job, SavedQueue queue, Bytes token) {
+    var reader = queues;
+    if (reader == null)
+      job.reject(
+          "Messages are not backed up. An operator turns that on with 'tideq backup start'.");
+    else reader.read(job, queue, token);
   }
 
   /** Null while no backup is set. Safe for any thread. */

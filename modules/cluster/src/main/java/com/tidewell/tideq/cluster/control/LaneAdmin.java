@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.SavedQueue;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
@@ -134,6 +135,11 @@ public final class LaneAdmin implements Admin {
   @Override
   public Backups backups() {
     return backups;
+  }
+
+  @Override
+  public CompletableFuture<SavedQueue.Page> readBackup(SavedQueue queue, Bytes token) {
+    return Job.start(loop, job -> backupDesk.read(job, queue, token));
   }
 
   @Override

@@ -118,6 +118,11 @@ record CatalogNames(
   }
 
   @Override
+  public boolean isBackedUp() {
+    return tables.backup.get(Tables.BACKUP_KEY) != null;
+  }
+
+  @Override
   public boolean isRefilled(long subject) {
     return tables.refills.get(subject) != null;
   }

@@ -208,6 +208,7 @@ public final class LaneHost {
             stream,
             state,
             engine,
+            engine.purgeHolds(),
             door.sends(),
             door.work(),
             streamHost.storage()::retainedBytes);

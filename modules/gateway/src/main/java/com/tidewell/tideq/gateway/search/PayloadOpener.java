@@ -33,9 +33,9 @@ public final class PayloadOpener {
   private final Encoder decrypted = new Encoder(0);
   private final Encoder expanded = new Encoder(0);
 
-  public PayloadOpener(Keyring keyring, Bytes clusterSecret) {
+  public PayloadOpener(Keyring keyring, MessageIds ids) {
     cipher = new PayloadCipher(keyring);
-    ids = new MessageIds(clusterSecret);
+    this.ids = ids;
   }
 
   /** Throws {@link SqsException} if its master key is missing. */

@@ -34,7 +34,10 @@ public final class Sweeper {
   private final Retirement retirement;
   private final SweepSchedule sweepSchedule;
 
-  /** Whether a {@code FormerCopy} may yet need bodies that the subject's view has as gone. */
+  /**
+   * Whether a backup or a {@code FormerCopy} may yet need bodies that the subject's view has as
+   * gone.
+   */
   private final LongPredicate isSpared;
 
   private Loop.@Nullable Timer timer;

@@ -23,6 +23,9 @@ public final class Spaces {
 
   public static final long COPIES_TAKEN = profile(SUBJECTS_END + 1);
 
+  /** See {@code PurgeHolds}. */
+  public static final long PURGES = profile(SUBJECTS_END + 2);
+
   /** In {@link #SHARD}: see {@code Recovered}. */
   public static final long RECOVERED_KEY = 2;
 

@@ -90,7 +90,7 @@ final class BackupSource {
     try {
       return OffsetDateTime.parse(time).toInstant().toEpochMilli();
     } catch (DateTimeParseException | ArithmeticException _) {
-      throw new UserException("--at must be like 2027-01-31T09:30:00Z, not '" + time + "'");
+      throw new UserException("a time must be like 2027-01-31T09:30:00Z, not '" + time + "'");
     }
   }
 

@@ -1,23 +1,16 @@
 package com.tidewell.tideq.server.cli;
 
 import com.google.common.base.Splitter;
-import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.topic.Topics;
-import com.tidewell.tideq.backup.restore.Cut;
-import com.tidewell.tideq.backup.restore.QueueReader;
-import com.tidewell.tideq.base.Bytes;
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.Credentials;
-import com.tidewell.tideq.cluster.catalog.QueueEntry;
-import com.tidewell.tideq.cluster.catalog.QueueName;
-import com.tidewell.tideq.gateway.encryption.Keyring;
-import com.tidewell.tideq.gateway.search.PayloadOpener;
-import com.tidewell.tideq.gateway.wire.SqsException;
-import com.tidewell.tideq.server.MasterKeyFile;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.transfer.DirectImport;
 import java.io.IOException;
-import java.util.Base64;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,23 +22,27 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Decrypts a queue's messages in a cut, and sends them to a new queue under a key of its own. */
+/** Reads a queue from the backup through a node, and sends its messages to a new queue. */
 @Command(
     name = "restore-queue",
-    description = {
-      "Copy the messages that a queue had at some time into a new queue, under new IDs.",
-      "It needs founding.yaml and any master-keys beside the cluster file."
-    })
+    description =
+        "Copy the messages that a queue had at some time into a new queue, under new IDs.")
 final class RestoreQueueCommand implements Callable<Integer> {
   private static final int WORKERS = 32;
-  private static final String MASTER_KEY = "KmsMasterKeyId";
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  /** For the cut that shows a purge, a search of the store, or a turn behind other tenants. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   @ParentCommand private @Nullable BackupCommand parent;
 
-  @Parameters(paramLabel = "TENANT/NAME")
+  @Parameters(
+      paramLabel = "[TENANT/]NAME",
+      description = "With its tenant it takes the admin key, and without it the tenant's own.")
   private String source = "";
 
   @Option(
@@ -57,14 +54,24 @@ final class RestoreQueueCommand implements Callable<Integer> {
 
   @Option(
       names = "--at",
-      required = true,
       paramLabel = "TIME",
-      description = "The newest cut up to that time.")
-  private String at = "";
+      description = "As the newest cut up to that time has it.")
+  private @Nullable String at;
 
-  @Mixin private BackupSource backup = new BackupSource();
+  @Option(
+      names = "--before-purge",
+      description = "Exactly as it was before its last purge or deletion that took a message.")
+  private boolean isBeforePurge;
+
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      description = "With --before-purge: pass over those after that time.")
+  private @Nullable String until;
+
   @Mixin private Output output = new Output();
 
+  private final Map<String, @Nullable Object> request = new HashMap<>();
   private long copied;
   private long bodiless;
 
@@ -72,44 +79,71 @@ final class RestoreQueueCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var tideq = Objects.requireNonNull(parent).tideq();
     var names = Splitter.on('/').splitToList(source);
-    UserException.require(names.size() == 2, "name the queue as TENANT/NAME, not '" + source + "'");
+    UserException.require(
+        names.size() <= 2, "name the queue as NAME or TENANT/NAME, not '" + source + "'");
     UserException.require(
         into.matches("[\\w-]+(\\.fifo)?"), "'" + into + "' is not a queue's name");
-    String tenant = names.getFirst();
-    var opener = opener(tideq);
-    try (var opened = backup.open(tideq)) {
-      var entry = opened.shelf().cutAt(BackupSource.millisOf(at));
-      String time = BackupSource.timeOf(entry.timeMillis());
-      var cut = Cut.read(entry.archive(), entry.timeMillis());
-      var queue = find(tideq, cut, tenant, names.getLast(), time);
-      var key =
-          tideq.admin(
-              "CreateKey",
-              Map.of(
-                  "tenant",
-                  tenant,
-                  "rights",
-                  List.of("manage", "send", "receive"),
-                  "prefix",
-                  into));
-      var own = new Credentials(key.path("accessKey").asString(), key.path("secretKey").asString());
-      try (var session = new TenantSession(tideq, own)) {
-        requireAbsent(session);
-        create(session, queue);
-        output.note("If this fails, delete the queue %s, and run it again.".formatted(into));
-        copy(cut, queue, opener, session);
-      } finally {
-        revoke(tideq, own.accessKey());
-      }
+    UserException.require(
+        source.endsWith(".fifo") == into.endsWith(".fifo"),
+        "--into must end in .fifo just if the queue's name does");
+    UserException.require(isBeforePurge == (at == null), "give either --at TIME or --before-purge");
+    UserException.require(isBeforePurge || until == null, "--until needs --before-purge");
+    String time = isBeforePurge ? until : at;
+    request.put("QueueUrl", names.getLast());
+    request.put("From", isBeforePurge ? "Purge" : "Cut");
+    request.put("Time", time == null ? null : BackupSource.timeOf(BackupSource.millisOf(time)));
+    if (names.size() == 1) return restore(new TenantSession(tideq));
+    var rights = List.of("manage", "send", "receive");
+    String prefix = Strings.commonPrefix(names.getLast(), into);
+    var asked =
+        Maps.filterValues(
+            Map.of("tenant", names.getFirst(), "rights", rights, "prefix", prefix),
+            value -> !value.equals(""));
+    var key = tideq.admin("CreateKey", asked);
+    var own = new Credentials(key.path("accessKey").asString(), key.path("secretKey").asString());
+    try {
+      return restore(new TenantSession(tideq, own));
+    } finally {
+      revoke(tideq, own.accessKey());
+    }
+  }
+
+  private int restore(TenantSession opened) throws IOException {
+    try (var session = opened) {
+      requireAbsent(session);
+      var page = session.insist("ReadQueueBackup", request);
+      if (isBeforePurge) output.note("Waiting for the next cut, which shows the latest purges.");
+      page = next(session, page);
+      String time = BackupSource.timeOf(BackupSource.millisOf(page.path("Time").asString()));
+      create(session, page.path("Attributes"));
+      output.note("If this fails, delete the queue %s, and run it again.".formatted(into));
+      copy(session, page);
       var answer = JsonMapper.shared().createObjectNode().put("time", time).put("restored", copied);
       output.print(
           answer.put("lost", bodiless),
           _ ->
-              "Restored %s into %s, as of %s."
-                  .formatted(Terminal.counted(copied, "message"), into, time));
-      if (bodiless > 0) output.note("The cut lacks the bodies of " + bodiless + " more.");
+              "Restored %s into %s, as of %s%s."
+                  .formatted(
+                      Terminal.counted(copied, "message"),
+                      into,
+                      isBeforePurge ? "just before " : "",
+                      time));
+      if (bodiless > 0) output.note("The backup lacks the bodies of " + bodiless + " more.");
       return bodiless == 0 ? 0 : 1;
     }
+  }
+
+  /** The next page that is ready. */
+  private JsonNode next(TenantSession session, JsonNode last) {
+    request.put("NextToken", last.path("NextToken").asString());
+    for (var waited = Stopwatch.createStarted(); waited.elapsed().compareTo(PATIENCE) < 0; ) {
+      var page = session.insist("ReadQueueBackup", request);
+      if (page.has("Time")) return page;
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+    throw new UserException(
+        "the backup has taken no cut, or was busy, for %d minutes. 'tideq status' says why."
+            .formatted(PATIENCE.toMinutes()));
   }
 
   /** Its secret ends with this process, so a node that is down need not spoil the restore. */
@@ -121,21 +155,6 @@ final class RestoreQueueCommand implements Callable<Integer> {
     }
   }
 
-  private Queue find(Tideq tideq, Cut cut, String tenant, String name, String time) {
-    // By account, since a namesake of a removed tenant must not get its messages.
-    long account =
-        Long.parseLong(
-            tideq.admin("DescribeTenant", Map.of("name", tenant)).path("accountId").asString());
-    var entry = cut.catalog().tables().queues.get(new QueueName(account, name));
-    if (entry == null || entry.phase() == QueueEntry.Phase.DELETING || Topics.isTopic(name))
-      throw new UserException(
-          "the cut of %s has no queue %s. Give an earlier --at.".formatted(time, source));
-    UserException.require(
-        entry.queue().settings().rules().fifo() == into.endsWith(".fifo"),
-        "--into must end in .fifo just if the queue's name does");
-    return entry.queue();
-  }
-
   private void requireAbsent(TenantSession session) {
     var same = session.insist("ListQueues", Map.of("QueueNamePrefix", into)).path("QueueUrls");
     UserException.require(
@@ -144,57 +163,34 @@ final class RestoreQueueCommand implements Callable<Integer> {
   }
 
   /** It has no dead-letter queue, delay or policy. */
-  private void create(TenantSession session, Queue queue) {
-    var old = queue.settings();
+  private void create(TenantSession session, JsonNode saved) {
     var attributes = new HashMap<String, String>();
-    if (old.rules().fifo()) attributes.put("FifoQueue", "true");
-    attributes.put("VisibilityTimeout", "" + old.visibilitySeconds());
-    attributes.put("MessageRetentionPeriod", "" + old.rules().retentionSeconds());
-    var masterKey = old.documents().get(MASTER_KEY);
-    if (masterKey != null) attributes.put(MASTER_KEY, masterKey);
+    saved.forEachEntry((name, value) -> attributes.put(name, value.asString()));
+    if (into.endsWith(".fifo")) attributes.put("FifoQueue", "true");
     session.insist("CreateQueue", Map.of("QueueName", into, "Attributes", attributes));
   }
 
-  private static PayloadOpener opener(Tideq tideq) throws IOException {
-    var founding = Founding.readBeside(tideq.clusterFile());
-    founding.requireOf(tideq);
-    var secret = Bytes.wrap(Base64.getDecoder().decode(founding.secret()));
-    var keyring = new Keyring(secret);
-    new MasterKeyFile(EncryptionCommand.fileBeside(tideq.clusterFile())).load(keyring);
-    return new PayloadOpener(keyring, secret);
-  }
-
-  private void copy(Cut cut, Queue queue, PayloadOpener opener, TenantSession session)
-      throws IOException {
+  private void copy(TenantSession session, JsonNode first) throws IOException {
     try (var remote = session.remote(into, TransferCommand.CALL_TIMEOUT)) {
       var target = new DirectImport(remote, WORKERS);
-      for (var part : queue.parts()) {
-        var reader = new QueueReader(cut, part.shard(), part.subject());
-        bodiless +=
-            reader.read((sequence, payload) -> {
-              target.add(asReceived(part.subject() + "-" + sequence, opener.open(payload)));
-              output.progress("Read " + Terminal.counted(++copied, "message"));
-            });
+      for (var page = first; page.has("NextToken"); ) {
+        page = next(session, page);
+        for (var message : page.path("Messages")) target.add(asReceived("m" + ++copied, message));
+        bodiless += page.path("LostCount").asLong();
+        output.progress("Read " + Terminal.counted(copied, "message"));
       }
       target.flush();
-    } catch (SqsException e) {
-      throw new UserException(
-          "a message cannot be read with the master-keys here: " + e.getMessage(), e);
     }
   }
 
-  private static ObjectNode asReceived(String id, PayloadOpener.Shown message) {
+  private static ObjectNode asReceived(String id, JsonNode saved) {
     var received =
-        JsonMapper.shared().createObjectNode().put("MessageId", id).put("Body", message.body());
-    var system = received.putObject("Attributes");
-    if (!message.group().isEmpty()) system.put("MessageGroupId", message.group());
-    if (!message.traceHeader().isEmpty()) system.put("AWSTraceHeader", message.traceHeader());
-    for (var each : message.attributes()) {
-      received
-          .withObjectProperty("MessageAttributes")
-          .putObject(each.name())
-          .put("DataType", each.type())
-          .put(each.isBinary() ? "BinaryValue" : "StringValue", each.value());
+        JsonMapper.shared().createObjectNode().put("MessageId", id).set("Body", saved.path("Body"));
+    received.set(
+        "Attributes", saved.deepCopy().asObject().retain("MessageGroupId", "AWSTraceHeader"));
+    for (var each : saved.path("MessageAttributes")) {
+      String name = each.asObject().remove("Name").asString();
+      received.withObjectProperty("MessageAttributes").set(name, each);
     }
     return received;
   }

@@ -21,12 +21,17 @@ import com.tidewell.tideq.storage.NodeStorage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** Has the cluster backed up throughout, and restores its cuts as clusters of their own. */
 public final class BackupWatch {
   private static final long PATIENCE_MILLIS = 120_000;
   private static final String CHAIN = Archive.newChain(1, 1);
+
+  /** Judges a restored cluster, and the archive whose newest cut it has, which was taken then. */
+  @FunctionalInterface
+  public interface Check {
+    void run(World site, Archive archive, Range<Long> nanos);
+  }
 
   /** A cut in a copy of the store, and when it was taken. */
   private record Taken(Archive archive, long timeMillis, Range<Long> nanos) {}
@@ -93,13 +98,13 @@ public final class BackupWatch {
   }
 
   /** For a sound cluster whose clients rest. Every cut so far must hold what the history says. */
-  public void demandEveryCut(BiConsumer<World, Range<Long>> check) {
+  public void demandEveryCut(Check check) {
     demandAFreshCut();
     isCollecting = false;
     times.stop();
     for (var cut : taken) {
       world.trace.say("run", "restoring the cut of %d, taken in %s", cut.timeMillis, cut.nanos);
-      check.accept(restore(cut.archive, cut.timeMillis), cut.nanos);
+      check.run(restore(cut.archive, cut.timeMillis), cut.archive, cut.nanos);
       world.trace.count("cuts restored and checked", 1);
     }
   }

@@ -11,6 +11,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.topic.Topics;
+import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.Fingerprint;
 import com.tidewell.tideq.harness.history.Outcome;
@@ -32,6 +33,8 @@ final class RestoredSite {
 
   private final World site;
   private final Wire wire;
+  private final SavedQueues saved;
+  private final Set<String> wide = new HashSet<>();
   private final List<Event> events;
   private final List<TestQueue> queues;
 
@@ -41,12 +44,14 @@ final class RestoredSite {
   /** In the order of their delivery. */
   private final ListMultimap<String, Found> found = LinkedListMultimap.create();
 
-  RestoredSite(World site, History history, List<TestQueue> queues, Range<Long> nanos) {
+  RestoredSite(
+      World site, Archive archive, History history, List<TestQueue> queues, Range<Long> nanos) {
     this.site = site;
     this.queues = queues;
     this.nanos = nanos;
     events = history.events();
     wire = new Wire(site);
+    saved = new SavedQueues(site, archive, events);
   }
 
   void check(@Nullable Redrives redrives) {
@@ -74,6 +79,7 @@ final class RestoredSite {
               wire.ask(backend -> backend.directory().queue(Wire.ACCOUNT, queue.name()), done));
       require(route.refusal() != Refusal.NO_SUCH_QUEUE, "a queue is kept", queue);
       if (!route.ok()) return false;
+      if (route.get().parts().size() > 1) wide.add(queue.name());
       for (var part : route.get().parts()) isEmpty &= drain(queue.at(part));
     }
     return isEmpty;
@@ -112,6 +118,11 @@ final class RestoredSite {
       found.get(each.name()).forEach(one -> checkKept(one, sends.get(one.key), feed.isEmpty()));
     if (queue.declared().fifo() && family.size() == 1 && feed.isEmpty()) checkOrder(queue, sends);
 
+    if (family.size() == 1 && feed.isEmpty())
+      saved.checkCut(queue, found.get(queue.name()).stream().map(Found::key).toList());
+    // A purge of a wide queue may be under way.
+    if (family.size() == 1 && feed.isEmpty() && !wide.contains(queue.name()))
+      saved.checkPurge(queue);
     var mayBeGone = new HashSet<Long>();
     for (var event : events) {
       if (!(event instanceof Event.Request request) || !isOfFamily(queue, event.queue())) continue;

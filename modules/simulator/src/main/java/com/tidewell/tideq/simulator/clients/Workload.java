@@ -1,6 +1,7 @@
 package com.tidewell.tideq.simulator.clients;
 
 import com.google.common.collect.Range;
+import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Shape;
@@ -241,8 +242,8 @@ public final class Workload {
   /**
    * Empties another site, which was restored from a cut of this one that was taken in that time.
    */
-  public void checkRestored(World site, Range<Long> nanos) {
-    new RestoredSite(site, history, tenant.declared(), nanos).check(redrives);
+  public void checkRestored(World site, Archive archive, Range<Long> nanos) {
+    new RestoredSite(site, archive, history, tenant.declared(), nanos).check(redrives);
   }
 
   private void awaitAnswers() {

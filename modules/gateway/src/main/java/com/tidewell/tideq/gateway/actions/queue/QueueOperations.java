@@ -31,7 +31,7 @@ import com.tidewell.tideq.gateway.actions.UsageActions;
 import com.tidewell.tideq.gateway.settings.Permission;
 import java.util.List;
 
-/** The actions on queues: those of SQS, and two of our own. */
+/** The actions on queues: those of SQS, and some of our own. */
 public final class QueueOperations {
   public static final List<Row> ALL =
       List.of(
@@ -78,6 +78,16 @@ public final class QueueOperations {
               Operation.ofOurs(
                   Api.SQS, "GetQueueHistory", ANY, READS_QUEUE, NEVER, NONE, "QueueUrl"),
               listing(onQueue(Permission.GET_ATTRIBUTES, QueueHistory::get))),
+          new Row(
+              Operation.ofOurs(
+                  Api.SQS,
+                  "ReadQueueBackup",
+                  MANAGE,
+                  READS_CATALOG,
+                  NEVER,
+                  NONE,
+                  "QueueUrl From Time NextToken"),
+              listing(QueueBackups::read)),
           new Row(
               Operation.ofOurs(Api.SQS, "GetUsage", MANAGE, READS_CATALOG, NEVER, NONE, "from to"),
               listing(UsageActions::ofCaller)));
