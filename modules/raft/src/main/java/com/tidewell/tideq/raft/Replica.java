@@ -79,6 +79,13 @@ public interface Replica<W extends Waiter> {
    */
   void catchUp(Runnable step);
 
+  /**
+   * Charges a step of other bulk work to the loop's budget for catching up.
+   *
+   * @return the milliseconds to wait before the next
+   */
+  long restAfterChore(long bytes);
+
   /** Whether a snapshot's bodies may be stored. One that commits wait for may take more room. */
   boolean hasRoomForSnapshot();
 

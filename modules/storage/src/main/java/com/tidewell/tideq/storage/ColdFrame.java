@@ -42,7 +42,7 @@ final class ColdFrame {
     long bodyBytes = 0;
     for (int at = LENGTH_AT; at < Math.min(header.length(), MAX_HEADER_BYTES); at++) {
       int digit = header.array()[header.offset() + at];
-      bodyBytes |= (long) (digit & MORE - 1) << DIGIT_BITS * (at - LENGTH_AT);
+      bodyBytes |= (long) (digit & (MORE - 1)) << (DIGIT_BITS * (at - LENGTH_AT));
       if (digit >= 0) return bodyBytes > Addresses.MAX_SEGMENT_BYTES ? 0 : at + 1 + (int) bodyBytes;
     }
     return 0;

@@ -74,6 +74,7 @@ final class Compactor {
   private volatile long reclaimableBytes;
   private volatile long overdueBytes;
   private volatile double bytesPerMilli;
+  private long leastOverdueBytes = Long.MAX_VALUE;
   private long busyUntilMillis = Long.MIN_VALUE;
   private long smallRoundDueMillis = Long.MIN_VALUE;
 
@@ -140,6 +141,7 @@ final class Compactor {
     }
     reclaimableBytes = dead;
     overdueBytes = version.atLeast(ClusterVersion.V9) ? overdue : 0;
+    leastOverdueBytes = Math.min(leastOverdueBytes, overdueBytes);
     return sources;
   }
 
@@ -226,6 +228,11 @@ final class Compactor {
         : room.bytesForCopies();
   }
 
+  /** Whether old bodies have piled up by over a round's worth, since they were fewest. */
+  private boolean isFallingBehind() {
+    return overdueBytes - leastOverdueBytes > (long) ROUND_SEGMENTS * settings.segmentBytes();
+  }
+
   private double mostBytesPerMilli() {
     return (double) SEGMENTS_PER_TICK * settings.segmentBytes() / settings.tickMillis();
   }
@@ -239,6 +246,7 @@ final class Compactor {
   private final class Round {
     private final List<Source> sources;
     private final boolean isToSort;
+    private final boolean mayYield;
     private final TreeMap<Integer, Move> moves = new TreeMap<>();
     private final long startMillis = worker.nowMillis();
     private long copiedBytes;
@@ -246,6 +254,7 @@ final class Compactor {
     Round(List<Source> sources, boolean isToSort) {
       this.sources = sources;
       this.isToSort = isToSort;
+      mayYield = isToSort && !isFallingBehind() && !room.isNearlyShort();
     }
 
     /**
@@ -290,7 +299,7 @@ final class Compactor {
       group
           .loop()
           .execute(() ->
-              group.evacuate(move.files, this::isCalledOff, () -> worker.execute(this::pace)));
+              group.evacuate(move.files, mayYield, this::isCalledOff, () -> worker.execute(this::pace)));
     }
 
     private void pace() {

@@ -11,4 +11,8 @@ public record Location(long address, int length) {
   public long end() {
     return address + length;
   }
+
+  public boolean isCold() {
+    return Addresses.isCold(Addresses.segment(address));
+  }
 }

@@ -54,7 +54,7 @@ final class Shelf {
       if (record.head().length() > 0) apply(new Decoder(record.head()), location);
     });
     group.beforeCheckpoint(this::save);
-    group.evacuateWith((segments, _, done) -> evacuate(segments, done));
+    group.evacuateWith((segments, _, _, done) -> evacuate(segments, done));
   }
 
   /**

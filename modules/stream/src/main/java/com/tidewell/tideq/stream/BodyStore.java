@@ -181,6 +181,11 @@ final class BodyStore {
     return pages.peek(id.subject(), id.number());
   }
 
+  /** For reading only, and only until the next call. */
+  LocationPage page(PageId id) {
+    return pages.get(id.subject(), id.number());
+  }
+
   void addPagesIn(long segment, Set<PageId> pages) {
     manifest.addPagesIn(segment, pages);
   }

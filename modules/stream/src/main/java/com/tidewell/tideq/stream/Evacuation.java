@@ -20,36 +20,46 @@ import org.jspecify.annotations.Nullable;
 final class Evacuation {
   private record Survivor(long subject, long sequence, Location location) {}
 
-  private static final int PAGES_PER_STEP = 256;
+  /** What is read and written at a time is bounded by these, and by {@code batchBytes}. */
+  private static final int PAGES_AT_A_TIME = 256;
+
+  private static final int BODIES_AT_A_TIME = 8 * BacklogCursor.MAX_BATCH_BODIES;
   private static final long PAUSE_MILLIS = 10;
 
   private final StreamContext context;
   private final BodyReader reader;
   private final LongSet segments;
   private final Iterator<Long> unlisted;
+  private final boolean mayYield;
   private final BooleanSupplier isCalledOff;
   private final Runnable done;
   private final TreeSet<PageId> pages = new TreeSet<>();
   private final ArrayDeque<Survivor> survivors = new ArrayDeque<>();
   private final List<BodyRef> damaged = new ArrayList<>();
+  private long survivorBytes;
+  private int pagesSeen;
+  private long copiedBytes;
+  private boolean hasCopiedToLog;
 
   private Evacuation(
       StreamContext context,
       BodyReader reader,
       List<Long> segments,
+      boolean mayYield,
       BooleanSupplier isCalledOff,
       Runnable done) {
     this.context = context;
     this.reader = reader;
     this.segments = new LongOpenHashSet(segments);
+    this.mayYield = mayYield;
     this.isCalledOff = isCalledOff;
     this.done = done;
     unlisted = segments.iterator();
   }
 
   static GroupStorage.Evacuator evacuator(StreamContext context, BodyReader reader) {
-    return (segments, isCalledOff, done) ->
-        new Evacuation(context, reader, segments, isCalledOff, done).step();
+    return (segments, mayYield, isCalledOff, done) ->
+        new Evacuation(context, reader, segments, mayYield, isCalledOff, done).step();
   }
 
   private void step() {
@@ -61,8 +71,10 @@ final class Evacuation {
     } else if (unlisted.hasNext()) {
       context.bodies().addPagesIn(unlisted.next(), pages);
       context.loop().inBackground(this::step);
-    } else {
+    } else if (wantsMore()) {
       findSurvivors();
+      context.loop().inBackground(this::step);
+    } else {
       var batches = takeBatches();
       // All are read before any is written, so that they lie together and in order.
       Gather.<List<Survivor>, LentRecords>all(
@@ -73,17 +85,23 @@ final class Evacuation {
     }
   }
 
+  private boolean wantsMore() {
+    return !pages.isEmpty()
+        && pagesSeen < PAGES_AT_A_TIME
+        && survivors.size() < BODIES_AT_A_TIME
+        && survivorBytes < context.settings().batchBytes();
+  }
+
   private void findSurvivors() {
     long segmentBytes = context.storage().segmentBytes();
-    for (int i = 0;
-        i < PAGES_PER_STEP && !pages.isEmpty() && survivors.size() < BacklogCursor.MAX_BATCH_BODIES;
-        i++) {
-      var page = context.bodies().peek(pages.removeFirst());
+    int most = survivors.size() + BacklogCursor.MAX_BATCH_BODIES;
+    for (; wantsMore() && survivors.size() < most; pagesSeen++) {
+      var page = context.bodies().page(pages.removeFirst());
       for (long rest = page.filled(); rest != 0; rest &= rest - 1) {
         int slot = SlotPage.firstOf(rest);
-        if (segments.contains(page.address(slot) / segmentBytes))
-          survivors.add(
-              new Survivor(page.subject, page.id().sequenceOf(slot), page.location(slot)));
+        if (!segments.contains(page.address(slot) / segmentBytes)) continue;
+        survivors.add(new Survivor(page.subject, page.id().sequenceOf(slot), page.location(slot)));
+        survivorBytes += page.length(slot);
       }
     }
   }
@@ -92,24 +110,34 @@ final class Evacuation {
   private List<List<Survivor>> takeBatches() {
     var settings = context.settings();
     var batches = new ArrayList<List<Survivor>>();
-    while (!survivors.isEmpty()
-        && batches.size() < settings.batchBytes() / settings.requestBytes()) {
+    pagesSeen = 0;
+    copiedBytes = 0;
+    while (!survivors.isEmpty() && copiedBytes < settings.batchBytes()) {
       var batch = new ArrayList<Survivor>();
-      for (long bytes = 0; !survivors.isEmpty() && bytes < settings.requestBytes(); ) {
+      long endBytes = Math.min(copiedBytes + settings.requestBytes(), settings.batchBytes());
+      while (!survivors.isEmpty()
+          && copiedBytes < endBytes
+          && batch.size() < BacklogCursor.MAX_BATCH_BODIES) {
         batch.add(survivors.removeFirst());
-        bytes += batch.getLast().location.length();
+        copiedBytes += batch.getLast().location.length();
       }
       batches.add(batch);
     }
+    survivorBytes -= copiedBytes;
     return batches;
   }
 
   private void copy(List<List<Survivor>> batches, List<LentRecords> lent) {
     var copied = new Gather<Boolean>(batches.size(), _ -> repairDamaged());
     for (int i = 0; i < batches.size(); i++) {
+      var batch = batches.get(i);
+      var read = lent.get(i);
       var slot = copied.slot(i);
-      copy(batches.get(i), lent.get(i).records(), () -> slot.accept(true));
-      lent.get(i).giveBack().run();
+      context.loop().inBackground(() -> {
+        if (context.isClosed()) slot.accept(false);
+        else copy(batch, read.records(), () -> slot.accept(true));
+        read.giveBack().run();
+      });
     }
   }
 
@@ -132,6 +160,7 @@ final class Evacuation {
                 if (isInPlace(survivor))
                   context.bodies().place(survivor.subject, survivor.sequence, places.get(i));
               }
+              hasCopiedToLog |= !places.isEmpty() && !places.getFirst().isCold();
               placed.run();
             });
   }
@@ -162,12 +191,21 @@ final class Evacuation {
   private void repairDamaged() {
     var refs = List.copyOf(damaged);
     damaged.clear();
+    hasCopiedToLog |= !refs.isEmpty();
     Gather.<BodyRef, @Nullable Bytes>all(refs, reader::repair, _ -> stepOnceSynced());
   }
 
   /** Copies to the log that ran ahead of the disk would back it up, and have sends refused. */
   private void stepOnceSynced() {
     if (context.isClosed()) step();
-    else context.storage().whenSynced(() -> context.loop().inBackground(this::step));
+    else if (hasCopiedToLog) context.storage().whenSynced(this::rest);
+    else rest();
+  }
+
+  private void rest() {
+    hasCopiedToLog = false;
+    long restMillis = mayYield ? context.replica().restAfterChore(copiedBytes) : 0;
+    if (restMillis == 0) context.loop().inBackground(this::step);
+    else context.loop().schedule(restMillis, () -> context.loop().inBackground(this::step));
   }
 }

@@ -51,12 +51,10 @@ final class Filling {
 
   /** Takes the room for a stream of that size, if the node has it. A vote is hard to take back. */
   boolean tryToBegin(long streamBytes) {
-    long wantedBytes = streamBytes - context.storage().retainedBytes();
+    // A replica that was merely behind may hold more than that, much of it released by now.
+    long wantedBytes = Math.max(0, streamBytes - context.storage().retainedBytes());
     if (wantedBytes + streamBytes / 8 > context.storage().unexpectedRoomBytes()) return false;
-    LOG.info(
-        "Group {} will vote first, and fetch {} bytes of bodies later",
-        context.group(),
-        wantedBytes);
+    LOG.info("Group {} will vote first, and then fetch what it lacks of {} bytes", context.group(), streamBytes);
     promisedBytes = wantedBytes;
     report();
     return true;

@@ -142,6 +142,12 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public long restAfterChore(long bytes) {
+    group.catchUpBudget.spend(0, bytes, group.loop.nowMillis());
+    return group.catchUpBudget.restMillis(group.loop.nowMillis());
+  }
+
+  @Override
   public boolean hasRoomForSnapshot() {
     return core.puller.hasRoom();
   }
