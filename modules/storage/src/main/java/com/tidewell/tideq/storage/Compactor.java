@@ -299,7 +299,8 @@ final class Compactor {
       group
           .loop()
           .execute(() ->
-              group.evacuate(move.files, mayYield, this::isCalledOff, () -> worker.execute(this::pace)));
+              group.evacuate(
+                  move.files, mayYield, this::isCalledOff, () -> worker.execute(this::pace)));
     }
 
     private void pace() {

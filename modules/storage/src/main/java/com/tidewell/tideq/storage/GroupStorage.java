@@ -35,7 +35,8 @@ public interface GroupStorage {
      * @param mayYield whether there is time to give way to live traffic
      * @param isCalledOff is asked before each batch, and ends the work there
      */
-    void evacuate(List<Long> segments, boolean mayYield, BooleanSupplier isCalledOff, Runnable done);
+    void evacuate(
+        List<Long> segments, boolean mayYield, BooleanSupplier isCalledOff, Runnable done);
   }
 
   /** Table numbers from 0 to 15 are Raft's, and those from 16 to 255 the state machine's. */

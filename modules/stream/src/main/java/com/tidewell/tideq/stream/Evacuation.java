@@ -133,11 +133,13 @@ final class Evacuation {
       var batch = batches.get(i);
       var read = lent.get(i);
       var slot = copied.slot(i);
-      context.loop().inBackground(() -> {
-        if (context.isClosed()) slot.accept(false);
-        else copy(batch, read.records(), () -> slot.accept(true));
-        read.giveBack().run();
-      });
+      context
+          .loop()
+          .inBackground(() -> {
+            if (context.isClosed()) slot.accept(false);
+            else copy(batch, read.records(), () -> slot.accept(true));
+            read.giveBack().run();
+          });
     }
   }
 

@@ -54,7 +54,10 @@ final class Filling {
     // A replica that was merely behind may hold more than that, much of it released by now.
     long wantedBytes = Math.max(0, streamBytes - context.storage().retainedBytes());
     if (wantedBytes + streamBytes / 8 > context.storage().unexpectedRoomBytes()) return false;
-    LOG.info("Group {} will vote first, and then fetch what it lacks of {} bytes", context.group(), streamBytes);
+    LOG.info(
+        "Group {} will vote first, and then fetch what it lacks of {} bytes",
+        context.group(),
+        streamBytes);
     promisedBytes = wantedBytes;
     report();
     return true;

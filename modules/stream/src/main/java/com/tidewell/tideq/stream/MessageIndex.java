@@ -64,6 +64,18 @@ final class MessageIndex {
     return id.slotsThrough(subject.last) & ~page.filled();
   }
 
+  /** The bodies of a saved index's first subjects. */
+  static long leastHeldBytes(PageReader saved) {
+    var held = new LongArrayList();
+    saved.scan(
+        RowKind.SUBJECT.key(),
+        RowKind.SUBJECT.end(),
+        (key, row) ->
+            held.add(Subject.decode(RowKind.pageOf(key).subject(), row).heldBytes)
+                && held.size() < SUBJECTS_PER_SCAN);
+    return held.longStream().sum();
+  }
+
   /** For reading only. */
   Subject subject(long id) {
     return subjects.get(id, 0);

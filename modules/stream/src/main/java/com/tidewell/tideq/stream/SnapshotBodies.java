@@ -50,6 +50,10 @@ final class SnapshotBodies {
   private List<BodyRef> held = List.of();
 
   private long heldUntilMillis = Long.MIN_VALUE;
+
+  /** What this node is known to lack: by the size of the stream, and by the walk so far. */
+  private final long leastLackingBytes;
+
   private long listedBytes;
   private long askAgainMillis = Long.MIN_VALUE;
   private boolean leavesRest;
@@ -75,6 +79,7 @@ final class SnapshotBodies {
     second = new SecondDonor(context, fetcher, () -> donorNode);
     window = new FetchWindow(context.settings());
     this.done = done;
+    leastLackingBytes = MessageIndex.leastHeldBytes(snapshot) - context.storage().retainedBytes();
   }
 
   void start() {
@@ -148,7 +153,8 @@ final class SnapshotBodies {
   /** A small snapshot is over before anybody could have answered. */
   private void take(List<BodyRef> batch) {
     long nowMillis = context.loop().nowMillis();
-    if (listedBytes < context.storage().fileBytes() / 4 || nowMillis < askAgainMillis) {
+    if (Math.max(leastLackingBytes, listedBytes) < context.storage().fileBytes() / 4
+        || nowMillis < askAgainMillis) {
       begin(batch);
     } else {
       held = batch;

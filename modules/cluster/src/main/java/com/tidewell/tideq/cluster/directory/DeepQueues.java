@@ -1,22 +1,16 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.google.common.collect.Iterators;
-import java.util.LinkedHashMap;
-import com.google.common.collect.Lists;
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.topic.Topics;
-import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.routing.Router;
-import com.tidewell.tideq.queue.Engine;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +21,6 @@ import java.util.function.Consumer;
 public final class DeepQueues {
   /** Widening a queue that has less of its shard than one in this many would not help. */
   private static final int LEAST_PART_OF_SHARD = 4;
-
 
   private final Tables tables;
   private final QueueIndex index;
@@ -74,9 +67,7 @@ public final class DeepQueues {
     private final Set<Queue> growing = new LinkedHashSet<>();
 
     Search(
-        Map<Integer, Long> bytesByShard,
-        Map<Part, Queue> candidates,
-        Consumer<Set<Queue>> done) {
+        Map<Integer, Long> bytesByShard, Map<Part, Queue> candidates, Consumer<Set<Queue>> done) {
       this.bytesByShard = bytesByShard;
       this.candidates = candidates;
       pages = Iterators.partition(candidates.keySet().iterator(), PartScales.PAGE_SIZE);

@@ -1,16 +1,16 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.queue.Engine;
-import com.tidewell.tideq.cluster.routing.Router;
-import com.tidewell.tideq.base.Gather;
-import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Call;
-import java.util.function.Consumer;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.queue.Engine;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Asks for the bytes that parts hold, a page at a time and at a pace that no shard notices. */
 record PartScales(Loop loop, Router router) {
@@ -20,7 +20,9 @@ record PartScales(Loop loop, Router router) {
   private static final long PAGE_GAP_MILLIS = 20;
   private static final long PATIENCE_MILLIS = 1_000;
 
-  /** Gives each part's bytes, or none if its shard is silent. Then, after the gap, runs the task. */
+  /**
+   * Gives each part's bytes, or none if its shard is silent. Then, after the gap, runs the task.
+   */
   void weigh(List<Part> page, BiConsumer<Part, OptionalLong> weighed, Runnable next) {
     Gather.<Part, Boolean>all(
         page,
