@@ -1,4 +1,5 @@
 # Prometheus alert rules. docs/operations/alerts.md has a runbook entry under each name.
+# The severities "page" and "ticket" are for the operator, and "tenant" is for a queue's owner.
 groups:
   - name: tideq
     rules:
@@ -9,6 +10,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           runbook: docs/operations/alerts.md#tideqnodedown
+      # The other zones' nodes still name it.
+      - alert: TideqZoneIsLost
+        expr: max by (zone) (tideq_in_zone{zone!=""} * on (instance) group_left tideq_ready) == 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "No node of zone {{ $labels.zone }} is ready, so one more failure stops shards"
+          runbook: docs/operations/alerts.md#tideqzoneislost
       - alert: TideqNodeNotReady
         expr: tideq_ready == 0
         for: 15m
@@ -92,6 +101,16 @@ groups:
         annotations:
           summary: "Over 1% of calls fail with a server error"
           runbook: docs/operations/alerts.md#tideqcallsfail
+      # Calls that never reach a node fail no check of its own.
+      - alert: TideqCallsHaveStopped
+        expr: >-
+          20 * sum(rate(tideq_call_duration_seconds_count[1m]))
+          < (sum(rate(tideq_call_duration_seconds_count[30m] offset 2m)) > 10)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The nodes serve under a twentieth of their usual calls"
+          runbook: docs/operations/alerts.md#tideqcallshavestopped
       - alert: TideqSendsAreSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tideq_call_duration_seconds_bucket{action="send"}[5m]))) > 0.25
         for: 10m
@@ -187,35 +206,35 @@ groups:
       - alert: TideqLeasesLapse
         expr: sum by (tenant, queue) (increase(tideq_queue_lapsed_leases_total[15m])) > 100
         for: 15m
-        labels: {severity: ticket}
+        labels: {severity: tenant}
         annotations:
           summary: "Workers of {{ $labels.tenant }}/{{ $labels.queue }} keep taking messages without deleting them"
           runbook: docs/operations/alerts.md#tideqleaseslapse
       - alert: TideqReceiptsAreRefused
         expr: sum by (tenant, queue) (increase(tideq_queue_refused_receipts_total[15m])) > 10
         for: 5m
-        labels: {severity: ticket}
+        labels: {severity: tenant}
         annotations:
           summary: "Workers of {{ $labels.tenant }}/{{ $labels.queue }} finish jobs that were already handed to others"
           runbook: docs/operations/alerts.md#tideqreceiptsarerefused
       - alert: TideqMessagesNearRetention
         expr: sum by (tenant, queue) (tideq_queue_nearing_retention_messages) > 0
         for: 5m
-        labels: {severity: page}
+        labels: {severity: tenant}
         annotations:
           summary: "Messages in {{ $labels.tenant }}/{{ $labels.queue }} will soon expire unprocessed: {{ $value }} so far"
           runbook: docs/operations/alerts.md#tideqmessagesnearretention
       - alert: TideqDeadLetters
         expr: sum by (tenant, queue) (tideq_queue_dead_letters) > 0
         for: 5m
-        labels: {severity: ticket}
+        labels: {severity: tenant}
         annotations:
           summary: "{{ $labels.tenant }}/{{ $labels.queue }} holds {{ $value }} dead letters"
           runbook: docs/operations/alerts.md#tideqdeadletters
       # For the whole cluster, since a queue's series may begin with its first loss, which increase() would miss.
       - alert: TideqMessagesExpired
         expr: sum(increase(tideq_expired_messages_total[15m])) > 0
-        labels: {severity: ticket}
+        labels: {severity: tenant}
         annotations:
           summary: "Retention has destroyed messages that no worker had finished"
           runbook: docs/operations/alerts.md#tideqmessagesexpired

@@ -60,6 +60,43 @@ tests:
           - {labels: '{alertname="TideqShardLacksAReplica"}', value: 1}
           - {labels: '{alertname="TideqReplicaLags"}', value: 1}
 
+  - name: a zone dies, another is cut off, a third loses one node, and an unread queue pages nobody
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - *shard
+      - {series: 'tideq_ready{instance="a"}', values: 1x60}
+      - {series: 'tideq_ready{instance="b"}', values: 1x35 0x25}
+      - {series: 'tideq_ready{instance="c"}', values: 1x35 stale}
+      - {series: 'tideq_ready{instance="d"}', values: 1x35 stale}
+      - {series: 'tideq_in_zone{instance="a", zone="east"}', values: 1x60}
+      - {series: 'tideq_in_zone{instance="a", zone="west"}', values: 0x60}
+      - {series: 'tideq_in_zone{instance="a", zone="north"}', values: 0x60}
+      - {series: 'tideq_in_zone{instance="b", zone="west"}', values: 1x60}
+      - {series: 'tideq_in_zone{instance="c", zone="north"}', values: 1x35 stale}
+      - {series: 'tideq_in_zone{instance="d", zone="east"}', values: 1x35 stale}
+      - {series: 'tideq_queue_nearing_retention_messages{tenant="acme", queue="pings"}', values: 9x60}
+    promql_expr_test:
+      - expr: group by (alertname, severity, zone) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="TideqZoneIsLost", severity="page", zone="west"}', value: 1}
+          - {labels: '{alertname="TideqZoneIsLost", severity="page", zone="north"}', value: 1}
+          - {labels: '{alertname="TideqMessagesNearRetention", severity="tenant"}', value: 1}
+
+  - name: the load balancer stops
+    interval: 15s
+    input_series:
+      - {series: 'tideq_call_duration_seconds_count{action="send"}', values: 0+1500x152 228000x20}
+    promql_expr_test:
+      - <<: *firing
+        expr: group by (alertname) (ALERTS{alertstate="firing", alertname=~"TideqCalls.*"})
+        exp_samples:
+          - {labels: '{alertname="TideqCallsHaveStopped"}', value: 1}
+
   - name: a loss is accepted, and no second replica comes
     interval: 1m
     input_series:

@@ -26,6 +26,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -77,12 +78,30 @@ final class NodeMetrics {
     ProcessMetrics.builder().register(jvm);
   }
 
+  /** Before version 9 a zone may run the last release, which would not say that it is there. */
+  private void zones(Families out) {
+    var isOwn = new TreeMap<Labels, Integer>();
+    if (storage.version().atLeast(ClusterVersion.V9)) {
+      int self = admin.self().id();
+      for (var node : admin.nodes()) {
+        var member = node.member();
+        isOwn.merge(Labels.of("zone", member.zone()), member.id() == self ? 1 : 0, Math::max);
+      }
+    }
+    out.gauges(
+        "tideq_in_zone",
+        "For each of the cluster's zones, 1 if this node is in it.",
+        isOwn,
+        own -> own);
+  }
+
   byte[] render(List<ShardReading> shards, @Nullable ReplicaStatus catalog) {
     var out = new Families();
     out.gauge(
         "tideq_ready", "1 if the node has caught up and is not cut off.", admin.isReady() ? 1 : 0);
     out.gauge("tideq_shards", "How many the cluster has.", admin.shards());
     out.gauge("tideq_nodes", "How many the cluster has.", admin.nodes().size());
+    zones(out);
     out.gauge(
         "tideq_cluster_version", "The formats that this node writes.", storage.version().active());
     out.gauge("tideq_build_version", "The newest that its build knows.", ClusterVersion.CURRENT);
