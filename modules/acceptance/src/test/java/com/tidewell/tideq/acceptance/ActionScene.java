@@ -3,6 +3,7 @@ package com.tidewell.tideq.acceptance;
 import static com.tidewell.tideq.acceptance.SimulatedService.ADMIN;
 import static com.tidewell.tideq.acceptance.SimulatedService.ADMIN_KEY;
 import static com.tidewell.tideq.acceptance.SimulatedService.IAM;
+import static com.tidewell.tideq.acceptance.SimulatedService.MONITORING;
 import static com.tidewell.tideq.acceptance.SimulatedService.SNS;
 import static com.tidewell.tideq.acceptance.SimulatedService.SQS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -150,6 +151,7 @@ final class ActionScene {
     if (action.startsWith(SQS)) return forQueue(name);
     if (action.startsWith(SNS)) return forTopic(name);
     if (action.startsWith(IAM)) return forKeys(name);
+    if (action.startsWith(MONITORING)) return forMetrics(name);
     return action.startsWith(ADMIN) ? forOperator(name) : Map.of();
   }
 
@@ -263,6 +265,31 @@ final class ActionScene {
       case "ListTopics", "ListSubscriptions" -> Map.of();
       default -> topic();
     };
+  }
+
+  private static Map<String, ?> forMetrics(String action) {
+    String query = "MetricDataQueries.member.1.";
+    String stat = action.equals("GetMetricData") ? query + "MetricStat." : "";
+    String metric = stat.isEmpty() ? "" : stat + "Metric.";
+    return Map.of(
+        metric + "Namespace",
+        "AWS/SQS",
+        metric + "MetricName",
+        "NumberOfMessagesSent",
+        metric + "Dimensions.member.1.Name",
+        "QueueName",
+        metric + "Dimensions.member.1.Value",
+        "jobs",
+        stat + "Period",
+        60,
+        stat + (stat.isEmpty() ? "Statistics.member.1" : "Stat"),
+        "Sum",
+        query + "Id",
+        "a",
+        "StartTime",
+        "2027-01-01T00:00:00Z",
+        "EndTime",
+        "2027-01-02T00:00:00Z");
   }
 
   private Map<String, ?> forKeys(String action) {

@@ -59,7 +59,7 @@ record GuardedAction(
   boolean isOfAws() {
     String method =
         CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_CAMEL, name.substring(name.indexOf('.') + 1));
-    return name.matches("STS.*|IAM.(Create|Update|Delete|List|Get)AccessKey.*")
+    return name.matches("STS.*|Monitoring.*|IAM.(Create|Update|Delete|List|Get)AccessKey.*")
         || Stream.of((name.startsWith("SNS.") ? SnsClient.class : SqsClient.class).getMethods())
             .anyMatch(each -> each.getName().equals(method));
   }

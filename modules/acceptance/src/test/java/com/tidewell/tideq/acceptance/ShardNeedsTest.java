@@ -4,6 +4,7 @@ import static com.tidewell.tideq.acceptance.ActionScene.QUEUE;
 import static com.tidewell.tideq.acceptance.ActionScene.SECOND_PART;
 import static com.tidewell.tideq.acceptance.SimulatedService.ADMIN;
 import static com.tidewell.tideq.acceptance.SimulatedService.IAM;
+import static com.tidewell.tideq.acceptance.SimulatedService.MONITORING;
 import static com.tidewell.tideq.acceptance.SimulatedService.SNS;
 import static com.tidewell.tideq.acceptance.SimulatedService.SQS;
 import static com.tidewell.tideq.acceptance.SimulatedService.STS;
@@ -33,6 +34,8 @@ class ShardNeedsTest {
           SQS,
           "## Topics",
           SNS,
+          "## Metrics",
+          MONITORING,
           "## Identity",
           STS,
           "## A tenant's keys",
@@ -132,6 +135,7 @@ class ShardNeedsTest {
     return Actions.targets().stream()
         .map(target ->
             target
+                .replace("GraniteServiceVersion20100801.", MONITORING)
                 .replace("AWSSecurityTokenService.", STS)
                 .replace("AWSIdentityManagementV20100508.", IAM))
         .toList();

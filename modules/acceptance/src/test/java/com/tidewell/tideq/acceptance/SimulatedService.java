@@ -44,6 +44,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,7 @@ final class SimulatedService {
   static final String SNS = "AmazonSNS.";
   static final String STS = "STS.";
   static final String IAM = "IAM.";
+  static final String MONITORING = "Monitoring.";
   static final String ADMIN = "TideqAdmin.";
   static final int SHARDS = 6;
 
@@ -199,9 +201,12 @@ final class SimulatedService {
 
   private String request(AccessKey key, String action, Map<String, ?> params) {
     String service =
-        action.startsWith(SNS)
-            ? "sns"
-            : action.startsWith(STS) ? "sts" : action.startsWith(IAM) ? "iam" : "sqs";
+        action.startsWith(SQS) || action.startsWith(ADMIN)
+            ? "sqs"
+            : action
+                .substring(0, action.indexOf('.'))
+                .replace("Amazon", "")
+                .toLowerCase(Locale.ROOT);
     boolean isJson = service.equals("sqs");
     String body = isJson ? JsonMapper.shared().writeValueAsString(params) : form(action, params);
     var head =

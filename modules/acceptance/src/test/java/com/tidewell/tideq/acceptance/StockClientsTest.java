@@ -12,6 +12,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clients in other languages, unmodified. The first run installs them into .tools/. */
 @ExtendWith(SharedCluster.class)
@@ -54,6 +56,13 @@ class StockClientsTest {
     Program.install("debian");
     assertThat(clients.run(TOOLS.resolve("debian/python"), SCRIPTS.resolve("tour.py")))
         .endsWith("operations in query");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"boto3,boto3/bin/python", "debian,debian/python"})
+  void boto3ReadsCloudWatchsMetrics(String tool, String python) throws Exception {
+    Program.install(tool);
+    assertThat(clients.run(TOOLS.resolve(python), SCRIPTS.resolve("metrics.py"))).endsWith("ok");
   }
 
   @Test

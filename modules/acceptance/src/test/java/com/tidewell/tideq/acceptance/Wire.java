@@ -36,6 +36,8 @@ final class Wire implements AutoCloseable {
           "AWSSecurityTokenService",
           "IAM",
           "AWSIdentityManagementV20100508",
+          "Monitoring",
+          "GraniteServiceVersion20100801",
           "Admin",
           "TideqAdmin");
   private static final Pattern CODE =
@@ -153,6 +155,7 @@ final class Wire implements AutoCloseable {
     void addMembers(String prefix, JsonNode structure) {
       structure.forEachEntry((name, value) -> {
         if (value.isArray()) addList(prefix + (isSqs ? itemOf(name) : name + ".member"), value);
+        else if (name.startsWith("Metric")) add(prefix + name, value);
         else if (value.isObject()) addMap(prefix + (isSqs ? itemOf(name) : name + ".entry"), value);
         else add(prefix + name, value);
       });

@@ -43,10 +43,11 @@ final class Failures {
     }
     error = Doubt.reply(others, error);
     boolean isSns = Service.SNS.isNamedIn(head);
-    boolean isIam = Service.IAM.isNamedIn(head);
-    if (error.error() == SqsError.THROTTLED && (isSns || isIam || Service.STS.isNamedIn(head)))
+    boolean throttlesAsSns =
+        isSns || Service.IAM.isNamedIn(head) || Service.CLOUDWATCH.isNamedIn(head);
+    if (error.error() == SqsError.THROTTLED && (throttlesAsSns || Service.STS.isNamedIn(head)))
       error = SqsError.THROTTLING.because(error.getMessage());
-    if (error.error() == SqsError.THROTTLED_RETRY && (isSns || isIam))
+    if (error.error() == SqsError.THROTTLED_RETRY && throttlesAsSns)
       error = SqsError.THROTTLING_RETRY.because(error.getMessage());
     return isSns
         ? response(Protocol.of(head).ofSns(), SnsErrors.translate(error), requestId)
@@ -70,7 +71,7 @@ final class Failures {
     var body = new Encoder(256);
     protocol.writeError(body, failure, requestId);
     String headers =
-        ("Content-Type: " + protocol.contentType() + "\r\n")
+        protocol.headers()
             + ("x-amzn-RequestId: " + requestId + "\r\n")
             + ("x-amzn-query-error: " + error.code() + ";" + error.fault() + "\r\n")
             + (error.asksForAPause() ? RETRY_HEADERS : "");

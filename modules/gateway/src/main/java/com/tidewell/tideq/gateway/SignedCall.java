@@ -27,6 +27,7 @@ import com.tidewell.tideq.gateway.wire.Protocol;
 final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   private static final ResponseHead JSON_HEAD = successHead(Protocol.JSON);
   private static final ResponseHead QUERY_HEAD = successHead(Protocol.QUERY);
+  private static final ResponseHead CBOR_HEAD = successHead(Protocol.CBOR);
   private static final Bytes REQUEST_ID = latin1("x-amzn-RequestId: ");
 
   /** A call that has taken longer has used its connection up, and must not be made late. */
@@ -124,7 +125,13 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
 
   @Override
   public void writeHead(Encoder out) {
-    (exchange.protocol() == Protocol.JSON ? JSON_HEAD : QUERY_HEAD).encode(out);
+    var head =
+        switch (exchange.protocol()) {
+          case JSON -> JSON_HEAD;
+          case QUERY, SNS_QUERY -> QUERY_HEAD;
+          case CBOR -> CBOR_HEAD;
+        };
+    head.encode(out);
     call.writeId(out.raw(REQUEST_ID));
     exchange.writeLeaderHeaders(out);
     out.u8('\r').u8('\n');
@@ -139,6 +146,6 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   }
 
   private static ResponseHead successHead(Protocol protocol) {
-    return new ResponseHead(200, "Content-Type: " + protocol.contentType() + "\r\n");
+    return new ResponseHead(200, protocol.headers());
   }
 }

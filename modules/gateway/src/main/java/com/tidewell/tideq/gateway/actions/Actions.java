@@ -6,6 +6,7 @@ import com.tidewell.tideq.gateway.actions.admin.AdminOperations;
 import com.tidewell.tideq.gateway.actions.identity.IdentityOperations;
 import com.tidewell.tideq.gateway.actions.message.MessageActionType;
 import com.tidewell.tideq.gateway.actions.message.MessageOperations;
+import com.tidewell.tideq.gateway.actions.metrics.MetricOperations;
 import com.tidewell.tideq.gateway.actions.queue.QueueOperations;
 import com.tidewell.tideq.gateway.actions.topic.TopicOperations;
 import com.tidewell.tideq.gateway.auth.Service;
@@ -27,6 +28,7 @@ public final class Actions {
               QueueOperations.ALL,
               TopicOperations.ALL,
               IdentityOperations.ALL,
+              MetricOperations.ALL,
               AdminOperations.ALL)
           .flatMap(List::stream)
           .collect(toImmutableMap(row -> row.operation().target(), Guards::around));

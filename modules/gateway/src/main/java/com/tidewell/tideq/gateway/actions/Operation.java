@@ -33,6 +33,7 @@ public record Operation(
     SNS(Service.SNS.target()),
     STS(Service.STS.target()),
     IAM(Service.IAM.target()),
+    CLOUDWATCH(Service.CLOUDWATCH.target()),
     ADMIN("TideqAdmin");
 
     final String prefix;

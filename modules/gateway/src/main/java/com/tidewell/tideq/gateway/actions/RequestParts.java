@@ -25,6 +25,7 @@ final class RequestParts {
   static Params params(HttpCall http, Protocol protocol, Workspace workspace) {
     var body = workspace.text.set(http.bodyArray(), 0, http.bodyLength());
     if (protocol == Protocol.JSON) return workspace.parser.readJson(body);
+    if (protocol == Protocol.CBOR) return workspace.parser.readCbor(body);
     var head = http.headers();
     var query = view(head, head.queryStart(), head.queryEnd(), workspace.otherText);
     return protocol == Protocol.QUERY
@@ -32,9 +33,12 @@ final class RequestParts {
         : workspace.parser.readSnsQuery(query, body);
   }
 
-  /** In JSON the service, a dot and the action; in the Query protocol the action alone. */
+  /** In JSON the service, a dot and the action; in the others the action alone. */
   static Slice target(RequestHead head, Protocol protocol, Params parsed, Slice into) {
-    return protocol == Protocol.JSON ? targetHeader(head, into) : parsed.text("Action", into);
+    if (protocol == Protocol.JSON) return targetHeader(head, into);
+    return protocol == Protocol.CBOR
+        ? view(head, head.pathStart() + Protocol.CBOR_PATH.length(), head.pathEnd(), into)
+        : parsed.text("Action", into);
   }
 
   /** For a request that cannot be verified, and so is not parsed. */

@@ -13,7 +13,8 @@ public enum Service {
   SQS("sqs", "AmazonSQS"),
   STS("sts", "AWSSecurityTokenService"),
   SNS("sns", "AmazonSNS"),
-  IAM("iam", "AWSIdentityManagementV20100508");
+  IAM("iam", "AWSIdentityManagementV20100508"),
+  CLOUDWATCH("monitoring", "GraniteServiceVersion20100801");
 
   private static final Service[] ALL = values();
 

@@ -32,7 +32,7 @@ final class FieldTree {
 
   /** Adds the fields in that range of the tape's bytes. A later one replaces one of its name. */
   void gather(int start, int end) {
-    form.open(start, end);
+    form.open(start, end, tape.mostValues);
     while (form.next(tape.bytes())) {
       var value = form.value();
       int node = nodeAt(form.name());
@@ -51,7 +51,7 @@ final class FieldTree {
     if (path.length() > MAX_NAME_BYTES) throw Params.tooComplex();
     int node = Tape.ROOT;
     for (int from = 0, depth = 1; from <= path.length(); depth++) {
-      if (depth > Params.MAX_DEPTH) throw Params.tooComplex();
+      if (depth > tape.mostDepth) throw Params.tooComplex();
       int dot = path.indexOf('.', from);
       node = child(node, path.start() + from, path.start() + dot);
       from = dot + 1;

@@ -19,7 +19,7 @@ public final class Form {
   private int from;
   private int to;
   private int end;
-  private int count;
+  private int fieldsLeft;
 
   /** Not 0 once the value has had a byte that is not printable ASCII. */
   private long doubts;
@@ -28,20 +28,20 @@ public final class Form {
 
   public static void read(Bytes form, BiConsumer<Bytes, Bytes> field) {
     var fields = new Form();
-    fields.open(form.offset(), form.offset() + form.length());
+    fields.open(form.offset(), form.offset() + form.length(), Params.MAX_VALUES);
     while (fields.next(form.array())) field.accept(wrap(fields.name), wrap(fields.value));
   }
 
-  void open(int start, int inputEnd) {
+  void open(int start, int inputEnd, int mostFields) {
     from = start;
     end = inputEnd;
-    count = 0;
+    fieldsLeft = mostFields;
   }
 
   /** Moves to the first field or the next, and returns whether there is one. */
   boolean next(byte[] array) {
     while (from < end) {
-      if (++count > Params.MAX_VALUES) throw Params.tooComplex();
+      if (--fieldsLeft < 0) throw Params.tooComplex();
       boolean isField = array[from] != '&';
       if (isField) takeField(array);
       from++;

@@ -42,6 +42,30 @@ final class JsonOutput extends Output {
   }
 
   @Override
+  public void decimal(String name, double value) {
+    Digits.ascii(member(name), Double.toString(value));
+  }
+
+  @Override
+  public void time(String name, long epochSeconds) {
+    number(name, epochSeconds);
+  }
+
+  @Override
+  public void decimals(String name, double[] values) {
+    beginList(name);
+    for (double value : values) Digits.ascii(separated(), Double.toString(value));
+    endList();
+  }
+
+  @Override
+  public void times(String name, long[] epochSeconds) {
+    beginList(name);
+    for (long seconds : epochSeconds) Digits.decimal(separated(), seconds);
+    endList();
+  }
+
+  @Override
   public void beginStructure(String name) {
     member(name).u8('{');
   }

@@ -68,7 +68,7 @@ final class JsonReader {
 
   /** Returns false for a null, which counts as absent. Numbers and booleans become text. */
   private boolean value(int node, int depth) {
-    if (++count > Params.MAX_VALUES || depth > Params.MAX_DEPTH) throw Params.tooComplex();
+    if (++count > tape.mostValues || depth > tape.mostDepth) throw Params.tooComplex();
     int first = token();
     int start = at;
     if (skip('"')) {

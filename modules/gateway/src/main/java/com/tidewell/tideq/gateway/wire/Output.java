@@ -7,10 +7,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes members in either protocol, straight into an answer's buffer. A list has a name in JSON,
- * and its elements one in XML. The methods that take collections are for rare answers.
+ * Writes members in any protocol, straight into an answer's buffer. A list has a name in JSON, and
+ * its elements one in XML. The methods that take collections are for rare answers.
  */
-public abstract sealed class Output permits JsonOutput, XmlOutput {
+public abstract sealed class Output permits CborOutput, JsonOutput, XmlOutput {
   public static final String VALUE = "Value";
 
   /** What SNS calls the items of every list. */
@@ -45,6 +45,10 @@ public abstract sealed class Output permits JsonOutput, XmlOutput {
   public abstract void number(String name, long value);
 
   public abstract void bool(String name, boolean value);
+
+  public abstract void decimal(String name, double value);
+
+  public abstract void time(String name, long epochSeconds);
 
   public abstract void beginStructure(String name);
 
@@ -109,6 +113,23 @@ public abstract sealed class Output permits JsonOutput, XmlOutput {
       endStructure(element);
     }
     endList();
+  }
+
+  public void decimals(String name, double[] values) {
+    beginList(name);
+    for (double value : values) decimal(MEMBER, value);
+    endList();
+  }
+
+  public void times(String name, long[] epochSeconds) {
+    beginList(name);
+    for (long seconds : epochSeconds) time(MEMBER, seconds);
+    endList();
+  }
+
+  /** Its keys need no escapes. */
+  public void decimalMap(String name, Map<String, Double> entries) {
+    structure(name, _ -> entries.forEach(this::decimal));
   }
 
   /** An empty map is left out. */

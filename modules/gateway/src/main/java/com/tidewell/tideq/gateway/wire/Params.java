@@ -185,6 +185,13 @@ public final class Params {
     return slice(checked(name, node), into);
   }
 
+  public Params structure(String name) {
+    int member = tape.member(node, name);
+    if (member == NONE) throw missing(name);
+    if (tape.kind(member) != Tape.STRUCTURE) throw wrongType(name);
+    return new Params(tape, member);
+  }
+
   public List<Params> structures(String name) {
     checkSize(name);
     var items = new ArrayList<Params>();

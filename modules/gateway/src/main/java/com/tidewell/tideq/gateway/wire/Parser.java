@@ -9,6 +9,11 @@ public final class Parser {
   /** A larger request gets an array made to measure. */
   private static final int USUAL_BYTES = 64 << 10;
 
+  /** For the 500 queries of CloudWatch's GetMetricData, as a form has them too. */
+  private static final int METRIC_VALUES = 9_000;
+
+  private static final int METRIC_DEPTH = 9;
+
   private final byte[] usual = new byte[USUAL_BYTES];
   private final Tape tape = new Tape();
   private final JsonReader json = new JsonReader(tape);
@@ -16,6 +21,16 @@ public final class Parser {
   private final Params root = new Params(tape, Tape.ROOT);
   private final Slice queryCopy = new Slice();
   private final Slice bodyCopy = new Slice();
+
+  /** Sets the limits for the next requests. */
+  public void expect(boolean isForMetrics) {
+    tape.mostValues = isForMetrics ? METRIC_VALUES : Params.MAX_VALUES;
+    tape.mostDepth = isForMetrics ? METRIC_DEPTH : Params.MAX_DEPTH;
+  }
+
+  public Params readCbor(Slice body) {
+    return readJson(Cbor.toJson(body));
+  }
 
   public Params readJson(Slice body) {
     tape.original().set(body.array(), body.start(), body.length());

@@ -22,9 +22,19 @@ final class QueryReader {
 
   private static final Repeated[] REPEATED = repeated();
 
-  /** The collections of SNS. A client writes an empty one as its name with no value. */
+  /**
+   * The collections of SNS and CloudWatch. A client writes an empty one as its name with no value.
+   */
   private static final List<String> WRAPPED =
-      List.of("Attributes", "MessageAttributes", "Tags", "TagKeys", "PublishBatchRequestEntries");
+      List.of(
+          "Attributes",
+          "MessageAttributes",
+          "Tags",
+          "TagKeys",
+          "PublishBatchRequestEntries",
+          "Dimensions",
+          "Statistics",
+          "ExtendedStatistics");
 
   private final Tape tape;
   private final FieldTree tree;

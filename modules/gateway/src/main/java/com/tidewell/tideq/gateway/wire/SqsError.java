@@ -60,6 +60,12 @@ public enum SqsError {
       400, "com.amazonaws.sts#IDPCommunicationErrorException", "IDPCommunicationError"),
   STS_REJECTED_CLAIM(403, "com.amazonaws.sts#IDPRejectedClaimException", "IDPRejectedClaim"),
 
+  INVALID_COMBINATION(
+      400,
+      "com.amazonaws.cloudwatch#InvalidParameterCombinationException",
+      "InvalidParameterCombination"),
+  INVALID_NEXT_TOKEN(400, "com.amazonaws.cloudwatch#InvalidNextToken", "InvalidNextToken"),
+
   SNS_NOT_FOUND(404, "com.amazonaws.sns#NotFound", "NotFound"),
   SNS_RESOURCE_NOT_FOUND(404, "com.amazonaws.sns#ResourceNotFound", "ResourceNotFound"),
   SNS_AUTHORIZATION(403, "com.amazonaws.sns#AuthorizationError", "AuthorizationError"),

@@ -32,6 +32,11 @@ final class Tape {
   private static final int FIELDS = 8;
   private static final int FIRST_NODES = 64;
 
+  /** What the parsers hold a request to. */
+  int mostValues = Params.MAX_VALUES;
+
+  int mostDepth = Params.MAX_DEPTH;
+
   private byte[] bytes;
   private int[] nodes;
   private int size;

@@ -5,6 +5,8 @@ import static com.tidewell.tideq.gateway.wire.Digits.ascii;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.Words;
+import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 
@@ -14,8 +16,8 @@ final class XmlOutput extends Output {
   private final Slice unescaped = new Slice();
   private final boolean ofSns;
 
-  /** The list that is open. No answer of SNS has one within another. */
-  private String list = "";
+  /** The lists that are open, if they have elements of their own. */
+  private final ArrayDeque<String> lists = new ArrayDeque<>();
 
   XmlOutput(boolean ofSns) {
     this.ofSns = ofSns;
@@ -69,6 +71,29 @@ final class XmlOutput extends Output {
   }
 
   @Override
+  public void decimal(String name, double value) {
+    text(name, Double.toString(value));
+  }
+
+  @Override
+  public void time(String name, long epochSeconds) {
+    text(name, Instant.ofEpochSecond(epochSeconds).toString());
+  }
+
+  @Override
+  public void decimalMap(String name, Map<String, Double> entries) {
+    beginStructure(name);
+    entries.forEach((key, value) ->
+        structure(
+            "entry",
+            _ -> {
+              text("key", key);
+              decimal("value", value);
+            }));
+    endStructure(name);
+  }
+
+  @Override
   public void beginStructure(String name) {
     ascii(out.u8('<'), name).u8('>');
   }
@@ -80,8 +105,9 @@ final class XmlOutput extends Output {
 
   @Override
   public void beginList(String name) {
-    list = name;
-    if (ofSns) beginStructure(name);
+    if (!ofSns) return;
+    lists.push(name);
+    beginStructure(name);
   }
 
   @Override
@@ -91,7 +117,7 @@ final class XmlOutput extends Output {
 
   @Override
   public void endList() {
-    if (ofSns) endStructure(list);
+    if (ofSns) endStructure(lists.pop());
   }
 
   @Override
@@ -158,6 +184,7 @@ final class XmlOutput extends Output {
   }
 
   private void beginDocument(String subject) {
+    if (ofSns) lists.clear();
     tag(
         "<?xml version=\"1.0\"?><",
         subject,

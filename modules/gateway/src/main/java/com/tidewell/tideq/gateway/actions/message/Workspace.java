@@ -107,6 +107,7 @@ public final class Workspace {
       case JSON -> json;
       case QUERY -> xml;
       case SNS_QUERY -> snsXml;
+      case CBOR -> protocol.newOutput();
     };
   }
 

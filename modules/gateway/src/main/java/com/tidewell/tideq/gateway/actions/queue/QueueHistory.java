@@ -1,27 +1,34 @@
 package com.tidewell.tideq.gateway.actions.queue;
 
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.OnRoute;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.wide.WideCalls;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** {@code GetQueueHistory}: a queue's depth, age and traffic over the last day. */
-final class QueueHistory {
+public final class QueueHistory {
   private QueueHistory() {}
 
   static OnRoute<Result> get(Exchange exchange) {
     return queue ->
-        WideCalls.history(exchange.shards(), queue)
-            .thenApply(all -> {
-              var samples =
-                  all.stream()
-                      .filter(
-                          sample -> sample.period().endMillis() >= queue.createdSeconds() * 1000)
-                      .map(QueueHistory::describe)
-                      .toList();
-              return out -> out.structures("Samples", "Sample", samples);
+        samples(exchange, queue)
+            .thenApply(samples -> {
+              var described = samples.stream().map(QueueHistory::describe).toList();
+              return out -> out.structures("Samples", "Sample", described);
             });
+  }
+
+  /** The oldest first, from the queue's creation on. */
+  public static CompletableFuture<List<Sample>> samples(Exchange exchange, Queue queue) {
+    return WideCalls.history(exchange.shards(), queue)
+        .thenApply(all ->
+            all.stream()
+                .filter(sample -> sample.period().endMillis() >= queue.createdSeconds() * 1000)
+                .toList());
   }
 
   private static Result describe(Sample sample) {

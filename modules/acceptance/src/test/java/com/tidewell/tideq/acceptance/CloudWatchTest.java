@@ -1,0 +1,227 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.client.Credentials;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.cloudwatch.CloudWatchClient;
+import software.amazon.awssdk.services.cloudwatch.model.CloudWatchException;
+import software.amazon.awssdk.services.cloudwatch.model.GetMetricDataRequest;
+import software.amazon.awssdk.services.cloudwatch.model.Metric;
+import software.amazon.awssdk.services.cloudwatch.model.MetricDataQuery;
+import software.amazon.awssdk.services.cloudwatch.model.MetricDataResult;
+
+/** With the SDK for Java, which speaks CBOR. {@link StockClientsTest} has the other protocols. */
+@ExtendWith(SharedCluster.class)
+class CloudWatchTest {
+  private static final String SENT = "NumberOfMessagesSent";
+
+  private final Instant start = Instant.now().minusSeconds(600);
+  private final DevCluster cluster;
+  private final Tenant tenant;
+  private final CloudWatchClient metrics;
+
+  CloudWatchTest(DevCluster cluster) {
+    this.cluster = cluster;
+    tenant = new Tenant(cluster);
+    metrics = sdk(tenant.credentials());
+  }
+
+  @AfterEach
+  void close() {
+    metrics.close();
+    tenant.close();
+  }
+
+  @Test
+  void aQueuesMetricsAgreeWithWhatItsClientsDid() {
+    String url = tenant.createQueue("jobs", "Width", "2");
+    for (int i = 0; i < 6; i++) tenant.send(url, "job");
+    tenant.sqs().sendMessage(r -> r.queueUrl(url).messageBody("later").delaySeconds(900));
+    tenant.delete(url, tenant.take(url));
+    tenant.take(url);
+
+    assertThat(latest("ApproximateNumberOfMessagesVisible", "jobs")).isEqualTo(4);
+    assertThat(latest("ApproximateNumberOfMessagesNotVisible", "jobs")).isEqualTo(1);
+    assertThat(latest("ApproximateNumberOfMessagesDelayed", "jobs")).isEqualTo(1);
+
+    String plain = tenant.createQueue("plain");
+    for (int i = 0; i < 3; i++) tenant.send(plain, "job");
+    tenant.delete(plain, tenant.take(plain));
+    tenant.take(plain);
+    assertThat(
+            sums(
+                metrics,
+                request(
+                    query("a", SENT, "plain"),
+                    query("b", "NumberOfMessagesReceived", "plain"),
+                    query("c", "NumberOfMessagesDeleted", "plain"),
+                    query("d", "SentMessageSize", "plain"),
+                    query("e", SENT, "none"))))
+        .containsExactly(3.0, 2.0, 1.0, 0.0, 0.0);
+  }
+
+  @Test
+  void pagesHoldEveryQueueAndPointOnce() {
+    for (int i = 0; i < 75; i++) tenant.send(tenant.createQueue("q" + i), "job");
+    var queries =
+        IntStream.range(0, 75)
+            .mapToObj(i -> query("q" + i, SENT, "q" + i))
+            .toArray(MetricDataQuery[]::new);
+
+    var listed = metrics.listMetricsPaginator().stream().toList();
+    var read = metrics.getMetricDataPaginator(request(queries).copy(r -> r.maxDatapoints(7)));
+
+    assertThat(listed)
+        .hasSize(2)
+        .flatMap(page -> page.metrics())
+        .hasSize(75 * 7)
+        .doesNotHaveDuplicates();
+    assertThat(read.stream()).hasSizeGreaterThan(10);
+    assertThat(read.metricDataResults().stream().mapToDouble(CloudWatchTest::sum).sum())
+        .isEqualTo(75);
+  }
+
+  @Test
+  void nobodySeesAnotherTenantsQueueOrOneBeyondItsPrefix() {
+    tenant.send(tenant.createQueue("pings-eu"), "ping");
+    tenant.send(tenant.createQueue("invoices"), "invoice");
+    var made =
+        cluster.admin(
+            "CreateKey",
+            Map.of("tenant", tenant.name(), "rights", List.of("watch"), "prefix", "pings-"));
+    var both =
+        request(
+            query("a", SENT, "pings-eu"),
+            query("b", SENT, "invoices").copy(q -> q.accountId(tenant.accountId())));
+
+    try (var stranger = new Tenant(cluster);
+        var strangers = sdk(stranger.credentials());
+        var limited =
+            sdk(
+                new Credentials(
+                    made.get("accessKey").asString(), made.get("secretKey").asString()))) {
+      assertThat(sums(metrics, both)).containsExactly(1.0, 1.0);
+      assertThat(sums(limited, both)).containsExactly(1.0, 0.0);
+      assertThat(sums(strangers, both)).containsExactly(0.0, 0.0);
+      assertThat(limited.listMetrics(r -> r.metricName(SENT)).metrics())
+          .containsExactly(metric(SENT, "pings-eu"));
+      assertThat(
+              limited
+                  .listMetrics(r -> r.dimensions(d -> d.name("QueueName").value("invoices")))
+                  .metrics())
+          .isEmpty();
+      assertThat(strangers.listMetrics().metrics()).isEmpty();
+    }
+  }
+
+  @Test
+  void badInputGetsCloudWatchsErrors() {
+    var query = query("a", SENT, "jobs");
+
+    assertRefused(
+        "InvalidParameterValue",
+        "Metric math",
+        () -> metrics.getMetricData(request(query.copy(q -> q.expression("b*2")))));
+    assertRefused(
+        "InvalidParameterValue", "the same", () -> metrics.getMetricData(request(query, query)));
+    assertRefused(
+        "InvalidParameterValue",
+        "before EndTime",
+        () -> metrics.getMetricData(request(query).copy(r -> r.endTime(start))));
+    assertRefused("MissingParameter", "MetricDataQueries", () -> metrics.getMetricData(request()));
+    assertRefused(
+        "InvalidNextToken",
+        "token",
+        () -> metrics.getMetricData(request(query).copy(r -> r.nextToken("1-"))));
+    assertRefused(
+        "InvalidParameterCombination",
+        "1440",
+        () ->
+            metrics.getMetricStatistics(r ->
+                r.namespace("AWS/SQS")
+                    .metricName(SENT)
+                    .startTime(Instant.EPOCH)
+                    .endTime(start)
+                    .period(60)
+                    .statisticsWithStrings("Sum")));
+    assertRefused("InvalidAction", "DescribeAlarms", metrics::describeAlarms);
+    try (var wrong = sdk(new Credentials(tenant.credentials().accessKey(), "wrong"))) {
+      assertRefused("SignatureDoesNotMatch", "signature", wrong::listMetrics);
+    }
+  }
+
+  private static void assertRefused(String code, String words, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .hasMessageContaining(words)
+        .isInstanceOfSatisfying(
+            CloudWatchException.class,
+            e -> assertThat(e.awsErrorDetails().errorCode()).isEqualTo(code));
+  }
+
+  private double latest(String name, String queue) {
+    return metrics
+        .getMetricStatistics(r ->
+            r.namespace("AWS/SQS")
+                .metricName(name)
+                .dimensions(metric(name, queue).dimensions())
+                .startTime(start)
+                .endTime(start.plusSeconds(3_600))
+                .period(60)
+                .statisticsWithStrings("Maximum"))
+        .datapoints()
+        .getLast()
+        .maximum();
+  }
+
+  private static List<Double> sums(CloudWatchClient client, GetMetricDataRequest request) {
+    return client.getMetricData(request).metricDataResults().stream()
+        .map(CloudWatchTest::sum)
+        .toList();
+  }
+
+  private static double sum(MetricDataResult result) {
+    return result.values().stream().mapToDouble(value -> value).sum();
+  }
+
+  private GetMetricDataRequest request(MetricDataQuery... queries) {
+    return GetMetricDataRequest.builder()
+        .metricDataQueries(queries)
+        .startTime(start)
+        .endTime(start.plusSeconds(3_600))
+        .build();
+  }
+
+  private static MetricDataQuery query(String id, String name, String queue) {
+    return MetricDataQuery.builder()
+        .id(id)
+        .metricStat(s -> s.metric(metric(name, queue)).period(60).stat("Sum"))
+        .build();
+  }
+
+  private static Metric metric(String name, String queue) {
+    return Metric.builder()
+        .namespace("AWS/SQS")
+        .metricName(name)
+        .dimensions(d -> d.name("QueueName").value(queue))
+        .build();
+  }
+
+  private CloudWatchClient sdk(Credentials key) {
+    return CloudWatchClient.builder()
+        .endpointOverride(cluster.endpoint(2))
+        .region(Region.US_EAST_1)
+        .credentialsProvider(() -> AwsBasicCredentials.create(key.accessKey(), key.secretKey()))
+        .build();
+  }
+}
