@@ -10,27 +10,28 @@ import java.util.TreeMap;
  * The times are the monotonic clock's. Safe for any thread.
  */
 public final class RevisionAges {
-  private static final long STEP_MILLIS = 1_000;
   private static final long SAVED_STEP_MILLIS = 30_000;
 
   /**
-   * By when each revision, and so every lower one, had been seen. At most one a step, and only one
-   * from before the window.
+   * By when each revision, and so every lower one, had been seen. At most one for each second of
+   * the day, which so dates a revision to the second, and only one from before the window.
    */
   private final TreeMap<Long, Long> seenByMillis = new TreeMap<>();
 
   private final long windowMillis;
+  private long lastWallSeconds = Long.MIN_VALUE;
 
   RevisionAges(long windowSeconds) {
     windowMillis = 1000 * windowSeconds;
   }
 
-  synchronized void see(long revision, long nowMillis) {
+  /** The time of day only says which sightings are merged. */
+  synchronized void see(long revision, long nowMillis, long wallMillis) {
     var last = seenByMillis.lastEntry();
     if (last != null && revision <= last.getKey()) return;
-    boolean isSameStep = last != null && nowMillis <= last.getValue();
-    if (isSameStep) seenByMillis.pollLastEntry();
-    seenByMillis.put(revision, isSameStep ? last.getValue() : nowMillis + STEP_MILLIS);
+    if (wallMillis / 1000 == lastWallSeconds) seenByMillis.pollLastEntry();
+    lastWallSeconds = wallMillis / 1000;
+    seenByMillis.put(revision, nowMillis);
     while (!mayBeYoung(seenByMillis.firstKey() + 1, nowMillis)) seenByMillis.pollFirstEntry();
   }
 
