@@ -34,7 +34,7 @@ public final class Rates {
   }
 
   public RateBucket bucket(long account, Unit unit) {
-    return bucket(account * Unit.values().length + unit.ordinal());
+    return bucket(2 * account + (unit == Unit.BYTES ? 1 : 0));
   }
 
   public RateBucket bucket(long key) {
