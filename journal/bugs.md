@@ -20,7 +20,6 @@ Each that a user can meet has a line in the README's [known issues](../README.md
 - [Calls for a shard that had just died filled a node's memory](bugs/dead-shard-filled-memory.md)
 - [A deletion that got 503 took sends of 45 s later](bugs/cut-off-deletion.md)
 - [After `accept-loss`, 100,000 lost chains of moves kept clients waiting for over 30 s](bugs/long-recall.md)
-- [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [An accepted loss took messages that had moved before the upgrade was finalized](bugs/former-moves-were-lost.md), which is left for bodies that were freed, and moves that their source lost
 - [After a loss, a topic's copy that had moved on was in both queues](bugs/moved-copy-was-sent-again.md), which is left for copies from before version 8
 - [Long walks in the queue engine, and two leads apart](bugs/long-walks.md), of which reading a dead letter by its ID is open
@@ -68,6 +67,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [After a loss of the state store alone, an added shard was not asked for its moves](bugs/state-loss-missed-an-added-shard.md)
 - [Handshakes lost their limit on a saturated node](bugs/handshakes-lost-their-limit.md)

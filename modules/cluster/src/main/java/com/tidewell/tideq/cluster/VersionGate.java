@@ -6,7 +6,6 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Greeter;
-import com.tidewell.tideq.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * any group, and a node that has been sent a new form can never start on an earlier build.
  */
 final class VersionGate implements Greeter {
+  /** Records a later version, and then makes it the active one. */
+  @FunctionalInterface
+  interface Raiser {
+    void raiseVersion(int to, Runnable done);
+  }
+
   /** A node with no version says none. The inner greeting begins with a byte of 0 or 1. */
   private record Greeting(int version, Bytes inner) implements Encodable {
     @Override
@@ -39,13 +44,13 @@ final class VersionGate implements Greeter {
     }
   }
 
-  private final Storage storage;
+  private final Raiser raiser;
   private final ClusterVersion version;
   private final Greeter inner;
 
-  VersionGate(Storage storage, Greeter inner) {
-    this.storage = storage;
-    version = storage.version();
+  VersionGate(ClusterVersion version, Raiser raiser, Greeter inner) {
+    this.version = version;
+    this.raiser = raiser;
     this.inner = inner;
   }
 
@@ -63,7 +68,7 @@ final class VersionGate implements Greeter {
   public void greeted(int peer, Bytes greeting, Runnable proceed) {
     var heard = Greeting.decode(greeting);
     Runnable next = () -> inner.greeted(peer, heard.inner, proceed);
-    if (heard.version > version.active()) storage.raiseVersion(heard.version, next);
+    if (heard.version > version.active()) raiser.raiseVersion(heard.version, next);
     else next.run();
   }
 

@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.tenancy.Vault;
+import com.tidewell.tideq.storage.FailedReads;
 import com.tidewell.tideq.storage.NodeStorage;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -31,7 +32,13 @@ public final class EphemeralNode {
     NodeStorage.format(disk, ClusterVersion.CURRENT);
     new DataOwnership(config, dir.path(), disk).mark();
     server =
-        new NodeServer(config, dir.path(), disk, _ -> List.of(), dir.unlessGone(NodeProcess::fail));
+        new NodeServer(
+            config,
+            dir.path(),
+            disk,
+            FailedReads.STOP_THE_START,
+            _ -> List.of(),
+            dir.unlessGone(NodeProcess::fail));
     createTenant(key);
   }
 

@@ -41,16 +41,23 @@ public final class NodeProcess {
   private NodeProcess(NodeConfig config, Path configFile, Path nodeDir) throws IOException {
     this.config = config;
     SiteSeal.requireNone(nodeDir);
-    var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail);
-    heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(config.memoryBytes()));
+    // The lock shows that no running node has this directory.
+    try (var _ = NodeServer.openDisk(nodeDir, config, NodeProcess::fail)) {
+      heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(config.memoryBytes()));
+    }
     var addresses = new PeerAddresses(HostNames.ofSystem(nodeDir));
-    server = new NodeServer(config, nodeDir, disk, addresses, NodeProcess::fail);
+    server =
+        UnreadableDisk.outlast(
+            config,
+            nodeDir,
+            (disk, failedReads) ->
+                new NodeServer(config, nodeDir, disk, failedReads, addresses, NodeProcess::fail));
     var masterKeys = new MasterKeyFile(Path.of(Objects.requireNonNull(config.masterKeysFile())));
     masterKeys.load(server.keyring());
     masterKeys.follow(server.keyring());
     node = server.node();
     server.backup().whenSealed(() -> SiteSeal.obey(nodeDir));
-    addresses.learnFrom(node);
+    addresses.learnFrom(node::peerAddress);
     var _ = server.servePeers();
     new MoveWatch(configFile, config, server).start();
   }

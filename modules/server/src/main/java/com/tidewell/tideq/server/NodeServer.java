@@ -20,6 +20,7 @@ import com.tidewell.tideq.queue.support.ViewCaps;
 import com.tidewell.tideq.server.monitor.CertificateWatch;
 import com.tidewell.tideq.server.monitor.Monitor;
 import com.tidewell.tideq.server.monitor.TenantScrapes;
+import com.tidewell.tideq.storage.FailedReads;
 import com.tidewell.tideq.storage.FounderAddresses;
 import com.tidewell.tideq.storage.Migration;
 import com.tidewell.tideq.storage.NodeStorage;
@@ -74,6 +75,7 @@ public final class NodeServer implements AutoCloseable {
       NodeConfig config,
       Path nodeDir,
       Disk disk,
+      FailedReads failedReads,
       Mesh.AddressBook addresses,
       Consumer<Throwable> onFailure)
       throws IOException {
@@ -88,7 +90,7 @@ public final class NodeServer implements AutoCloseable {
         !Migration.isDue(disk),
         "%s is in a format older than 8, and has not been changed. Stop every node, run 'tideq migrate %s' on this one and the same on the others, and start them. To upgrade with no outage, see docs/operations/upgrades.md."
             .formatted(NodeConfig.dataDir(nodeDir), nodeDir));
-    storage = NodeStorage.open(disk, storageSettings(config));
+    storage = NodeStorage.open(disk, storageSettings(config), failedReads);
     ownership.mark();
     isFirstRun =
         switch (storage.condition()) {
@@ -281,7 +283,7 @@ public final class NodeServer implements AutoCloseable {
         : settings.withMaxDiskBytes(config.maxDiskMb() << 20);
   }
 
-  private static InetSocketAddress socketAddress(String setting, String value) {
+  static InetSocketAddress socketAddress(String setting, String value) {
     var address = NodeConfig.address(setting, value);
     return new InetSocketAddress(address.getHost(), address.getPort());
   }

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.server;
 
 import com.google.common.net.InetAddresses;
-import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.transport.Mesh;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves peers' names in the background, so that a slow name server never stalls a loop. */
@@ -17,20 +17,20 @@ final class PeerAddresses implements Mesh.AddressBook {
   private final HostNames names;
   private final Map<String, List<InetAddress>> resolved = new ConcurrentHashMap<>();
   private final Set<String> resolving = ConcurrentHashMap.newKeySet();
-  private volatile @Nullable Node node;
+  private volatile IntFunction<@Nullable String> nameOf = _ -> null;
 
   PeerAddresses(HostNames names) {
     this.names = names;
   }
 
-  void learnFrom(Node node) {
-    this.node = node;
+  void learnFrom(IntFunction<@Nullable String> source) {
+    nameOf = source;
   }
 
   /** Gives the last known addresses, and looks again for the next time. */
   @Override
   public List<InetSocketAddress> addressesOf(int peer) {
-    var name = nameOf(peer);
+    var name = nameOf.apply(peer);
     if (name == null) return List.of();
     var address = NodeConfig.address("peer", name);
     var host = address.getHost();
@@ -49,11 +49,6 @@ final class PeerAddresses implements Mesh.AddressBook {
 
   @Override
   public boolean knows(int peer) {
-    return nameOf(peer) != null;
-  }
-
-  private @Nullable String nameOf(int peer) {
-    var source = node;
-    return source == null ? null : source.peerAddress(peer);
+    return nameOf.apply(peer) != null;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.storage.FailedReads;
 import com.tidewell.tideq.storage.Migration;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
@@ -218,7 +219,9 @@ class DataOwnershipTest {
   private void startAndStop(Path nodeDir) throws IOException {
     var config = NodeConfig.read(nodeDir);
     var disk = NodeServer.openDisk(nodeDir, config, failures::add);
-    try (var server = new NodeServer(config, nodeDir, disk, _ -> List.of(), failures::add)) {
+    try (var server =
+        new NodeServer(
+            config, nodeDir, disk, FailedReads.STOP_THE_START, _ -> List.of(), failures::add)) {
       // Closing is a crash, which could leave no trace of the run.
       var saved = new CompletableFuture<Boolean>();
       server.storage().checkpoint(() -> saved.complete(true));

@@ -2,6 +2,7 @@ package com.tidewell.tideq.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.storage.FailedReads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +54,9 @@ class FirstRunTest {
     var config = NodeConfig.read(nodeDir);
     var failures = new CopyOnWriteArrayList<Throwable>();
     var disk = NodeServer.openDisk(nodeDir, config, failures::add);
-    try (var server = new NodeServer(config, nodeDir, disk, _ -> List.of(), failures::add)) {
+    try (var server =
+        new NodeServer(
+            config, nodeDir, disk, FailedReads.STOP_THE_START, _ -> List.of(), failures::add)) {
       assertThat(failures).isEmpty();
       return server.isFirstRun();
     }

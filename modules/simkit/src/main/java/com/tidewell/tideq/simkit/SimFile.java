@@ -2,8 +2,7 @@ package com.tidewell.tideq.simkit;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import com.tidewell.tideq.base.disk.UnreadableException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,7 +76,7 @@ final class SimFile {
 
   Bytes read(long position, int bytes) {
     if (position <= unreadablePosition && unreadablePosition < position + bytes)
-      throw new UncheckedIOException(new IOException("simulated bad sector"));
+      throw new UnreadableException("simulated bad sector", null);
     var result = new byte[Math.clamp(size - position, 0, bytes)];
     int stored = Math.clamp(usedBytes - position, 0, result.length);
     if (stored > 0) System.arraycopy(data, (int) position, result, 0, stored);
@@ -87,6 +86,8 @@ final class SimFile {
   void write(int position, ByteBuffer bytes) {
     int end = position + bytes.remaining();
     use(end);
+    // A disk puts a sector that is written anew somewhere else.
+    if (position <= unreadablePosition && unreadablePosition < end) unreadablePosition = -1;
     unsynced.add(new Overwritten(position, Bytes.wrap(Arrays.copyOfRange(data, position, end))));
     bytes.get(data, position, bytes.remaining());
     size = Math.max(size, end);

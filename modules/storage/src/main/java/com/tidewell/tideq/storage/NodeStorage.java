@@ -125,12 +125,16 @@ public final class NodeStorage implements Storage, AutoCloseable {
    * @throws IllegalStateException if it was written in a newer format
    */
   public static NodeStorage open(Disk disk, StorageSettings settings) {
+    return open(disk, settings, FailedReads.STOP_THE_START);
+  }
+
+  public static NodeStorage open(Disk disk, StorageSettings settings, FailedReads failedReads) {
     var housekeeper = disk.newWorker("housekeeper");
     var fitted = settings.withMaxDiskBytes(disk.totalBytes());
     var ballast = new Ballast(disk, fitted);
     // Recovery writes too.
     ballast.releaseIfNeeded();
-    var recovered = Recovery.recover(disk, fitted, housekeeper.random());
+    var recovered = Recovery.recover(disk, fitted, failedReads, housekeeper.random());
     // The device may be enlarged while the node runs.
     LongSupplier maxBytes =
         () -> Math.clamp(disk.totalBytes(), fitted.maxDiskBytes(), settings.maxDiskBytes());

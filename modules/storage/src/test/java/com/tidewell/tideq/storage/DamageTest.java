@@ -1,14 +1,13 @@
 package com.tidewell.tideq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.disk.CorruptPagesException;
-import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.base.disk.UnreadableException;
 import com.tidewell.tideq.storage.LogScan.BadBatch;
 import com.tidewell.tideq.storage.Storage.Condition;
 import java.io.UncheckedIOException;
@@ -103,14 +102,16 @@ class DamageTest {
   }
 
   @Test
-  @KnownBug("A bad sector at the end of log/ stops its node at every start")
   void unreadableLastBatchIsDamageThatTheNodeLeavesBehind() {
     node.commit(1, "a");
     node.commit(1, "x".repeat(9_000));
     var last = node.commit(1, "b");
     node.disk.failReadsOf(TestNode.file(last), Addresses.offset(last.address()));
 
-    assertThatCode(node::start).doesNotThrowAnyException();
+    assertThatThrownBy(node::start).isInstanceOf(UnreadableException.class);
+
+    node.storage = NodeStorage.open(node.mount(), StorageSettings.tiny(), FailedReads.ARE_DAMAGE);
+
     assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
     assertThat(node.replay(1)).startsWith("a").doesNotContain("b");
     node.acknowledge();

@@ -67,6 +67,12 @@ public final class Topology implements RpcExchange.AddressBook {
             .asLong();
   }
 
+  /** What a node knows that has no copy of the catalog, and gets none. */
+  public static Topology ofFounders(
+      List<Member> founders, List<Member> moved, int shards, int cellSize) {
+    return new Topology(founders, moved, shards, cellSize, new Tables());
+  }
+
   /** Takes only their addresses. */
   public void relocate(List<Member> founders, List<Member> moved) {
     located = byId(founders, moved);

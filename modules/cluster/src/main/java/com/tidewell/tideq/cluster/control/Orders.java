@@ -76,7 +76,18 @@ public final class Orders {
   static final RpcExchange.Method<Encodable, Doubts> DOUBTS_SO_FAR =
       new RpcExchange.Method<>(45, _ -> NOTHING, Doubts::decode);
 
+  /** From a node that cannot read its disk. A build that does not know it gives no answer. */
+  public static final RpcExchange.Method<Encodable, Obstacles> MAY_REBUILD =
+      new RpcExchange.Method<>(57, _ -> NOTHING, in -> new Obstacles(in.list(Decoder::text)));
+
   private Orders() {}
+
+  public record Obstacles(List<String> texts) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.list(texts, Encoder::text);
+    }
+  }
 
   public record LossNumber(long number) implements Encodable {
     @Override

@@ -8,9 +8,7 @@ import static com.tidewell.tideq.raft.recovery.Notebook.WENT_BACK;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.ClusterVersion;
-import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
-import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
@@ -46,20 +44,6 @@ public final class RollbackDetector implements Greeter {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
 
   private static final long NOTE_TIME_MILLIS = 1_000;
-
-  private record Greeting(long boot, long lossMark, List<Sighting> seen, List<Rebuild> rebuilds)
-      implements Encodable {
-    @Override
-    public void encode(Encoder out) {
-      out.fixed64(boot).fixed64(lossMark).list(seen).list(rebuilds);
-    }
-
-    static Greeting decode(Bytes bytes) {
-      var in = new Decoder(bytes);
-      return new Greeting(
-          in.fixed64(), in.fixed64(), in.list(Sighting::decode), in.list(Rebuild::decode));
-    }
-  }
 
   private final Storage storage;
   private final Loop loop;

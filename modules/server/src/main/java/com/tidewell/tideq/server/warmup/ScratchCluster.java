@@ -8,6 +8,7 @@ import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.NodeServer;
 import com.tidewell.tideq.server.NodeTls;
+import com.tidewell.tideq.storage.FailedReads;
 import com.tidewell.tideq.storage.NodeStorage;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -81,7 +82,9 @@ final class ScratchCluster implements AutoCloseable {
     NodeServer server;
     try {
       if (isNew) NodeStorage.format(disk);
-      server = new NodeServer(config, nodeDir, disk, this::addressesOf, onFailure);
+      server =
+          new NodeServer(
+              config, nodeDir, disk, FailedReads.STOP_THE_START, this::addressesOf, onFailure);
     } catch (IOException | RuntimeException e) {
       disk.close();
       throw e;

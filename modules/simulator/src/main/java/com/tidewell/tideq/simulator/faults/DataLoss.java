@@ -4,6 +4,7 @@ import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,6 +22,8 @@ final class DataLoss {
 
   /** Enough for a node to call its witnesses. */
   private static final long CALL_MILLIS = 1_200;
+
+  private static final long PETITION_MILLIS = 60_000;
 
   private enum Sign {
     /** The node finds out by itself. */
@@ -61,6 +64,10 @@ final class DataLoss {
 
   void damage(Machine victim) {
     strike(victim, Sign.WITH_A_PEER, _ -> damageFile(victim));
+    // Until then it is down, and a reboot of its peers would need an operator.
+    if (victim.isPetitioning())
+      world.demand(
+          victim + " gets past its bad sector", PETITION_MILLIS, () -> !victim.isPetitioning());
   }
 
   void rotAndDrain() {
@@ -124,6 +131,13 @@ final class DataLoss {
         SOUND_WITHIN_MILLIS, () -> world.isLevel(group) && world.isSound() && world.isFilled());
   }
 
+  private static void failLastSector(SimDisk disk) {
+    disk.files("log").stream()
+        .filter(file -> file.endsWith(".log"))
+        .max(Comparator.naturalOrder())
+        .ifPresent(file -> disk.failReadsOf(file, Math.max(0, disk.usedBytes(file) - 1)));
+  }
+
   private void damageFile(Machine victim) {
     var disk = victim.disk();
     var file = dice.anyOf(disk.files(dice.oneIn(10) ? "identity" : "log"));
@@ -135,6 +149,7 @@ final class DataLoss {
       case 0 -> disk.truncate(file, position);
       case 1 -> disk.delete(file);
       case 2 -> disk.corruptPages(true);
+      case 3 -> failLastSector(disk);
       default -> {
         if (disk.usedBytes(file) > 0) disk.flipBit(file, position);
       }

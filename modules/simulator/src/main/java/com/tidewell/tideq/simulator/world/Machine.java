@@ -1,19 +1,28 @@
 package com.tidewell.tideq.simulator.world;
 
 import com.tidewell.tideq.base.disk.NoSpaceException;
+import com.tidewell.tideq.base.disk.UnreadableException;
+import com.tidewell.tideq.cluster.Network;
+import com.tidewell.tideq.cluster.Petition;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simkit.SimProcess;
+import com.tidewell.tideq.storage.FailedReads;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A disk, and the node that runs on it now and then. */
 public final class Machine {
+  private static final long PETITION_GAP_MILLIS = 200;
+
   private final int id;
   private final World world;
   private final SimDisk disk;
   private final List<Boot> boots = new ArrayList<>();
+  private @Nullable SimProcess petitioner;
   private boolean tampered;
   private boolean mayHideDamage;
 
@@ -41,6 +50,7 @@ public final class Machine {
   }
 
   public void kill() {
+    if (petitioner != null) petitioner.kill();
     boot().process().kill();
   }
 
@@ -64,12 +74,20 @@ public final class Machine {
 
   /** Starts the node unless it is alive. An armed crash may end it again during its recovery. */
   public void start() {
+    if (!isPetitioning()) start(FailedReads.STOP_THE_START);
+  }
+
+  public boolean isPetitioning() {
+    return petitioner != null && petitioner.isAlive();
+  }
+
+  private void start(FailedReads failedReads) {
     if (!boots.isEmpty() && boot().process().isAlive()) return;
     world.trace.say("node", "%d starts", id);
     var process = new SimProcess(world.simulation);
     process.onDeath(() -> world.trace.say("node", "%d dies", id));
     try {
-      var storage = NodeStorage.open(disk.mount(process), world.shape.storage());
+      var storage = NodeStorage.open(disk.mount(process), world.shape.storage(), failedReads);
       if (!tampered
           && (storage.condition() != Storage.Condition.SOUND
               || storage.stats().damagedSegments() > 0)) {
@@ -81,6 +99,8 @@ public final class Machine {
       boots.add(new Boot(id, process, storage, world.shape, world.network, world.store));
     } catch (SimDisk.Crashed _) {
       world.trace.count("crashes during recovery", 1);
+    } catch (UnreadableException _) {
+      askPeers(process);
     } catch (NoSpaceException e) {
       process.kill();
       if (disk.freeBytes() >= world.shape.storage().segmentBytes())
@@ -88,6 +108,22 @@ public final class Machine {
             "no progress: %s has room for a segment, and cannot start".formatted(this), e);
       world.trace.count("starts without room", 1);
     }
+  }
+
+  private void askPeers(SimProcess process) {
+    petitioner = process;
+    var spec = world.shape.spec(id);
+    var petition = new Petition(id, spec.founders(), spec.moved(), spec.shards(), spec.cellSize());
+    var loop = process.newLoop();
+    Consumer<List<String>> startAgain =
+        obstacles -> {
+          world.trace.say("node", "%d cannot read its disk, and hears of %s", id, obstacles);
+          world.trace.count(obstacles.isEmpty() ? "petitions granted" : "petitions refused", 1);
+          process.kill();
+          start(obstacles.isEmpty() ? FailedReads.ARE_DAMAGE : FailedReads.STOP_THE_START);
+        };
+    Network network = greeter -> world.network.join(id, process, greeter).peers(List.of(loop));
+    loop.schedule(PETITION_GAP_MILLIS, () -> petition.ask(loop, network, startAgain));
   }
 
   void tally() {

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.storage.local;
 
 import com.tidewell.tideq.base.disk.NoSpaceException;
+import com.tidewell.tideq.base.disk.UnreadableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -61,6 +62,15 @@ final class Io {
       return call.call();
     } catch (IOException e) {
       throw failure(subject, e);
+    }
+  }
+
+  /** For a read of an open file. */
+  static <T> T read(Path subject, Call<T> call) {
+    try {
+      return call.call();
+    } catch (IOException e) {
+      throw new UnreadableException(subject + ": " + e, e);
     }
   }
 

@@ -71,7 +71,7 @@ final class LocalFile implements DiskFile {
     // Part of a unit means that the file has ended.
     while (done < wanted && done % unitBytes == 0) {
       var piece = ByteBuffer.wrap(array, done, Math.min(wanted - done, MAX_READ_BYTES));
-      int count = Io.get(path, () -> readAt(start + piece.position(), piece));
+      int count = Io.read(path, () -> readAt(start + piece.position(), piece));
       if (count < 0) break;
       done += count;
     }

@@ -9,6 +9,7 @@ import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.base.disk.PageChange;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import com.tidewell.tideq.base.disk.PageView;
+import com.tidewell.tideq.base.disk.UnreadableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -45,6 +47,12 @@ final class RocksPages implements PageDatabase {
   /** Left by a run that met damage, since opening might not meet it again. */
   private static final String CORRUPT_MARK = "CORRUPT";
 
+  /** Left by a run that met a failed read, so that the next start checks every block. */
+  private static final String UNREADABLE_MARK = "UNREADABLE";
+
+  /** Only its text tells a failed read from a file that cannot be opened. */
+  private static final Pattern FAILED_READ = Pattern.compile("While (pread|reading file)");
+
   /** Up to this size, opening checks every block. That takes well under a second. */
   private static final long VERIFY_UP_TO_BYTES = 256 << 20;
 
@@ -71,7 +79,10 @@ final class RocksPages implements PageDatabase {
     var pages =
         openDatabase(directory, mode, new RocksOptions(cacheBytes, openFiles, mode == Mode.CREATE));
     try {
-      if (pages.sizeBytes() <= VERIFY_UP_TO_BYTES) pages.run(pages.db::verifyChecksum);
+      var mark = directory.resolve(UNREADABLE_MARK);
+      if (pages.sizeBytes() <= VERIFY_UP_TO_BYTES || Io.exists(mark))
+        pages.run(pages.db::verifyChecksum);
+      if (mode != Mode.INSPECT) Io.run(mark, () -> Files.deleteIfExists(mark));
       return pages;
     } catch (RuntimeException e) {
       pages.close();
@@ -132,14 +143,21 @@ final class RocksPages implements PageDatabase {
       throw new CorruptPagesException("an earlier run met a bad checksum", null);
     }
     var current = directory.resolve("CURRENT");
-    String manifest =
-        Files.notExists(current)
-            ? ""
-            : Io.get(current, () -> Files.readString(current, ISO_8859_1));
+    String manifest = Files.notExists(current) ? "" : readText(current);
     if (!manifest.matches("MANIFEST-\\d+\n")
         || Files.notExists(directory.resolve(manifest.strip()))) {
       throw new CorruptPagesException("its manifest is missing", null);
     }
+  }
+
+  private static String readText(Path file) {
+    return Io.get(
+        file,
+        () -> {
+          try (var in = Files.newInputStream(file)) {
+            return new String(Io.read(file, in::readAllBytes), ISO_8859_1);
+          }
+        });
   }
 
   private static RocksPages openDatabase(Path directory, Mode mode, RocksOptions options) {
@@ -160,6 +178,9 @@ final class RocksPages implements PageDatabase {
   }
 
   private static RuntimeException translate(Path directory, RocksDBException e) {
+    if (FAILED_READ.matcher(String.valueOf(e.getMessage())).find()) {
+      return new UnreadableException(directory + ": " + e.getMessage(), e);
+    }
     var status = e.getStatus();
     if (status != null && status.getCode() == Status.Code.Corruption) {
       return new CorruptPagesException(directory + ": " + e.getMessage(), e);
@@ -211,13 +232,17 @@ final class RocksPages implements PageDatabase {
       return call.call();
     } catch (RocksDBException e) {
       var failure = translate(directory, e);
-      if (failure instanceof CorruptPagesException && mode != Mode.INSPECT) {
-        Io.run(directory, () -> Files.writeString(directory.resolve(CORRUPT_MARK), e + "\n"));
-      }
+      if (failure instanceof CorruptPagesException) leaveMark(CORRUPT_MARK, e);
+      if (failure instanceof UnreadableException) leaveMark(UNREADABLE_MARK, e);
       throw failure;
     } finally {
       lifetime.readLock().unlock();
     }
+  }
+
+  private void leaveMark(String name, RocksDBException why) {
+    if (mode != Mode.INSPECT)
+      Io.run(directory, () -> Files.writeString(directory.resolve(name), why + "\n"));
   }
 
   private final class Frozen implements PageView {

@@ -3,8 +3,10 @@ package com.tidewell.tideq.storage.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.tidewell.tideq.base.disk.CorruptPagesException;
-import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.base.disk.UnreadableException;
+import com.tidewell.tideq.storage.FailedReads;
+import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.storage.Storage.Condition;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,15 +29,25 @@ class UnreadablePagesTest {
 
   @BeforeEach
   void createPages() {
-    open();
+    RealNode.format(directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST-", "CURRENT"})
+  void fileThatStaysUnreadableIsDamageOnlyWithThePeersLeave(String prefix) throws IOException {
+    Files.createDirectory(remove(prefix));
+
+    assertThatThrownBy(() -> start(FailedReads.STOP_THE_START))
+        .isInstanceOf(UnreadableException.class);
+    assertThat(directory.resolve("damaged")).doesNotExist();
+
+    assertThat(start(FailedReads.ARE_DAMAGE)).isEqualTo(Condition.DAMAGED);
+    assertThat(directory.resolve("damaged/pages-1")).isNotEmptyDirectory();
   }
 
   @Test
-  @KnownBug("A bad sector under pages/ stops its node at every start")
-  void fileThatStaysUnreadableIsDamage() throws IOException {
-    Files.createDirectory(remove("MANIFEST-"));
-
-    assertThatThrownBy(this::open).isInstanceOf(CorruptPagesException.class);
+  void thatLeaveCostsNothingIfTheErrorHasPassed() {
+    assertThat(start(FailedReads.ARE_DAMAGE)).isEqualTo(Condition.SOUND);
   }
 
   @ParameterizedTest
@@ -44,7 +56,7 @@ class UnreadablePagesTest {
     var file = find(prefix);
     var aside = Files.move(file, directory.resolve("aside"));
     Files.createDirectory(file);
-    assertThatThrownBy(this::open).isExactlyInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(this::open).isExactlyInstanceOf(UnreadableException.class);
 
     Files.delete(file);
     Files.move(aside, file);
@@ -58,6 +70,8 @@ class UnreadablePagesTest {
     Files.createSymbolicLink(lock, lock);
 
     assertThatThrownBy(this::open).isExactlyInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> start(FailedReads.ARE_DAMAGE))
+        .isExactlyInstanceOf(UncheckedIOException.class);
     assertThat(directory.resolve("pages/CORRUPT")).doesNotExist();
   }
 
@@ -73,6 +87,13 @@ class UnreadablePagesTest {
           .filter(each -> each.getFileName().toString().startsWith(prefix))
           .findAny()
           .orElseThrow();
+    }
+  }
+
+  private Condition start(FailedReads failedReads) {
+    try (var disk = LocalDisk.open(directory, SETTINGS, _ -> {});
+        var storage = NodeStorage.open(disk, SETTINGS, failedReads)) {
+      return storage.condition();
     }
   }
 
