@@ -28,3 +28,14 @@ Four real nodes on a shared machine, with one queue at 4,000 messages a second: 
 and all 229,699 messages passed the checks. The gain in throughput has not been measured.
 
 The simulator's seeds widen queues under faults through the same steps, but never reach the rate that sets this off.
+
+## A wait that never ended
+
+On [27 machines](where-the-time-goes.md) the busiest queue fell behind for 80 s and stayed narrow. Its 30 s began anew whenever 8 s passed without a survey that found its leader saturated *and* every shard led.
+
+We first suspected that a throttled queue no longer looks busy. But it was served 8,000 a second, where a node's share was 5,300. A later run logged each survey. In 3 of the 16 after its first saturation the leader did not look so, though the queue was up to 2 s behind, and in two
+some shard was changing hands. A cluster under strain has most of both. The failed run had no such log, so that is the likely cause and not a proven one.
+
+The wait now runs while the queue stays busy, and needs a saturated leader at its start, at its end and at least every 30 s. A sound cluster is needed only at the moment of widening.
+`aQueueThatTakesSomeTimeToSaturateEachLeaderIsWidened` failed before, and the tests that leave a queue narrow are unchanged.
+In that run the queue was widened 30 s after it first saturated a leader.
