@@ -16,6 +16,8 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.cloudwatch.CloudWatchClient;
 import software.amazon.awssdk.services.cloudwatch.model.CloudWatchException;
+import software.amazon.awssdk.services.cloudwatch.model.Dimension;
+import software.amazon.awssdk.services.cloudwatch.model.DimensionFilter;
 import software.amazon.awssdk.services.cloudwatch.model.GetMetricDataRequest;
 import software.amazon.awssdk.services.cloudwatch.model.Metric;
 import software.amazon.awssdk.services.cloudwatch.model.MetricDataQuery;
@@ -118,7 +120,9 @@ class CloudWatchTest {
           .containsExactly(metric(SENT, "pings-eu"));
       assertThat(
               limited
-                  .listMetrics(r -> r.dimensions(d -> d.name("QueueName").value("invoices")))
+                  .listMetrics(r ->
+                      r.dimensions(
+                          DimensionFilter.builder().name("QueueName").value("invoices").build()))
                   .metrics())
           .isEmpty();
       assertThat(strangers.listMetrics().metrics()).isEmpty();
@@ -213,7 +217,7 @@ class CloudWatchTest {
     return Metric.builder()
         .namespace("AWS/SQS")
         .metricName(name)
-        .dimensions(d -> d.name("QueueName").value(queue))
+        .dimensions(Dimension.builder().name("QueueName").value(queue).build())
         .build();
   }
 

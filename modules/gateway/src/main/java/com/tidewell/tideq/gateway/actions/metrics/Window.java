@@ -1,14 +1,13 @@
 package com.tidewell.tideq.gateway.actions.metrics;
 
+import com.google.common.primitives.ImmutableDoubleArray;
 import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.gateway.wire.Params;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /** The time that a request asks about. It begins on a minute. */
 record Window(long startSeconds, long endSeconds) {
@@ -21,7 +20,7 @@ record Window(long startSeconds, long endSeconds) {
   private static final Set<Integer> SHORT_PERIODS = Set.of(1, 5, 10, 20, 30);
 
   /** The readings, one a minute, of the period that begins then. */
-  record Point(long seconds, double[] readings) {}
+  record Point(long seconds, ImmutableDoubleArray readings) {}
 
   static Window of(Params params) {
     long start = secondsOf(params, "StartTime");
@@ -56,18 +55,15 @@ record Window(long startSeconds, long endSeconds) {
       for (long seconds = from; seconds < Math.min(end, endSeconds); seconds += MINUTE)
         bySeconds.merge(seconds, value, metric.addsUp() ? Double::sum : Double::max);
     }
-    var points = new ArrayList<Point>();
-    bySeconds.entrySet().stream()
-        .collect(
-            Collectors.groupingBy(
-                reading -> reading.getKey() - (reading.getKey() - startSeconds) % period,
-                TreeMap::new,
-                Collectors.toList()))
-        .forEach((seconds, readings) ->
-            points.add(
-                new Point(
-                    seconds, readings.stream().mapToDouble(each -> each.getValue()).toArray())));
-    return points;
+    var byPeriod = new TreeMap<Long, ImmutableDoubleArray.Builder>();
+    bySeconds.forEach((seconds, reading) ->
+        byPeriod
+            .computeIfAbsent(
+                seconds - (seconds - startSeconds) % period, _ -> ImmutableDoubleArray.builder(1))
+            .add(reading));
+    return byPeriod.entrySet().stream()
+        .map(each -> new Point(each.getKey(), each.getValue().build()))
+        .toList();
   }
 
   private static long minuteOf(long millis) {
