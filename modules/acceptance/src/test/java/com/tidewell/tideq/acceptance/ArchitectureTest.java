@@ -81,7 +81,7 @@ class ArchitectureTest {
   @CsvSource({
     "queue, Shard, Finishers",
     "cluster, ShardRecovery, FormerSalvage",
-    "gateway, MoveTasks|AdminActions|Diagnosis, LegacyMoveTasks|OldWorkReport"
+    "gateway, MoveTasks|AdminActions|Warnings, LegacyMoveTasks|OldWorkReport"
   })
   void oldWorkIsReachedOnlyThroughItsEntrance(String module, String users, String entrance) {
     String legacy = TIDEQ + module + ".legacy";
