@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * cost no packets of their own. If both ends have dialled, the lower ID's is kept.
  */
 final class OutboundLink {
-  private static final long REDIAL_MILLIS = 50;
+  private static final long NEVER = Long.MIN_VALUE / 2;
   private static final int LOOKS_TO_BE_IDLE = 4;
 
   private record Open(Channel channel, LinkHandler handler, Meeting meeting) {}
@@ -56,7 +56,7 @@ final class OutboundLink {
   private volatile boolean fullWhileOpening;
 
   private boolean usedLately;
-  private long redialAtMillis;
+  private long dialledMillis = NEVER;
 
   OutboundLink(Mesh mesh, Outbox outbox, int peer, LinkKind kind) {
     this.mesh = mesh;
@@ -105,7 +105,7 @@ final class OutboundLink {
     if (connectDue.get() || connectDue.getAndSet(true)) return;
     thread.execute(() -> {
       if (channel == null) dial();
-      thread.schedule(REDIAL_MILLIS, () -> connectDue.set(false));
+      thread.schedule(RedialPace.LEAST_MILLIS, () -> connectDue.set(false));
     });
   }
 
@@ -143,7 +143,8 @@ final class OutboundLink {
     open = link;
     fullWhileOpening = false;
     // Only a failed dial is worth a pause, in which messages are dropped.
-    redialAtMillis = 0;
+    dialledMillis = NEVER;
+    redialPace().met();
     flush();
   }
 
@@ -167,8 +168,8 @@ final class OutboundLink {
 
   private void dial() {
     long nowMillis = MovableLoop.uptimeMillis();
-    if (nowMillis < redialAtMillis) return;
-    redialAtMillis = nowMillis + REDIAL_MILLIS;
+    if (nowMillis - dialledMillis < redialPace().pauseMillis(nowMillis)) return;
+    dialledMillis = nowMillis;
     var address = addressChoice().among(mesh.addresses(peer));
     if (address == null) return;
     var dialled = mesh.newDialler(address);
@@ -192,8 +193,14 @@ final class OutboundLink {
       return;
     }
     LinkHandler.close(dialled);
-    if (!(failure instanceof ConnectTimeoutException)
-        && addressChoice().isLastHope(answers.address)) mesh.switchboard().linkLost(peer);
+    if (failure instanceof ConnectTimeoutException || !addressChoice().isLastHope(answers.address))
+      return;
+    redialPace().refused(MovableLoop.uptimeMillis());
+    mesh.switchboard().linkLost(peer);
+  }
+
+  private RedialPace redialPace() {
+    return mesh.peer(peer).redialPace();
   }
 
   private AddressChoice addressChoice() {

@@ -19,6 +19,7 @@ final class Peer {
   private final OutboundLink[] urgent;
   private final CallBack callBack;
   private final AddressChoice addressChoice = new AddressChoice();
+  private final RedialPace redialPace = new RedialPace();
   private volatile int activeThreads = 1;
 
   /** The last process that has opened a link as that node. */
@@ -40,6 +41,10 @@ final class Peer {
 
   AddressChoice addressChoice() {
     return addressChoice;
+  }
+
+  RedialPace redialPace() {
+    return redialPace;
   }
 
   /** What the links with that process of the node share. */

@@ -315,6 +315,23 @@ class MeshTest {
   }
 
   @Test
+  void aDeadPeerIsDialledEverMoreRarelyAndReachedOnceItIsBack() throws Exception {
+    var one = network.start(1);
+    var two = network.start(2);
+    two.assertReaches(one);
+    one.group.close();
+
+    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
+    while (System.nanoTime() - endNanos < 0) {
+      two.send(1, Bytes.EMPTY);
+      Thread.sleep(5);
+    }
+
+    assertThat(two.lost).hasSizeLessThan(30);
+    two.assertReaches(network.start(1));
+  }
+
+  @Test
   void anIdleLinkClosesWithoutAlarmAndOpensAgainWhenNeeded() throws Exception {
     network.idleMillis = 40;
     var one = network.start(1);
