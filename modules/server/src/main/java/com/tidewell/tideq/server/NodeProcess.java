@@ -36,6 +36,7 @@ public final class NodeProcess {
   private final Node node;
   private final CompletableFuture<String> dismissed = new CompletableFuture<>();
   private @Nullable Channel clientListener;
+  private boolean isWarm;
   private boolean stopping;
 
   private NodeProcess(NodeConfig config, Path configFile, Path nodeDir) throws IOException {
@@ -119,7 +120,8 @@ public final class NodeProcess {
     process.node.whenForgotten(() -> process.dismissed.complete(FORGOTTEN));
     var rush = CompletableFuture.anyOf(calm, process.dismissed);
     var settled = rush.thenCompose(_ -> nextSecond());
-    new WarmUp(config, nodeDir, process.node).run(process.server.isFirstRun(), rush);
+    var warmUp = new WarmUp(config, nodeDir, process.node).run(process.server.isFirstRun(), rush);
+    process.isWarm = warmUp.filter(WarmUp.COMPILED::equals).isPresent();
     settled.join();
     looked.join();
     return process;
@@ -139,7 +141,7 @@ public final class NodeProcess {
     if (stopping || dismissed.isDone()) return;
     clientListener = server.serveClients();
     HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
-    ThreadPriorities.manage(NodeServer::cpuMillis);
+    ThreadPriorities.manage(NodeServer::cpuMillis, isWarm);
     server.tls().followRenewals();
   }
 

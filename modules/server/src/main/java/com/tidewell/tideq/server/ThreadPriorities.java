@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the background threads of the JVM and of RocksDB yield to the loops. Each runs flat out for
+ * Makes the background threads of the JVM and of the storage yield to the loops. Each runs flat out for
  * up to a second, and at equal priority would take half of a busy loop's core meanwhile. Idle cores
  * are still theirs. See journal/who-gets-the-core.md.
  *
@@ -37,6 +37,8 @@ public final class ThreadPriorities {
   private static final ImmutableMap<String, Integer> ALWAYS =
       ImmutableMap.of(
           "rocksdb:low", A_TENTH,
+          "rocksdb:high", A_TENTH,
+          "housekeeper", A_TENTH,
           "Notification", A_TENTH,
           "G1 Main Marker", A_QUARTER,
           "G1 Conc", A_QUARTER);
@@ -55,14 +57,14 @@ public final class ThreadPriorities {
   private final MethodHandle setPriority = linkSetPriority();
 
   /** Does nothing unless this is Linux. */
-  static void manage(LongSupplier cpuMillis) {
+  static void manage(LongSupplier cpuMillis, boolean isWarm) {
     var compiler = ManagementFactory.getCompilationMXBean();
     if (compiler == null || !Files.isDirectory(THREADS)) return;
     Runnable steps =
         () -> {
           var priorities = new ThreadPriorities();
           priorities.lower(ALWAYS);
-          awaitWarmth(
+          if (!isWarm) awaitWarmth(
               cpuMillis,
               compiler::getTotalCompilationTime,
               () -> Uninterruptibles.sleepUninterruptibly(PERIOD));

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * all the while.
  */
 public final class WarmUp {
+  /** The reason for ending a rehearsal that has done its work. */
+  public static final String COMPILED = "its code is compiled";
+
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
   /** The scratch cluster lives in the heap's shares for clients, which are smaller below this. */
@@ -139,7 +142,7 @@ public final class WarmUp {
       }
       obstacles = askForObstacles();
     }
-    String outcome = ended.isDone() ? "its code is compiled" : "its time is up";
+    String outcome = ended.isDone() ? COMPILED : "its time is up";
     rehearsal.stop();
     try {
       ended.completeOnTimeout(false, CLEAR_AWAY_SECONDS, TimeUnit.SECONDS).join();
