@@ -50,6 +50,8 @@ public interface Replica<W extends Waiter> {
   /** The node that is believed to lead, or 0. */
   int leader();
 
+  long term();
+
   long appliedIndex();
 
   /** Every member has synced the log up to here, as of the leader's last heartbeat. */

@@ -113,7 +113,7 @@ final class Hosted {
     for (var entry : replicas.entrySet()) {
       var replica = entry.getValue();
       if (replica.leader() != self) continue;
-      long term = replica.status().term();
+      long term = replica.term();
       if (leftInTerm.computeIfAbsent(entry.getKey(), _ -> term) != term) continue;
       // The state's lead follows the stream's.
       if (lead.handOver(replica)) return true;

@@ -41,6 +41,6 @@ public final class OpenBatches {
   }
 
   private long term() {
-    return stores.state().replica().status().term();
+    return stores.state().replica().term();
   }
 }

@@ -93,6 +93,11 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public long term() {
+    return core.term();
+  }
+
+  @Override
   public long appliedIndex() {
     return core.log.appliedIndex();
   }
