@@ -64,6 +64,9 @@ public final class Election {
   private int patienceTicks;
   private int hurriedTries;
 
+  /** Whether it had the first turn when the leader was last lost. */
+  private boolean standsFirst;
+
   /** Whether the leader is to be replaced although it is heard. It is followed until then. */
   private boolean deposing;
 
@@ -188,6 +191,7 @@ public final class Election {
     int first = Math.max(0, others.indexOf(core.succession.heir()));
     int rank = Math.floorMod(others.indexOf(group.self) - first, others.size());
     if (core.succession.declines()) rank += others.size();
+    standsFirst = rank == 0 && core.succession.heir() == group.self;
     hurriedTries = HURRIED_TRIES;
     canvassAfter(GRACE_MILLIS + rank * (STAGGER_MILLIS + spreadMillis));
   }
@@ -215,7 +219,8 @@ public final class Election {
             ? Long.compare(request.lastTerm(), log.lastTerm())
             : Long.compare(request.lastIndex(), log.lastIndex());
     // One that has lost data has no say. Its answer only shows that it has joined the election.
-    if (comparison < 0 && core.suspicion.trust() != Trust.LOST) {
+    boolean isBetter = comparison < 0 || (comparison == 0 && request.preliminary() && isHeir());
+    if (isBetter && core.suspicion.trust() != Trust.LOST) {
       standInstead(request);
       return;
     }
@@ -259,13 +264,18 @@ public final class Election {
         && membership.hasMajority(node -> votes.get(node) == Trust.TRUSTED);
   }
 
-  /** A candidate with a shorter log has shown that an election is wanted, and may not win it. */
+  /** A candidate with less claim has shown that an election is wanted, and may not win it. */
   private void standInstead(VoteRequest request) {
     if (hasLiveLeader() || (leaderlessTerms > 0 && core.hardStateLog.state().vote() != 0)) return;
     // One that has passed its pre-vote may win without this voter, and is given time to. If this
     // one would rather not lead, the third has its turn too.
     if (request.preliminary()) canvass();
     else canvassAfter((core.succession.declines() ? 3L : 1L) * group.settings.heartbeatMillis());
+  }
+
+  /** A busy heir may miss its turn. It then keeps its place for a few tries, and no longer. */
+  private boolean isHeir() {
+    return standsFirst && hurriedTries > 0 && canLead() && !core.suspicion.isSuspect();
   }
 
   private boolean hasLeader() {

@@ -78,6 +78,8 @@ public final class LeaderWatch {
 
   void tick() {
     silentTicks++;
+    // On a full link, a heartbeat that is lost comes again no sooner than a round trip later.
+    peer.noteGap(group.settings.heartbeatMillis() + roundTripMillis());
     calmTicks = trouble == Trouble.NONE ? calmTicks + 1 : 0;
     if (calmTicks < group.ticks(FORGIVE_MILLIS)) return;
     calmTicks = 0;
@@ -102,6 +104,11 @@ public final class LeaderWatch {
     if (detector.nowMillis() < goneUntilMillis) return 0;
     if (trouble == Trouble.NONE) return Long.MAX_VALUE;
     return millisUntilBlamed() + TURNS_PER_COMMIT * ticker.nodeDelays().loopLowMicros() / 1000;
+  }
+
+  private long roundTripMillis() {
+    long leaders = group.node.latencyProbes().linkOf(leader).lowMicros();
+    return Math.max(leaders, ticker.nodeDelays().link().lowMicros()) / 1000;
   }
 
   private long millisUntilBlamed() {
