@@ -46,7 +46,7 @@ In `BalancingTest`, three of nine nodes can lead three shards of their four, and
 Ejection alone was worse. The three are no partners, so each was a lone outlier, and their leads filled the links of all six others. So an ejection that passes its round trips on to most partners is revoked, and barred for 5 minutes.
 Beside a dead zone, a node with slow links now keeps its leads too, since its only partner would get them all. Two tests demand these outcomes, and those that demanded shares stand beside them as known bugs.
 
-If unequal nodes matter, the place for it is a capacity for each node in the catalog, as an input of the plan and of the preferred nodes. We did not build that.
+If unequal nodes matter, the place for it is a capacity for each node in the catalog, as an input of the plan and of the preferred nodes. That has [since been built](a-capacity-for-each-node.md).
 
 ## Beside the last release
 

@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the background threads of the JVM and of the storage yield to the loops. Each runs flat out for
- * up to a second, and at equal priority would take half of a busy loop's core meanwhile. Idle cores
- * are still theirs. See journal/who-gets-the-core.md.
+ * Makes the background threads of the JVM and of the storage yield to the loops. Each runs flat out
+ * for up to a second, and at equal priority would take half of a busy loop's core meanwhile. Idle
+ * cores are still theirs. See journal/who-gets-the-core.md.
  *
  * <p>The JVM starts further compilers and markers from those that it has, so they inherit this.
  */
@@ -64,10 +64,11 @@ public final class ThreadPriorities {
         () -> {
           var priorities = new ThreadPriorities();
           priorities.lower(ALWAYS);
-          if (!isWarm) awaitWarmth(
-              cpuMillis,
-              compiler::getTotalCompilationTime,
-              () -> Uninterruptibles.sleepUninterruptibly(PERIOD));
+          if (!isWarm)
+            awaitWarmth(
+                cpuMillis,
+                compiler::getTotalCompilationTime,
+                () -> Uninterruptibles.sleepUninterruptibly(PERIOD));
           priorities.lower(ONCE_WARM);
         };
     Thread.ofPlatform().name("priorities").daemon().start(steps);

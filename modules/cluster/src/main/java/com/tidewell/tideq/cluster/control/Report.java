@@ -40,6 +40,9 @@ public record Report(
   /** The vital that is there while the node is far slower than its partners, and yet leads. */
   static final String STRAINED = "strained";
 
+  /** The vital that is there while its round trips are somewhat longer than its partners'. */
+  static final String LAGGING = "lagging";
+
   /** The vital that is there while the node's replica of that shard recovers from a loss. */
   static String recovering(int shard) {
     return "recoveringShard" + shard;

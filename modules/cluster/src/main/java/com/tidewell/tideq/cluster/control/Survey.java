@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.control.CapacityWatch.Standing;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Loads;
 import com.tidewell.tideq.cluster.placement.Placement;
@@ -202,15 +203,15 @@ public final class Survey {
     return up().stream().filter(node -> says(node, NodeStatus.SLOW)).toList();
   }
 
-  /** Those that lead a shard. */
-  Set<Integer> strained() {
-    return byNode.values().stream()
-        .filter(report -> says(report.node(), Report.STRAINED))
-        .filter(report ->
-            report.groups().stream()
-                .anyMatch(seen -> seen.leads() && seen.group() != Groups.CATALOG))
-        .map(Report::node)
-        .collect(Collectors.toSet());
+  Standing standing(int node) {
+    if (says(node, NodeStatus.SLOW)) return Standing.EJECTED;
+    var report = byNode.get(node);
+    if (report == null
+        || report.groups().stream()
+            .noneMatch(seen -> seen.leads() && seen.group() != Groups.CATALOG))
+      return Standing.WELL;
+    if (says(node, Report.STRAINED)) return Standing.STRAINED;
+    return says(node, Report.LAGGING) ? Standing.LAGGING : Standing.WELL;
   }
 
   /** Whether a node is saturated that has just served the shard. It may have passed the lead on. */

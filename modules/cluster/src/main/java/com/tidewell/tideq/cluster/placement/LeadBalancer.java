@@ -5,7 +5,6 @@ import com.tidewell.tideq.base.Invariant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +29,7 @@ final class LeadBalancer {
   /** What a chain must take off its first node, in percent of the average node. */
   private static final int LEAST_GAIN_PERCENT = 4;
 
-  /** While some node leads less than this percentage of the average, smaller gains count too. */
+  /** For a node that leads less than this percentage of the average, smaller gains count too. */
   private static final int UNDERUSED_PERCENT = 90;
 
   private static final int LEAST_GAIN_FOR_UNDERUSED_PERCENT = 1;
@@ -64,9 +63,14 @@ final class LeadBalancer {
     this.mayLead = mayLead;
   }
 
-  /** Passes leads among these nodes alone. */
-  void balance(Set<Integer> nodes) {
-    for (int chains = 0; chains < CHAINS_AT_ONCE && passOneChain(nodes); chains++) {}
+  /**
+   * Passes leads among these nodes alone, from those that have more than that percentage of the
+   * average, or to those that are underused.
+   */
+  void balance(Set<Integer> nodes, int overusedPercent) {
+    for (int chains = 0;
+        chains < CHAINS_AT_ONCE && passOneChain(nodes, overusedPercent);
+        chains++) {}
   }
 
   /** Takes the leads of these nodes away, whatever the traffic. */
@@ -80,45 +84,67 @@ final class LeadBalancer {
     });
   }
 
-  private boolean passOneChain(Set<Integer> nodes) {
+  private boolean passOneChain(Set<Integer> nodes, int overusedPercent) {
     var led = new TreeMap<Integer, List<Integer>>();
     nodes.forEach(node -> led.put(node, new ArrayList<>()));
     movable.forEach((shard, placement) -> {
       var shards = led.get(placement.preferred());
       if (shards != null) shards.add(shard);
     });
-    var totals = nodes.stream().mapToInt(traffic::count).summaryStatistics();
-    int gain = leastGain(totals);
-    for (int source :
+    var busiestFirst =
         led.keySet().stream()
             .sorted(Comparator.comparingInt(node -> -traffic.count(node)))
-            .toList()) {
+            .toList();
+    if (busiestFirst.isEmpty()) return false;
+    double mean = meanTraffic(busiestFirst, led);
+    var overused =
+        busiestFirst.stream()
+            .filter(node -> traffic.count(node) > mean * overusedPercent / 100)
+            .toList();
+    IntPredicate isUnderused = node -> traffic.count(node) < mean * UNDERUSED_PERCENT / 100;
+    return passOneChain(overused, _ -> true, leastGain(mean, LEAST_GAIN_PERCENT), led)
+        || (isUnderused.test(busiestFirst.getLast())
+            && passOneChain(
+                busiestFirst, isUnderused, leastGain(mean, LEAST_GAIN_FOR_UNDERUSED_PERCENT), led));
+  }
+
+  private boolean passOneChain(
+      List<Integer> sources, IntPredicate mayEndAt, int gain, Map<Integer, List<Integer>> led) {
+    int lightest = led.keySet().stream().mapToInt(traffic::count).min().orElseThrow();
+    for (int source : sources) {
       int ceiling = traffic.count(source) - gain;
-      if (ceiling < totals.getMin() + gain || linksTried > MOST_LINKS_TRIED) return false;
-      var end = search(source, ceiling, led);
+      if (ceiling < lightest + gain || linksTried > MOST_LINKS_TRIED) return false;
+      var end = search(source, ceiling, mayEndAt, led);
       for (var link = end; link != null; link = link.before) give(link.shard, link.to);
       if (end != null) return true;
     }
     return false;
   }
 
-  private static int leastGain(IntSummaryStatistics traffic) {
-    boolean underused = traffic.getMin() < traffic.getAverage() * UNDERUSED_PERCENT / 100;
-    int percent = underused ? LEAST_GAIN_FOR_UNDERUSED_PERCENT : LEAST_GAIN_PERCENT;
+  /** A shard that alone outweighs a node would make all other nodes look underused for good. */
+  private double meanTraffic(List<Integer> busiestFirst, Map<Integer, List<Integer>> led) {
+    return busiestFirst.stream()
+        .dropWhile(node -> led.getOrDefault(node, List.of()).size() == 1)
+        .mapToInt(traffic::count)
+        .average()
+        .orElse(traffic.count(busiestFirst.getLast()));
+  }
+
+  private static int leastGain(double meanTraffic, int percent) {
     // With many leads a node, a gain of most of one average shard is as fine as it gets.
-    return Math.clamp(
-        Math.round(traffic.getAverage() * percent / 100), 1, Weight.AVERAGE.traffic());
+    return Math.clamp(Math.round(meanTraffic * percent / 100), 1, Weight.AVERAGE.traffic());
   }
 
   /** The last link of a short chain that leaves no node of it above the ceiling. */
-  private @Nullable Link search(int source, int ceiling, Map<Integer, List<Integer>> led) {
+  private @Nullable Link search(
+      int source, int ceiling, IntPredicate mayEndAt, Map<Integer, List<Integer>> led) {
     // A node is worth reaching again only with less to pass on.
     var lightestTaken = new HashMap<Integer, Integer>();
     var links = linksFrom(source, null, ceiling, led);
     while (!links.isEmpty()) {
       var end =
           links.stream()
-              .filter(link -> trafficAfter(link, source) <= ceiling)
+              .filter(link -> trafficAfter(link, source) <= ceiling && mayEndAt.test(link.to))
               .min(Comparator.comparingInt(link -> worstAfter(link, source)));
       if (end.isPresent()) return end.get();
 

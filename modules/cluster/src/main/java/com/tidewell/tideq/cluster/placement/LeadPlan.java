@@ -30,6 +30,9 @@ public final class LeadPlan {
   /** A shard's place among those that prefer the same node, the heaviest first. */
   public record Turn(int index, int of) {}
 
+  /** Survivors have nothing to spare. */
+  private static final int OVERUSED_PERCENT = 100;
+
   private static final Turn ONLY_TURN = new Turn(0, 1);
 
   private final Set<Integer> nodes;
@@ -157,7 +160,8 @@ public final class LeadPlan {
       }
       movable.put(shard, Placement.settled(left, leader));
     }
-    new LeadBalancer(movable, traffic, loads, survivors::contains).balance(survivors);
+    new LeadBalancer(movable, traffic, loads, survivors::contains)
+        .balance(survivors, OVERUSED_PERCENT);
     var leaders = new HashMap<Integer, Integer>();
     movable.forEach((shard, placement) -> leaders.put(shard, placement.preferred()));
     return leaders;

@@ -27,6 +27,9 @@ import java.util.stream.Collectors;
 public final class Planner {
   static final int MOVES_PER_NODE = 2;
 
+  /** Weights are hardly as fine as this, and each lead that moves sends its clients elsewhere. */
+  private static final int OVERUSED_PERCENT = 107;
+
   private final NavigableMap<Integer, Member> members = new TreeMap<>();
   private final NavigableMap<Integer, Placement> placements;
   private final Health health;
@@ -313,7 +316,7 @@ public final class Planner {
     balancer.relieve(node -> !isActive(node));
     // While a node's replicas move, its traffic is not final, and a lead could be passed to and
     // fro.
-    balancer.balance(Sets.filter(serving, node -> !moves.contains(node)));
+    balancer.balance(Sets.filter(serving, node -> !moves.contains(node)), OVERUSED_PERCENT);
     movable.forEach((shard, placement) -> {
       if (!placement.equals(placements.get(shard))) changes.put(shard, placement);
     });

@@ -107,6 +107,21 @@ class BalancingTest {
     assertThat(busiest(cluster, 12, sends)).isLessThan(1.05);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void anHeirThatIsInALongTurnStillGetsItsLeads(int late) {
+    var cluster = new TestCluster(89, 3, 12);
+    load(cluster, cluster.queueOnEachShard(1), _ -> 1, 8);
+
+    cluster.process(late).pause();
+    cluster.kill(1);
+    cluster.simulation.runFor(60);
+    cluster.process(late).resume();
+    cluster.simulation.runFor(100);
+
+    assertThat(busiest(cluster, 12, _ -> 1)).isEqualTo(1);
+  }
+
   @Test
   void survivorsShareTheTrafficEvenlyAndAllLeadsGoBackAfterwards() {
     var cluster = new TestCluster(89, 3, 9);

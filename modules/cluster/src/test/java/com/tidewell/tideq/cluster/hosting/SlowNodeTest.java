@@ -324,6 +324,41 @@ class SlowNodeTest {
   }
 
   @Test
+  void nodeWhoseRoundTripsAreOftenALittleLongerComesToLeadLess() {
+    for (int step = 0; step < 750; step++) {
+      cluster.network.delayBulkFrom(1, step % 5 == 0 ? 0 : 8);
+      cluster.simulation.runFor(100);
+    }
+
+    assertThat(shardsLedBy(1)).isEqualTo(1);
+    assertThat(slowNodes()).isEmpty();
+  }
+
+  @Test
+  void nodeThatIsOnlyALittleFartherAwayKeepsItsLeads() {
+    var terms = terms();
+
+    cluster.network.delayBulkFrom(1, 8);
+    cluster.simulation.runFor(75_000);
+
+    assertThat(terms()).isEqualTo(terms);
+  }
+
+  @Test
+  void whileAllLinksAreFullALateHeartbeatDeposesNobody() {
+    for (int id = 1; id <= 3; id++) cluster.network.delayBulkFrom(id, 100);
+    cluster.simulation.runFor(20_000);
+    var terms = terms();
+
+    cluster.process(1).pause();
+    cluster.simulation.runFor(450);
+    cluster.process(1).resume();
+    cluster.simulation.runFor(1_000);
+
+    assertThat(terms()).isEqualTo(terms);
+  }
+
+  @Test
   void nodeWithTheQueueKeepsItsLeadsUntilItsPeersHaveTimeToSpare() {
     var terms = terms();
     for (int id = 1; id <= 3; id++) cluster.process(id).setLoad(0.9);

@@ -168,6 +168,18 @@ class WeightedPlannerTest {
   }
 
   @Test
+  void leadsStayWhileNoNodeIsClearlyOffTheAverage() {
+    var members = members(3, 3, 3);
+    var placements = first(members, 60);
+    var weights = new TreeMap<Integer, Weight>();
+    placements.forEach(
+        (shard, placement) -> weights.put(shard, new Weight(88 + 6 * placement.preferred(), 100)));
+    var loads = new Loads(weights, Map.of(), Map.of(), true);
+
+    assertThat(Planner.plan(members, placements, ALL_WELL, loads, Cells.UNDIVIDED)).isEmpty();
+  }
+
+  @Test
   void smallDifferencesMoveNothing() {
     var members = members(3, 3, 3);
     var placements = first(members, 33);

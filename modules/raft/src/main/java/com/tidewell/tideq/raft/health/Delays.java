@@ -50,13 +50,16 @@ public record Delays(
     return withLink(RoundTrip.NONE).isFarAbove(other);
   }
 
-  /**
-   * Whether this node's round trips are mostly twice as long as those of one with time to spare.
-   */
+  /** Whether this node's round trips are mostly twice as long as those of one that is on time. */
   boolean isCongestedBeside(Delays other) {
-    return !other.busy
-        && other.loopHighMicros <= CALM_MICROS
+    return other.loopHighMicros <= CALM_MICROS
         && link.lowMicros() > 2 * other.link.lowMicros() + LINK_MARGIN_MICROS;
+  }
+
+  /** Whether this node's round trips are mostly half as long again as the other's. */
+  boolean lagsBeside(Delays other) {
+    return other.loopHighMicros <= CALM_MICROS
+        && link.lowMicros() > 3 * other.link.lowMicros() / 2 + LINK_MARGIN_MICROS / 2;
   }
 
   /** Whether this node's round trips were long, and the other's are now about as long. */
