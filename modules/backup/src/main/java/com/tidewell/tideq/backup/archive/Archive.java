@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
  * One <i>chain</i>: all that a site has stored since its backup was started. Every call blocks.
  *
  * <pre>
- * CHAIN/begun           shows that this is the store, and whose chain it is
- * CHAIN/sealed          a restore has replaced the site
+ * CHAIN/begun           shows that this is the store, and which site began the chain
+ * CHAIN/sealed          a restore has replaced the site, whose newest cut it names
  * CHAIN/cuts/TIME       a {@link Manifest}
  * CHAIN/purges/TIME     the purges whose messages that cut has, if there are any
  * CHAIN/data/TIME-ID/N  the objects of a {@link Run}
@@ -45,7 +45,7 @@ public record Archive(Store store, Envelope envelope, String chain) {
   }
 
   /** Also shows that the store can do all that a backup asks of it. It is safe to repeat. */
-  public void begin() throws IOException {
+  public void begin(List<String> site) throws IOException {
     String probe = "probe-" + UUID.randomUUID();
     var first = Bytes.utf8("first");
     try {
@@ -56,13 +56,13 @@ public record Archive(Store store, Envelope envelope, String chain) {
     } finally {
       store.delete(path(probe));
     }
-    var _ = create(BEGUN, Bytes.EMPTY);
+    var _ = create(BEGUN, new Encoder(0).list(site, Encoder::text).toBytes());
     var _ = isSealed();
   }
 
-  /** Throws unless the chain is this cluster's. */
-  public void requireOwn() throws IOException {
-    var _ = read(BEGUN);
+  /** Some addresses of the cluster that began it. Throws unless the chain is under this key. */
+public List<String> site() throws IOException {
+return new Decoder(read(BEGUN)).list(Decoder::text);
   }
 
   /** Throws if the chain is not there, as when a directory is not mounted on this machine. */
@@ -78,9 +78,14 @@ public record Archive(Store store, Envelope envelope, String chain) {
   }
 
   /** Returns whether it was open until now. */
-  public boolean seal() throws IOException {
-    return create(SEALED, Bytes.EMPTY);
-  }
+public boolean seal(long newestMillis) throws IOException {
+return create(SEALED, new Encoder(0).signed(newestMillis).toBytes());
+}
+
+/** The time of its site's newest cut as it was sealed. All who restore it so go by the same. */
+public long sealedMillis() throws IOException {
+return new Decoder(read(SEALED)).signed();
+}
 
   /** Their times, oldest first. */
   public List<Long> cuts() throws IOException {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.backup.archive;
 
+import java.util.Collections;
 import com.tidewell.tideq.backup.store.Store;
 import java.io.IOException;
 import java.time.Instant;
@@ -22,7 +23,7 @@ public record Shelf(List<Archive> chains) {
     BadObjectException foreign = null;
     for (var archive : Archive.allIn(store, envelope)) {
       try {
-        archive.requireOwn();
+        var _ = archive.site();
         own.add(archive);
       } catch (BadObjectException e) {
         foreign = e;
@@ -51,16 +52,26 @@ public record Shelf(List<Archive> chains) {
         "the oldest cut is of " + Instant.ofEpochMilli(cuts.getFirst().timeMillis));
   }
 
-  /**
-   * Stops the site that wrote that chain, which may have begun later ones. If it was sealed before,
+  /** Whether a site with none of those addresses has stored a cut after that time, and may go on. */
+public boolean isInUseBeside(List<String> site, long sinceMillis) throws IOException {
+for (var chain : chains) {
+if (Collections.disjoint(chain.site(), site) && !chain.isSealed() && !chain.cutsAfter(sinceMillis).isEmpty()) return true;
+}
+return false;
+}
+
+/**
+ * Stops the site that wrote that chain, which may have begun later ones. If it was sealed before,
    * those are of the site that replaced it, and are left open.
    *
    * @return false if it has left such a site running
    */
   public boolean seal(Archive chain) throws IOException {
     if (chain.isSealed()) return chains.getLast().isSealed();
-    for (var each : chains.subList(chains.indexOf(chain), chains.size()).reversed()) {
-      var _ = each.seal();
+    var cuts = cuts();
+long newestMillis = cuts.isEmpty() ? -1 : cuts.getLast().timeMillis;
+for (var each : chains.subList(chains.indexOf(chain), chains.size()).reversed()) {
+var _ = each.seal(newestMillis);
     }
     return true;
   }

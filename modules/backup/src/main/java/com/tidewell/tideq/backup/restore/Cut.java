@@ -1,5 +1,6 @@
 package com.tidewell.tideq.backup.restore;
 
+import com.tidewell.tideq.backup.archive.Shelf;
 import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.Manifest;
 import com.tidewell.tideq.backup.archive.Part;
@@ -18,7 +19,13 @@ public record Cut(Archive archive, Manifest manifest, CatalogImage catalog) {
     return new Cut(archive, manifest, new CatalogImage(pages.rows));
   }
 
-  /** Those of the groups that the node was a member of. */
+  /** It blocks. See {@link CatalogImage#withAccessOf}. */
+public Cut withAccessOf(Shelf.Entry later) throws IOException {
+if (later.timeMillis() <= manifest.timeMillis()) return this;
+return new Cut(archive, manifest, catalog.withAccessOf(read(later.archive(), later.timeMillis()).catalog));
+}
+
+/** Those of the groups that the node was a member of. */
   public List<Part> partsOn(int node) {
     return manifest.parts().stream()
         .filter(part -> part.point().membership().seats().containsKey(node))

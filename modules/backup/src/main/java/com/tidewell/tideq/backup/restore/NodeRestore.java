@@ -28,7 +28,12 @@ import java.util.function.Consumer;
  * again on the same storage and cut, and then leaves out the groups and bodies that are there.
  */
 public final class NodeRestore {
-  final Loop loop;
+  /** So that the store, the disk and this loop all have work. */
+private static final int GROUPS_AT_ONCE = 4;
+
+private static final int MOST_OPEN_WRITES = 8;
+
+final Loop loop;
 
   private final Cut cut;
   private final Errands errands;
@@ -37,6 +42,7 @@ public final class NodeRestore {
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
   private final AtomicLong doneBytes = new AtomicLong();
   private long lostBodies;
+private int idleLanes;
 
   public NodeRestore(Cut cut, int node, Storage storage, Loop loop, Errands errands) {
     this.cut = cut;
@@ -51,8 +57,8 @@ public final class NodeRestore {
    * names the cause. Safe for any thread.
    */
   public CompletableFuture<Long> start() {
-    loop.execute(this::next);
-    return outcome;
+    for (int i = 0; i < GROUPS_AT_ONCE; i++) loop.execute(this::next);
+return outcome;
   }
 
   /** Of {@link Cut#bytesFor}. Safe for any thread. */
@@ -74,7 +80,7 @@ public final class NodeRestore {
 
   private void next() {
     if (!parts.hasNext()) {
-      cut.catalog().writeCopy(storage, loop, () -> outcome.complete(lostBodies));
+      if (++idleLanes == GROUPS_AT_ONCE) cut.catalog().writeCopy(storage, loop, () -> outcome.complete(lostBodies));
       return;
     }
     var part = parts.next();
@@ -97,8 +103,7 @@ public final class NodeRestore {
     pages.clear();
     boolean isStream = part.group() == Groups.stream(Groups.shardOf(part.group()));
     feed(
-        part.rows(),
-        seed,
+        part.rows(), seed, () -> false,
         object -> {
           seed.storage().noteBulkPages();
           Records.readRows(
@@ -114,14 +119,17 @@ public final class NodeRestore {
   private void writeBodies(Part part, Seed seed) {
     var bodies = new SeededBodies(seed.storage(), seed.pages());
     feed(
-        part.bodies(),
-        seed,
-        object -> Records.readBodies(object, bodies::offer),
+        part.bodies(), seed, () -> bodies.openWrites() > MOST_OPEN_WRITES,
+object -> {
+Records.readBodies(object, bodies::offer);
+bodies.flush();
+},
         () -> checkBodies(part, seed, bodies));
   }
 
   private void checkBodies(Part part, Seed seed, SeededBodies bodies) {
-    if (!bodies.findMissing()) loop.execute(() -> checkBodies(part, seed, bodies));
+    if (bodies.openWrites() > 0) loop.schedule(1, () -> checkBodies(part, seed, bodies));
+else if (!bodies.findMissing()) loop.execute(() -> checkBodies(part, seed, bodies));
     else if (bodies.missing() <= part.lost().size()) finish(part, seed);
     else
       fail(
@@ -134,12 +142,12 @@ public final class NodeRestore {
     seed.storage().checkpoint(this::next);
   }
 
-  private void feed(List<Run> runs, Seed seed, Consumer<Bytes> taker, Runnable done) {
+  private void feed(List<Run> runs, Seed seed, BooleanSupplier isBusy, Consumer<Bytes> taker, Runnable done) {
     var group = seed.storage();
     BooleanSupplier mustWait =
         () -> {
           if (group.isFull()) fail("its disk is full");
-          return isOver() || group.isBackedUp() || group.arePagesBackedUp();
+          return isOver() || isBusy.getAsBoolean() || group.isBackedUp() || group.arePagesBackedUp();
         };
     new ObjectFeed(this, runs, mustWait, taker, done).pump();
   }

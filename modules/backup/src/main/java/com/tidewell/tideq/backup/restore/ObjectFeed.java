@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /** Reads some objects ahead, and hands them on in order. It belongs to one loop. */
 final class ObjectFeed {
-  private static final int AHEAD = 6;
+  private static final int AHEAD = 3;
   private static final long PAUSE_MILLIS = 2;
 
   private final NodeRestore restore;

@@ -109,7 +109,7 @@ public final class QueueReader {
    * A subject's bodies were uploaded in order, some of them twice. So one that is passed is lost.
    */
   private Page read(Plan known, Stretch messages, Position from) throws IOException {
-    long[] sequences = messages.sequences();
+    var sequences = messages.sequences();
     var payloads = new ArrayList<Bytes>();
     int first = messages.indexAfter(from.afterSequence);
     int next = first;
@@ -117,12 +117,12 @@ public final class QueueReader {
     long bytes = 0;
     boolean isFull = false;
     int end = (int) Math.min(messages.bodies().size(), (long) at + OBJECTS_PER_PAGE);
-    while (next < sequences.length && at < end && !isFull) {
-      for (var body : bodiesIn(messages, at).tailMap(sequences[next]).entrySet()) {
-        while (next < sequences.length && sequences[next] < body.getKey()) next++;
-        if (next == sequences.length) break;
-        if (sequences[next] != body.getKey()) continue;
-        var payload = Envelope.open(messages.tags()[next], body.getValue()).payload();
+    while (next < sequences.length() && at < end && !isFull) {
+      for (var body : bodiesIn(messages, at).tailMap(sequences.get(next)).entrySet()) {
+        while (next < sequences.length() && sequences.get(next) < body.getKey()) next++;
+        if (next == sequences.length()) break;
+        if (sequences.get(next) != body.getKey()) continue;
+        var payload = Envelope.open(messages.tags().get(sequences.get(next)), body.getValue()).payload();
         bytes += Payloads.allowanceFor(payload);
         isFull =
             !payloads.isEmpty()
@@ -131,11 +131,11 @@ public final class QueueReader {
         payloads.add(payload.compact());
         next++;
       }
-      if (!isFull && next < sequences.length) at++;
+      if (!isFull && next < sequences.length()) at++;
     }
-    if (at >= messages.bodies().size()) next = sequences.length;
+    if (at >= messages.bodies().size()) next = sequences.length();
     Bytes token;
-    if (next < sequences.length) token = from.at(sequences[next] - 1, at).toBytes();
+    if (next < sequences.length()) token = from.at(sequences.get(next) - 1, at).toBytes();
     else if (messages.lastSequence() == Long.MAX_VALUE) token = startOf(known, from.part + 1);
     else token = from.at(messages.lastSequence(), at).toBytes();
     return new Page(known.found(), payloads, next - first - payloads.size(), token);

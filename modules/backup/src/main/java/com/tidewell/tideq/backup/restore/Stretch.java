@@ -1,5 +1,7 @@
 package com.tidewell.tideq.backup.restore;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.Collections;
 import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.restore.QueueSearch.Source;
 import com.tidewell.tideq.base.Decoder;
@@ -12,6 +14,7 @@ import com.tidewell.tideq.stream.SavedSubject;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import com.google.common.primitives.ImmutableLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +27,7 @@ record Stretch(
     Source source,
     long afterSequence,
     long lastSequence,
-    long[] sequences,
-    long[] tags,
+    ImmutableLongArray sequences, Long2LongMap tags,
     List<String> bodies) {
   /** It blocks. */
   static Stretch read(Source source, long afterSequence, int mostPages) throws IOException {
@@ -45,19 +47,14 @@ record Stretch(
     var records =
         new SavedSpace(
             LoadedPages.of(archive, state, SavedSpace.needs(space, tags.keySet())), space);
-    long[] sequences =
-        tags.keySet()
-            .longStream()
-            .sorted()
-            .filter(sequence -> wasInQueue(records, sequence, purge))
-            .toArray();
+    var sequences = ImmutableLongArray.copyOf(tags.keySet().longStream().sorted().filter(sequence -> wasInQueue(records, sequence, purge)));
     boolean isLast = purge != null && index.lastSequence() >= purge.lastSequence();
     return new Stretch(
         source,
         afterSequence,
         isLast ? Long.MAX_VALUE : index.lastSequence(),
         sequences,
-        Arrays.stream(sequences).map(tags::get).toArray(),
+        tags,
         Run.namesOf(stream.bodies()));
   }
 
@@ -67,7 +64,7 @@ record Stretch(
 
   /** The place of the first of its messages after that one. */
   int indexAfter(long sequence) {
-    int found = Arrays.binarySearch(sequences, sequence);
+    int found = Collections.binarySearch(sequences.asList(), sequence);
     return found >= 0 ? found + 1 : -found - 1;
   }
 

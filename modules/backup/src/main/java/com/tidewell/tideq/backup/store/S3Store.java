@@ -22,6 +22,10 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.http.AbortableInputStream;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import com.google.common.io.ByteStreams;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -109,14 +113,25 @@ final class S3Store implements Store {
 
   private Optional<byte[]> get(S3Client s3, String name) {
     try {
-      var object = s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name));
-      return Optional.of(object.asByteArrayUnsafe());
+      return Optional.of(s3.getObject(get -> get.bucket(bucket).key(prefix + name), S3Store::readWhole));
     } catch (NoSuchKeyException _) {
       return Optional.empty();
     }
   }
 
-  private <T> T call(Function<S3Client, T> request) throws IOException {
+  /** The SDK's own way grows an array, and copies each byte three times. */
+private static byte[] readWhole(GetObjectResponse head, AbortableInputStream body) {
+try {
+if (head.contentLength() == null) return body.readAllBytes();
+var object = new byte[Math.toIntExact(head.contentLength())];
+ByteStreams.readFully(body, object);
+return object;
+} catch (IOException e) {
+throw RetryableException.create("an object was cut short", e);
+}
+}
+
+private <T> T call(Function<S3Client, T> request) throws IOException {
     try {
       return request.apply(client());
     } catch (S3Exception e) {

@@ -101,7 +101,7 @@ class ArchiveTest {
   void aSealedChainTakesNoCutAndLosesNone() throws IOException {
     cut(archive, 100);
     cut(archive, 900);
-    assertThat(archive.seal()).isTrue();
+    assertThat(archive.seal(900)).isTrue();
 
     assertThatThrownBy(() -> cut(archive, 1_000)).hasMessageContaining("sealed");
     Expiry.run(archive, 899, List.of());
@@ -135,7 +135,18 @@ class ArchiveTest {
   }
 
   @Test
-  void aDirectoryThatIsNotTheSharedOneIsFoundOut(@TempDir Path local) {
+void aPlaceIsInUseOnlyWhileASiteAtOtherAddressesStoresCutsThere() throws IOException {
+cut(archive, 100);
+var shelf = Shelf.in(store, OWN);
+
+assertThat(shelf.isInUseBeside(List.of("there"), 99)).isTrue();
+assertThat(shelf.isInUseBeside(List.of("there"), 100)).isFalse();
+assertThat(shelf.isInUseBeside(List.of("here", "there"), 99)).isFalse();
+assertThat(shelf.seal(archive)).isTrue();
+assertThat(shelf.isInUseBeside(List.of("there"), 99)).isFalse();
+}
+
+@Test void aDirectoryThatIsNotTheSharedOneIsFoundOut(@TempDir Path local) {
     var unmounted = new Archive(Place.directory(local.toString()).open(), OWN, archive.chain());
 
     assertThatThrownBy(unmounted::isSealed).hasMessageContaining("mounted on every node");
@@ -143,7 +154,7 @@ class ArchiveTest {
 
   private Archive begin(long timeMillis, Envelope envelope) throws IOException {
     var begun = new Archive(store, envelope, Archive.newChain(timeMillis, 7));
-    begun.begin();
+    begun.begin(List.of("here"));
     return begun;
   }
 

@@ -41,16 +41,7 @@ final class TenantCommand extends Subcommand {
               description = "Count each one's queues, and put those with most first.")
           boolean byQueues,
       @Mixin Output output) {
-    var tenants = new ArrayList<ObjectNode>();
-    String after = "";
-    do {
-      var page = tideq().admin("ListTenants", Map.of("after", after)).path("tenants");
-      after = "";
-      for (var tenant : page) {
-        after = tenant.path("name").asString();
-        tenants.add(tenant.asObject());
-      }
-    } while (!after.isEmpty());
+    var tenants = tenants();
     if (byQueues) rankByQueues(tenants);
     var answer = JsonMapper.shared().createObjectNode();
     answer.putArray("tenants").addAll(tenants);
@@ -72,7 +63,21 @@ final class TenantCommand extends Subcommand {
     output.print(answer, _ -> table);
   }
 
-  private void rankByQueues(List<ObjectNode> tenants) {
+  private List<ObjectNode> tenants() {
+var tenants = new ArrayList<ObjectNode>();
+String after = "";
+do {
+var page = tideq().admin("ListTenants", Map.of("after", after)).path("tenants");
+after = "";
+for (var tenant : page) {
+after = tenant.path("name").asString();
+tenants.add(tenant.asObject());
+}
+} while (!after.isEmpty());
+return tenants;
+}
+
+private void rankByQueues(List<ObjectNode> tenants) {
     try (var client = new BlockingClient(tideq().cluster())) {
       for (var tenant : List.copyOf(tenants)) {
         try {
@@ -112,9 +117,26 @@ final class TenantCommand extends Subcommand {
   }
 
   @Command(description = "Let a suspended tenant's keys work again, and call off its removal.")
-  void resume(@Parameters(paramLabel = "NAME") String name, @Mixin Output output) {
-    output.print(tideq().admin("ResumeTenant", Map.of("name", name)), TenantCommand::summary);
-  }
+  void resume(
+@Parameters(paramLabel = "NAME", arity = "0..1") @Nullable String name,
+@Option(names = "--all", description = "Every suspended tenant that is not being removed, as after a catalog's restore.") boolean all,
+@Mixin Output output) {
+UserException.require(all == (name == null), "give either a tenant's name or --all");
+if (name != null) {
+output.print(tideq().admin("ResumeTenant", Map.of("name", name)), TenantCommand::summary);
+return;
+}
+var answer = JsonMapper.shared().createObjectNode();
+var resumed = answer.putArray("resumed");
+try (var client = new BlockingClient(tideq().cluster())) {
+for (var tenant : tenants()) {
+if (!tenant.path("state").asString().equals("suspended") || tenant.has("destroyedInSeconds")) continue;
+var _ = tideq().admin(client, "ResumeTenant", Map.of("name", tenant.path("name")));
+resumed.add(tenant.path("name"));
+}
+}
+output.print(answer, _ -> "Resumed " + Terminal.counted(resumed.size(), "tenant") + ".");
+}
 
   @Command(
       description =

@@ -64,7 +64,7 @@ public final class BackupWatch {
   public void start() {
     times.start();
     surely(() -> {
-      archiveIn(store).begin();
+      archiveIn(store).begin(SimStore.SITE);
       return true;
     });
     store.onCreate(this::created);
