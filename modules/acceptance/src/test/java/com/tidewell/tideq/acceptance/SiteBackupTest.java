@@ -1,12 +1,11 @@
 package com.tidewell.tideq.acceptance;
 
-import com.tidewell.tideq.client.Credentials;
-import tools.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.Message;
+import tools.jackson.databind.JsonNode;
 
 @Timeout(400)
 class SiteBackupTest {
@@ -43,8 +43,8 @@ class SiteBackupTest {
   void aSiteThatIsDestroyedUnderLoadComesBackFromS3AndTheOldOneStops() throws Exception {
     var sent = new ConcurrentHashMap<String, String>();
     Map<String, String> owed;
-SiteLoad load;
-Instant cut;
+    SiteLoad load;
+    Instant cut;
     try (var minio = new Minio(Files.createDirectory(dir.resolve("minio")));
         var old = DevCluster.start(3, "--shards", "3");
         var sqs = old.sdk(1).build();
@@ -65,31 +65,33 @@ Instant cut;
               .queueUrl();
       var sending = threads.submit(() -> sendUntilItFails(sqs, url, sent));
       load = new SiteLoad(old);
-try (load) {
-minio.kill(); int before = sent.size();
-      DevCluster.await("the cluster serves on", List.of(sending), () -> sent.size() > before + 50);
-      DevCluster.await(
-          "status tells of the store", () -> old.admin("Status", Map.of()).has("backupProblem"));
-      minio.start();
-      old.kill(3);
-      owed = Map.copyOf(sent);
-      var owedAt = Instant.now();
-      while (!newestCut(old).isAfter(owedAt)) assertThat(sending).isNotDone();
-      assertThat(old.run("backup", "verify").succeeds()).contains("is whole");
-      load.awaitEveryKind();
-old.restart(3);
-old.awaitReady(3);
-var random = ThreadLocalRandom.current();
-old.kill(random.nextInt(2, 4));
-Thread.sleep(random.nextInt(6_000));
-old.ids().forEach(node -> old.process(node).destroyForcibly());
-old.ids().forEach(old::kill);
-}
-sending.get();
+      try (load) {
+        minio.kill();
+        int before = sent.size();
+        DevCluster.await(
+            "the cluster serves on", List.of(sending), () -> sent.size() > before + 50);
+        DevCluster.await(
+            "status tells of the store", () -> old.admin("Status", Map.of()).has("backupProblem"));
+        minio.start();
+        old.kill(3);
+        owed = Map.copyOf(sent);
+        var owedAt = Instant.now();
+        while (!newestCut(old).isAfter(owedAt)) assertThat(sending).isNotDone();
+        assertThat(old.run("backup", "verify").succeeds()).contains("is whole");
+        load.awaitEveryKind();
+        old.restart(3);
+        old.awaitReady(3);
+        var random = ThreadLocalRandom.current();
+        old.kill(random.nextInt(2, 4));
+        Thread.sleep(random.nextInt(6_000));
+        old.ids().forEach(node -> old.process(node).destroyForcibly());
+        old.ids().forEach(old::kill);
+      }
+      sending.get();
 
       var restore = restoring(old, place, 3, "--endpoint", minio.endpoint());
       restore.add("--json");
-cut = Instant.parse(Program.run(Minio.KEYS, "", restore).json().path("time").asString());
+      cut = Instant.parse(Program.run(Minio.KEYS, "", restore).json().path("time").asString());
       old.restart(2);
       old.process(2).onExit().get();
       assertThat(old.nodeDir(2).resolve("node.log")).content().contains("restored elsewhere");
@@ -101,7 +103,7 @@ cut = Instant.parse(Program.run(Minio.KEYS, "", restore).json().path("time").asS
     try (var site = startRestored(3);
         var sqs = site.sdk(1).build()) {
       load.ledger.check(site, load.key, cut);
-String url = sqs.getQueueUrl(get -> get.queueName("orders.fifo")).queueUrl();
+      String url = sqs.getQueueUrl(get -> get.queueName("orders.fifo")).queueUrl();
       var found = drain(sqs, url);
       assertThat(found)
           .extracting(Message::body)
@@ -121,49 +123,64 @@ String url = sqs.getQueueUrl(get -> get.queueName("orders.fifo")).queueUrl();
   }
 
   @Test
-void keysRolesAndUsageComeBackButNoKeyThatWasRevokedAfterTheChosenCut() throws Exception {
-var store = Files.createDirectory(dir.resolve("store"));
-Credentials revoked;
-Credentials later;
-String name;
-try (var old = DevCluster.start(1, "--shards", "1");
-var tenant = new Tenant(old);
-var barred = new Tenant(old)) {
-name = tenant.name();
-revoked = tenant.credentials();
-tenant.send(tenant.createQueue("jobs"), "job");
-var role = Map.of("tenant", name, "name", "app", "issuer", "https://localhost", "subject", "s", "audience", "a");
-old.admin("CreateRole", role);
-old.run("backup", "start", "--to", store, "--every=1").succeeds();
-DevCluster.await("the send is counted", () -> sentBy(old, name) == 1);
-var _ = bytesOfNextCut(old);
-var chosen = newestCut(old);
+  void keysRolesAndUsageComeBackButNoKeyThatWasRevokedAfterTheChosenCut() throws Exception {
+    var store = Files.createDirectory(dir.resolve("store"));
+    Credentials revoked;
+    Credentials later;
+    String name;
+    try (var old = DevCluster.start(1, "--shards", "1");
+        var tenant = new Tenant(old);
+        var barred = new Tenant(old)) {
+      name = tenant.name();
+      revoked = tenant.credentials();
+      tenant.send(tenant.createQueue("jobs"), "job");
+      var role =
+          Map.of(
+              "tenant",
+              name,
+              "name",
+              "app",
+              "issuer",
+              "https://localhost",
+              "subject",
+              "s",
+              "audience",
+              "a");
+      old.admin("CreateRole", role);
+      old.run("backup", "start", "--to", store, "--every=1").succeeds();
+      DevCluster.await("the send is counted", () -> sentBy(old, name) == 1);
+      var _ = bytesOfNextCut(old);
+      var chosen = newestCut(old);
 
-var made = old.admin("CreateKey", Map.of("tenant", name));
-later = new Credentials(made.path("accessKey").asString(), made.path("secretKey").asString());
-old.admin("RevokeKey", Map.of("accessKey", revoked.accessKey()));
-old.admin("SuspendTenant", Map.of("name", barred.name()));
-old.run("admin-key", "rotate", "--grace-seconds=0").succeeds();
-var _ = bytesOfNextCut(old);
-Program.run(restoring(old, store.toString(), 1, "--at", chosen.toString()).toArray()).succeeds();
-}
+      var made = old.admin("CreateKey", Map.of("tenant", name));
+      later = new Credentials(made.path("accessKey").asString(), made.path("secretKey").asString());
+      old.admin("RevokeKey", Map.of("accessKey", revoked.accessKey()));
+      old.admin("SuspendTenant", Map.of("name", barred.name()));
+      old.run("admin-key", "rotate", "--grace-seconds=0").succeeds();
+      var _ = bytesOfNextCut(old);
+      Program.run(restoring(old, store.toString(), 1, "--at", chosen.toString()).toArray())
+          .succeeds();
+    }
 
-try (var site = startRestored(1);
-var sqs = site.sdk(1, later.accessKey(), later.secretKey()).build();
-var thief = site.sdk(1, revoked.accessKey(), revoked.secretKey()).build()) {
-assertThat(drain(sqs, "jobs")).extracting(Message::body).containsExactly("job");
-Tenant.assertRefused("InvalidClientTokenId", thief::listQueues);
-assertThat(site.admin("DescribeTenant", Map.of("name", name)).path("roles")).hasSize(1);
-assertThat(sentBy(site, name)).isOne();
-assertThat(site.run("tenant", "resume", "--all").succeeds()).contains("Resumed 1 tenant.");
-}
-}
+    try (var site = startRestored(1);
+        var sqs = site.sdk(1, later.accessKey(), later.secretKey()).build();
+        var thief = site.sdk(1, revoked.accessKey(), revoked.secretKey()).build()) {
+      assertThat(drain(sqs, "jobs")).extracting(Message::body).containsExactly("job");
+      Tenant.assertRefused("InvalidClientTokenId", thief::listQueues);
+      assertThat(site.admin("DescribeTenant", Map.of("name", name)).path("roles")).hasSize(1);
+      assertThat(sentBy(site, name)).isOne();
+      assertThat(site.run("tenant", "resume", "--all").succeeds()).contains("Resumed 1 tenant.");
+    }
+  }
 
-private static long sentBy(DevCluster site, String tenant) {
-return site.admin("GetUsage", Map.of("tenant", tenant)).findValues("sent").stream().mapToLong(JsonNode::asLong).sum();
-}
+  private static long sentBy(DevCluster site, String tenant) {
+    return site.admin("GetUsage", Map.of("tenant", tenant)).findValues("sent").stream()
+        .mapToLong(JsonNode::asLong)
+        .sum();
+  }
 
-@Test void aDamagedObjectIsNamedAndTheRestoreResumesOnceItIsBack() throws Exception {
+  @Test
+  void aDamagedObjectIsNamedAndTheRestoreResumesOnceItIsBack() throws Exception {
     var store = Files.createDirectory(dir.resolve("store"));
     List<Object> restore;
     try (var old = DevCluster.start(1, "--shards", "2");

@@ -1,29 +1,43 @@
 package com.tidewell.tideq.acceptance;
 
-import java.util.concurrent.CopyOnWriteArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Multimaps;
-import java.util.concurrent.ConcurrentHashMap;
+import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
-import java.util.stream.Stream;
+import com.tidewell.tideq.client.Credentials;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.time.Instant;
-import java.util.stream.Collectors;
-import java.util.Map;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.Map;
 import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
-import com.tidewell.tideq.client.Actions;
-import com.tidewell.tideq.client.Credentials;
-/** What a {@link SiteLoad} was told, and the rules that a restored site must keep. Any thread may write. */
+
+/**
+ * What a {@link SiteLoad} was told, and the rules that a restored site must keep. Any thread may
+ * write.
+ */
 final class SiteLedger {
   static final String TOPIC = "the topic";
   static final List<String> SUBSCRIBERS = List.of("copies", "more-copies");
 
   private static final List<String> QUEUES =
-      List.of("work", "dead", "work.fifo", "dead.fifo", "orders.fifo", "wide", "purged", "copies", "more-copies");
+      List.of(
+          "work",
+          "dead",
+          "work.fifo",
+          "dead.fifo",
+          "orders.fifo",
+          "wide",
+          "purged",
+          "copies",
+          "more-copies");
 
   /** One that was not answered may take effect at any later time. */
   static final class Span {
@@ -53,7 +67,6 @@ final class SiteLedger {
   private record Found(String queue, int number, String id, String receipt) {}
 
   final List<Span> purges = new CopyOnWriteArrayList<>();
-  
 
   private final Map<Integer, Sent> sends = new ConcurrentHashMap<>();
   private final Map<String, Sent> byId = new ConcurrentHashMap<>();
@@ -86,7 +99,10 @@ final class SiteLedger {
   /** A message with two IDs has been a dead letter, and has been redriven. */
   boolean hasEveryKind() {
     return purges.stream().anyMatch(purge -> purge.end.isBefore(Instant.MAX))
-        && Stream.of("work", "work.fifo").allMatch(queue -> sends.values().stream().anyMatch(sent -> sent.queue.equals(queue) && sent.ids.size() > 1));
+        && Stream.of("work", "work.fifo")
+            .allMatch(queue ->
+                sends.values().stream()
+                    .anyMatch(sent -> sent.queue.equals(queue) && sent.ids.size() > 1));
   }
 
   /**
@@ -96,7 +112,8 @@ final class SiteLedger {
    */
   void check(DevCluster site, Credentials key, Instant cut) {
     try (var client = new BlockingClient(site.file())) {
-      BiFunction<String, Map<String, ?>, JsonNode> call = (action, request) -> client.insist(key, Actions.sqs(action), request);
+      BiFunction<String, Map<String, ?>, JsonNode> call =
+          (action, request) -> client.insist(key, Actions.sqs(action), request);
       var found = new ArrayList<Found>();
       // Messages move between queues meanwhile, so all must be empty twice over.
       for (int emptyRounds = 0; emptyRounds < 2; ) {
@@ -112,20 +129,36 @@ final class SiteLedger {
     }
   }
 
-  private boolean drain(BiFunction<String, Map<String, ?>, JsonNode> call, String queue, List<Found> found) {
+  private boolean drain(
+      BiFunction<String, Map<String, ?>, JsonNode> call, String queue, List<Found> found) {
     var receive = Map.of("QueueUrl", queue, "MaxNumberOfMessages", 10, "VisibilityTimeout", 600);
     var entries = new ArrayList<Map<String, String>>();
     for (var message : call.apply("ReceiveMessage", receive).path("Messages")) {
-      var one = new Found(queue, Integer.parseInt(message.path("Body").asString()), message.path("MessageId").asString(), message.path("ReceiptHandle").asString());
+      var one =
+          new Found(
+              queue,
+              Integer.parseInt(message.path("Body").asString()),
+              message.path("MessageId").asString(),
+              message.path("ReceiptHandle").asString());
       found.add(one);
       entries.add(Map.of("Id", "e" + entries.size(), "ReceiptHandle", one.receipt));
     }
     if (entries.isEmpty()) {
-      var names = Stream.of("", "NotVisible", "Delayed").map("ApproximateNumberOfMessages"::concat).toList();
-      var counts = call.apply("GetQueueAttributes", Map.of("QueueUrl", queue, "AttributeNames", names));
-      return counts.path("Attributes").valueStream().allMatch(count -> count.asString().equals("0"));
+      var names =
+          Stream.of("", "NotVisible", "Delayed")
+              .map("ApproximateNumberOfMessages"::concat)
+              .toList();
+      var counts =
+          call.apply("GetQueueAttributes", Map.of("QueueUrl", queue, "AttributeNames", names));
+      return counts
+          .path("Attributes")
+          .valueStream()
+          .allMatch(count -> count.asString().equals("0"));
     }
-    assertThat(call.apply("DeleteMessageBatch", Map.of("QueueUrl", queue, "Entries", entries)).path("Failed")).isEmpty();
+    assertThat(
+            call.apply("DeleteMessageBatch", Map.of("QueueUrl", queue, "Entries", entries))
+                .path("Failed"))
+        .isEmpty();
     return false;
   }
 
@@ -140,10 +173,16 @@ final class SiteLedger {
       return;
     }
     if (isPublished) assertThat(places).as(what).containsExactlyInAnyOrderElementsOf(SUBSCRIBERS);
-    else assertThat(places).as(what).singleElement().isIn(sent.queue, sent.queue.replace("work", "dead"));
+    else
+      assertThat(places)
+          .as(what)
+          .singleElement()
+          .isIn(sent.queue, sent.queue.replace("work", "dead"));
     assertThat(ends)
         .as("%s, stays gone", what)
-        .noneMatch(end -> end.end.isBefore(cut) && (!sent.queue.equals("purged") || end.start.isAfter(sent.call.end)));
+        .noneMatch(end ->
+            end.end.isBefore(cut)
+                && (!sent.queue.equals("purged") || end.start.isAfter(sent.call.end)));
     for (var copy : copies) {
       assertThat(receipts.add(copy.receipt)).as("%s, has a new receipt", what).isTrue();
       // A redrive gives a new ID, and so does a topic's copy.
@@ -166,7 +205,8 @@ final class SiteLedger {
   /** The old site went on after the cut, and so has given out the numbers that come next. */
   private void checkNewId(BiFunction<String, Map<String, ?>, JsonNode> call, String queue) {
     var request = new HashMap<>(Map.of("QueueUrl", queue, "MessageBody", "new"));
-    if (queue.endsWith(".fifo")) request.putAll(Map.of("MessageGroupId", "g", "MessageDeduplicationId", "new"));
+    if (queue.endsWith(".fifo"))
+      request.putAll(Map.of("MessageGroupId", "g", "MessageDeduplicationId", "new"));
     identify(new Sent(queue, ""), call.apply("SendMessage", request).path("MessageId").asString());
   }
 

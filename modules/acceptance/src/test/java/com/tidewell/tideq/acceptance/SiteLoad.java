@@ -1,27 +1,28 @@
 package com.tidewell.tideq.acceptance;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.CallFailedException;
+import com.tidewell.tideq.client.Credentials;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ExecutorService;
-import com.tidewell.tideq.client.BlockingClient;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Collections;
 import java.util.function.Consumer;
-import java.util.concurrent.ExecutionException;
-import com.tidewell.tideq.client.CallFailedException;
-import java.util.Map;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.List;
-import java.time.Duration;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
 import tools.jackson.databind.JsonNode;
-import com.tidewell.tideq.client.Actions;
-import com.tidewell.tideq.client.Credentials;
+
 /**
- * One tenant's traffic of every kind, through any node, which goes on whatever fails. Each message's
- * body is its number. {@link SiteLedger} has what became of them.
+ * One tenant's traffic of every kind, through any node, which goes on whatever fails. Each
+ * message's body is its number. {@link SiteLedger} has what became of them.
  */
 final class SiteLoad implements AutoCloseable {
   private static final int GROUPS = 4;
@@ -41,17 +42,42 @@ final class SiteLoad implements AutoCloseable {
     try (var tenant = new Tenant(cluster);
         var client = new BlockingClient(cluster.file())) {
       key = tenant.credentials();
-      for (var name : List.of("dead", "dead.fifo", "purged", "copies", "more-copies")) tenant.createQueue(name);
+      for (var name : List.of("dead", "dead.fifo", "purged", "copies", "more-copies"))
+        tenant.createQueue(name);
       tenant.createQueue("wide", "Width", "2", "DelaySeconds", "1");
       tenant.createQueue("orders.fifo", "VisibilityTimeout", "1");
-      tenant.createQueue("work", "VisibilityTimeout", "1", "RedrivePolicy", tenant.redrivePolicy("dead", 1));
-      tenant.createQueue("work.fifo", "VisibilityTimeout", "1", "RedrivePolicy", tenant.redrivePolicy("dead.fifo", 1));
-      topic = client.call(key, Actions.sns("CreateTopic"), Map.of("Name", "events")).path("TopicArn").asString();
+      tenant.createQueue(
+          "work", "VisibilityTimeout", "1", "RedrivePolicy", tenant.redrivePolicy("dead", 1));
+      tenant.createQueue(
+          "work.fifo",
+          "VisibilityTimeout",
+          "1",
+          "RedrivePolicy",
+          tenant.redrivePolicy("dead.fifo", 1));
+      topic =
+          client
+              .call(key, Actions.sns("CreateTopic"), Map.of("Name", "events"))
+              .path("TopicArn")
+              .asString();
       for (var name : SiteLedger.SUBSCRIBERS) {
         var raw = Map.of("RawMessageDelivery", "true");
-        var _ = client.call(key, Actions.sns("Subscribe"), Map.of("TopicArn", topic, "Protocol", "sqs", "Endpoint", tenant.arn(name), "Attributes", raw));
+        var _ =
+            client.call(
+                key,
+                Actions.sns("Subscribe"),
+                Map.of(
+                    "TopicArn",
+                    topic,
+                    "Protocol",
+                    "sqs",
+                    "Endpoint",
+                    tenant.arn(name),
+                    "Attributes",
+                    raw));
       }
-      for (var name : List.of("work", "work.fifo", "orders.fifo", "wide", "purged", SiteLedger.TOPIC)) repeat(40, each -> send(each, name));
+      for (var name :
+          List.of("work", "work.fifo", "orders.fifo", "wide", "purged", SiteLedger.TOPIC))
+        repeat(40, each -> send(each, name));
       repeat(30, each -> work(each, "work", /* deletesOneIn= */ 2));
       repeat(100, each -> work(each, "work.fifo", /* deletesOneIn= */ 2));
       repeat(100, each -> work(each, "orders.fifo", /* deletesOneIn= */ 1));
@@ -76,29 +102,33 @@ final class SiteLoad implements AutoCloseable {
   private void repeat(int meanPauseMillis, Consumer<BlockingClient> step) {
     var endpoints = new ArrayList<>(cluster.file().endpoints());
     Collections.shuffle(endpoints);
-    clients.add(threads.submit(() -> {
-      try (var client = new BlockingClient(endpoints, Duration.ofSeconds(3))) {
-        while (!isOver) {
-          try {
-            step.accept(client);
-          } catch (CallFailedException _) {
-            // The ledger has it as unanswered.
+    clients.add(
+        threads.submit(() -> {
+          try (var client = new BlockingClient(endpoints, Duration.ofSeconds(3))) {
+            while (!isOver) {
+              try {
+                step.accept(client);
+              } catch (CallFailedException _) {
+                // The ledger has it as unanswered.
+              }
+              Thread.sleep(ThreadLocalRandom.current().nextInt(2 * meanPauseMillis));
+            }
           }
-          Thread.sleep(ThreadLocalRandom.current().nextInt(2 * meanPauseMillis));
-        }
-      }
-      return null;
-    }));
+          return null;
+        }));
   }
 
   private void send(BlockingClient client, String queue) {
     int number = numbers.incrementAndGet();
     var sent = ledger.sending(number, queue, "g" + number % GROUPS);
-    var request = new HashMap<String, Object>(Map.of("QueueUrl", queue, "MessageBody", "" + number));
-    if (queue.endsWith(".fifo")) request.putAll(Map.of("MessageGroupId", sent.group, "MessageDeduplicationId", "" + number));
+    var request =
+        new HashMap<String, Object>(Map.of("QueueUrl", queue, "MessageBody", "" + number));
+    if (queue.endsWith(".fifo"))
+      request.putAll(Map.of("MessageGroupId", sent.group, "MessageDeduplicationId", "" + number));
     var answer =
         queue.equals(SiteLedger.TOPIC)
-            ? client.call(key, Actions.sns("Publish"), Map.of("TopicArn", topic, "Message", "" + number))
+            ? client.call(
+                key, Actions.sns("Publish"), Map.of("TopicArn", topic, "Message", "" + number))
             : call(client, "SendMessage", request);
     ledger.sent(sent, answer.path("MessageId").asString());
   }
@@ -109,7 +139,11 @@ final class SiteLoad implements AutoCloseable {
       var sent = ledger.received(message);
       if (ThreadLocalRandom.current().nextInt(deletesOneIn) != 0) continue;
       var delete = SiteLedger.begin(sent.deletes);
-      var _ = call(client, "DeleteMessage", Map.of("QueueUrl", queue, "ReceiptHandle", message.path("ReceiptHandle")));
+      var _ =
+          call(
+              client,
+              "DeleteMessage",
+              Map.of("QueueUrl", queue, "ReceiptHandle", message.path("ReceiptHandle")));
       delete.end();
     }
   }
@@ -121,7 +155,7 @@ final class SiteLoad implements AutoCloseable {
   }
 
   @CanIgnoreReturnValue
-private JsonNode call(BlockingClient client, String action, Map<String, ?> request) {
+  private JsonNode call(BlockingClient client, String action, Map<String, ?> request) {
     return client.call(key, Actions.sqs(action), request);
   }
 }

@@ -1,17 +1,17 @@
 package com.tidewell.tideq.stream;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Stores the bodies that a restored index lists, before the stream's replica first starts. */
 public final class SeededBodies {
   private static final long CACHE_BYTES = 4 << 20;
   private static final int BATCH_BYTES = 16 << 20;
-private static final int WRITE_BYTES = 512 << 10;
+  private static final int WRITE_BYTES = 512 << 10;
 
   private final GroupStorage storage;
   private final PageReader table;
@@ -19,10 +19,10 @@ private static final int WRITE_BYTES = 512 << 10;
   private final BodyStore bodies;
   private final BacklogCursor cursor = BacklogCursor.atStart();
   private final List<BodyRef> wanted = new ArrayList<>();
-private final List<Bytes> copies = new ArrayList<>();
-private int copyBytes;
-private int openWrites;
-private long missing;
+  private final List<Bytes> copies = new ArrayList<>();
+  private int copyBytes;
+  private int openWrites;
+  private long missing;
 
   public SeededBodies(GroupStorage storage, Pages table) {
     this.storage = storage;
@@ -36,34 +36,38 @@ private long missing;
   public void offer(long subject, long sequence, Bytes body) {
     var ref = index.find(subject, sequence);
     if (ref == null || !bodies.lacks(ref) || !ref.matches(body)) return;
-wanted.add(ref);
-copies.add(body);
-copyBytes += body.length();
-if (copyBytes >= WRITE_BYTES) flush();
-}
+    wanted.add(ref);
+    copies.add(body);
+    copyBytes += body.length();
+    if (copyBytes >= WRITE_BYTES) flush();
+  }
 
-/** They go to cold files, or the node would spend its first hours on copying them there. */
-public void flush() {
-if (wanted.isEmpty()) return;
-var refs = List.copyOf(wanted);
-openWrites++;
-storage.copy(
-copies,
-places -> {
-for (int i = 0; i < places.size(); i++) bodies.place(refs.get(i).subject(), refs.get(i).sequence(), places.get(i));
-openWrites--;
-});
-wanted.clear();
-copies.clear();
-copyBytes = 0;
-}
+  /** They go to cold files, or the node would spend its first hours on copying them there. */
+  public void flush() {
+    if (wanted.isEmpty()) return;
+    var refs = List.copyOf(wanted);
+    openWrites++;
+    storage.copy(
+        copies,
+        places -> {
+          for (int i = 0; i < places.size(); i++)
+            bodies.place(refs.get(i).subject(), refs.get(i).sequence(), places.get(i));
+          openWrites--;
+        });
+    wanted.clear();
+    copies.clear();
+    copyBytes = 0;
+  }
 
-/** How many writes are under way. */
-public int openWrites() {
-return openWrites;
-}
+  /** How many writes are under way. */
+  public int openWrites() {
+    return openWrites;
+  }
 
-  /** Once no write is open, looks for some more of the bodies that never came. Returns whether it has looked at all. */
+  /**
+   * Once no write is open, looks for some more of the bodies that never came. Returns whether it
+   * has looked at all.
+   */
   public boolean findMissing() {
     for (var ref : cursor.next(table, BATCH_BYTES, bodies::lacks)) {
       if (!bodies.gaps().has(ref.subject(), ref.sequence()))

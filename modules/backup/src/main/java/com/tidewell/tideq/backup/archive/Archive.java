@@ -61,8 +61,8 @@ public record Archive(Store store, Envelope envelope, String chain) {
   }
 
   /** Some addresses of the cluster that began it. Throws unless the chain is under this key. */
-public List<String> site() throws IOException {
-return new Decoder(read(BEGUN)).list(Decoder::text);
+  public List<String> site() throws IOException {
+    return new Decoder(read(BEGUN)).list(Decoder::text);
   }
 
   /** Throws if the chain is not there, as when a directory is not mounted on this machine. */
@@ -78,14 +78,14 @@ return new Decoder(read(BEGUN)).list(Decoder::text);
   }
 
   /** Returns whether it was open until now. */
-public boolean seal(long newestMillis) throws IOException {
-return create(SEALED, new Encoder(0).signed(newestMillis).toBytes());
-}
+  public boolean seal(long newestMillis) throws IOException {
+    return create(SEALED, new Encoder(0).signed(newestMillis).toBytes());
+  }
 
-/** The time of its site's newest cut as it was sealed. All who restore it so go by the same. */
-public long sealedMillis() throws IOException {
-return new Decoder(read(SEALED)).signed();
-}
+  /** The time of its site's newest cut as it was sealed. All who restore it so go by the same. */
+  public long sealedMillis() throws IOException {
+    return new Decoder(read(SEALED)).signed();
+  }
 
   /** Their times, oldest first. */
   public List<Long> cuts() throws IOException {

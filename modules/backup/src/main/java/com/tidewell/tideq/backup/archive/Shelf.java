@@ -1,10 +1,10 @@
 package com.tidewell.tideq.backup.archive;
 
-import java.util.Collections;
 import com.tidewell.tideq.backup.store.Store;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -52,16 +52,20 @@ public record Shelf(List<Archive> chains) {
         "the oldest cut is of " + Instant.ofEpochMilli(cuts.getFirst().timeMillis));
   }
 
-  /** Whether a site with none of those addresses has stored a cut after that time, and may go on. */
-public boolean isInUseBeside(List<String> site, long sinceMillis) throws IOException {
-for (var chain : chains) {
-if (Collections.disjoint(chain.site(), site) && !chain.isSealed() && !chain.cutsAfter(sinceMillis).isEmpty()) return true;
-}
-return false;
-}
+  /**
+   * Whether a site with none of those addresses has stored a cut after that time, and may go on.
+   */
+  public boolean isInUseBeside(List<String> site, long sinceMillis) throws IOException {
+    for (var chain : chains) {
+      if (Collections.disjoint(chain.site(), site)
+          && !chain.isSealed()
+          && !chain.cutsAfter(sinceMillis).isEmpty()) return true;
+    }
+    return false;
+  }
 
-/**
- * Stops the site that wrote that chain, which may have begun later ones. If it was sealed before,
+  /**
+   * Stops the site that wrote that chain, which may have begun later ones. If it was sealed before,
    * those are of the site that replaced it, and are left open.
    *
    * @return false if it has left such a site running
@@ -69,9 +73,9 @@ return false;
   public boolean seal(Archive chain) throws IOException {
     if (chain.isSealed()) return chains.getLast().isSealed();
     var cuts = cuts();
-long newestMillis = cuts.isEmpty() ? -1 : cuts.getLast().timeMillis;
-for (var each : chains.subList(chains.indexOf(chain), chains.size()).reversed()) {
-var _ = each.seal(newestMillis);
+    long newestMillis = cuts.isEmpty() ? -1 : cuts.getLast().timeMillis;
+    for (var each : chains.subList(chains.indexOf(chain), chains.size()).reversed()) {
+      var _ = each.seal(newestMillis);
     }
     return true;
   }

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.backup.restore;
 
-import com.tidewell.tideq.backup.archive.Shelf;
 import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.Manifest;
 import com.tidewell.tideq.backup.archive.Part;
 import com.tidewell.tideq.backup.archive.Run;
+import com.tidewell.tideq.backup.archive.Shelf;
 import com.tidewell.tideq.cluster.catalog.CatalogImage;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.io.IOException;
@@ -20,12 +20,13 @@ public record Cut(Archive archive, Manifest manifest, CatalogImage catalog) {
   }
 
   /** It blocks. See {@link CatalogImage#withAccessOf}. */
-public Cut withAccessOf(Shelf.Entry later) throws IOException {
-if (later.timeMillis() <= manifest.timeMillis()) return this;
-return new Cut(archive, manifest, catalog.withAccessOf(read(later.archive(), later.timeMillis()).catalog));
-}
+  public Cut withAccessOf(Shelf.Entry later) throws IOException {
+    if (later.timeMillis() <= manifest.timeMillis()) return this;
+    return new Cut(
+        archive, manifest, catalog.withAccessOf(read(later.archive(), later.timeMillis()).catalog));
+  }
 
-/** Those of the groups that the node was a member of. */
+  /** Those of the groups that the node was a member of. */
   public List<Part> partsOn(int node) {
     return manifest.parts().stream()
         .filter(part -> part.point().membership().seats().containsKey(node))

@@ -29,11 +29,11 @@ import java.util.function.Consumer;
  */
 public final class NodeRestore {
   /** So that the store, the disk and this loop all have work. */
-private static final int GROUPS_AT_ONCE = 4;
+  private static final int GROUPS_AT_ONCE = 4;
 
-private static final int MOST_OPEN_WRITES = 8;
+  private static final int MOST_OPEN_WRITES = 8;
 
-final Loop loop;
+  final Loop loop;
 
   private final Cut cut;
   private final Errands errands;
@@ -42,7 +42,7 @@ final Loop loop;
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
   private final AtomicLong doneBytes = new AtomicLong();
   private long lostBodies;
-private int idleLanes;
+  private int idleLanes;
 
   public NodeRestore(Cut cut, int node, Storage storage, Loop loop, Errands errands) {
     this.cut = cut;
@@ -58,7 +58,7 @@ private int idleLanes;
    */
   public CompletableFuture<Long> start() {
     for (int i = 0; i < GROUPS_AT_ONCE; i++) loop.execute(this::next);
-return outcome;
+    return outcome;
   }
 
   /** Of {@link Cut#bytesFor}. Safe for any thread. */
@@ -80,7 +80,8 @@ return outcome;
 
   private void next() {
     if (!parts.hasNext()) {
-      if (++idleLanes == GROUPS_AT_ONCE) cut.catalog().writeCopy(storage, loop, () -> outcome.complete(lostBodies));
+      if (++idleLanes == GROUPS_AT_ONCE)
+        cut.catalog().writeCopy(storage, loop, () -> outcome.complete(lostBodies));
       return;
     }
     var part = parts.next();
@@ -103,7 +104,9 @@ return outcome;
     pages.clear();
     boolean isStream = part.group() == Groups.stream(Groups.shardOf(part.group()));
     feed(
-        part.rows(), seed, () -> false,
+        part.rows(),
+        seed,
+        () -> false,
         object -> {
           seed.storage().noteBulkPages();
           Records.readRows(
@@ -119,17 +122,19 @@ return outcome;
   private void writeBodies(Part part, Seed seed) {
     var bodies = new SeededBodies(seed.storage(), seed.pages());
     feed(
-        part.bodies(), seed, () -> bodies.openWrites() > MOST_OPEN_WRITES,
-object -> {
-Records.readBodies(object, bodies::offer);
-bodies.flush();
-},
+        part.bodies(),
+        seed,
+        () -> bodies.openWrites() > MOST_OPEN_WRITES,
+        object -> {
+          Records.readBodies(object, bodies::offer);
+          bodies.flush();
+        },
         () -> checkBodies(part, seed, bodies));
   }
 
   private void checkBodies(Part part, Seed seed, SeededBodies bodies) {
     if (bodies.openWrites() > 0) loop.schedule(1, () -> checkBodies(part, seed, bodies));
-else if (!bodies.findMissing()) loop.execute(() -> checkBodies(part, seed, bodies));
+    else if (!bodies.findMissing()) loop.execute(() -> checkBodies(part, seed, bodies));
     else if (bodies.missing() <= part.lost().size()) finish(part, seed);
     else
       fail(
@@ -142,12 +147,16 @@ else if (!bodies.findMissing()) loop.execute(() -> checkBodies(part, seed, bodie
     seed.storage().checkpoint(this::next);
   }
 
-  private void feed(List<Run> runs, Seed seed, BooleanSupplier isBusy, Consumer<Bytes> taker, Runnable done) {
+  private void feed(
+      List<Run> runs, Seed seed, BooleanSupplier isBusy, Consumer<Bytes> taker, Runnable done) {
     var group = seed.storage();
     BooleanSupplier mustWait =
         () -> {
           if (group.isFull()) fail("its disk is full");
-          return isOver() || isBusy.getAsBoolean() || group.isBackedUp() || group.arePagesBackedUp();
+          return isOver()
+              || isBusy.getAsBoolean()
+              || group.isBackedUp()
+              || group.arePagesBackedUp();
         };
     new ObjectFeed(this, runs, mustWait, taker, done).pump();
   }

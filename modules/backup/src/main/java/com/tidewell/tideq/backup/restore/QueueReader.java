@@ -122,7 +122,8 @@ public final class QueueReader {
         while (next < sequences.length() && sequences.get(next) < body.getKey()) next++;
         if (next == sequences.length()) break;
         if (sequences.get(next) != body.getKey()) continue;
-        var payload = Envelope.open(messages.tags().get(sequences.get(next)), body.getValue()).payload();
+        var payload =
+            Envelope.open(messages.tags().get(sequences.get(next)), body.getValue()).payload();
         bytes += Payloads.allowanceFor(payload);
         isFull =
             !payloads.isEmpty()

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.backup.restore;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import java.util.Collections;
+import com.google.common.primitives.ImmutableLongArray;
 import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.restore.QueueSearch.Source;
 import com.tidewell.tideq.base.Decoder;
@@ -11,10 +10,10 @@ import com.tidewell.tideq.queue.store.MessageRecord;
 import com.tidewell.tideq.queue.store.Spaces;
 import com.tidewell.tideq.state.SavedSpace;
 import com.tidewell.tideq.stream.SavedSubject;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import com.google.common.primitives.ImmutableLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,8 @@ record Stretch(
     Source source,
     long afterSequence,
     long lastSequence,
-    ImmutableLongArray sequences, Long2LongMap tags,
+    ImmutableLongArray sequences,
+    Long2LongMap tags,
     List<String> bodies) {
   /** It blocks. */
   static Stretch read(Source source, long afterSequence, int mostPages) throws IOException {
@@ -47,7 +47,12 @@ record Stretch(
     var records =
         new SavedSpace(
             LoadedPages.of(archive, state, SavedSpace.needs(space, tags.keySet())), space);
-    var sequences = ImmutableLongArray.copyOf(tags.keySet().longStream().sorted().filter(sequence -> wasInQueue(records, sequence, purge)));
+    var sequences =
+        ImmutableLongArray.copyOf(
+            tags.keySet()
+                .longStream()
+                .sorted()
+                .filter(sequence -> wasInQueue(records, sequence, purge)));
     boolean isLast = purge != null && index.lastSequence() >= purge.lastSequence();
     return new Stretch(
         source,

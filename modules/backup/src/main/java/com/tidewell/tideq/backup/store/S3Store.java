@@ -1,6 +1,7 @@
 package com.tidewell.tideq.backup.store;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.ByteStreams;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -17,16 +18,15 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.core.exception.RetryableException;
-import software.amazon.awssdk.http.AbortableInputStream;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import com.google.common.io.ByteStreams;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -113,25 +113,26 @@ final class S3Store implements Store {
 
   private Optional<byte[]> get(S3Client s3, String name) {
     try {
-      return Optional.of(s3.getObject(get -> get.bucket(bucket).key(prefix + name), S3Store::readWhole));
+      return Optional.of(
+          s3.getObject(get -> get.bucket(bucket).key(prefix + name), S3Store::readWhole));
     } catch (NoSuchKeyException _) {
       return Optional.empty();
     }
   }
 
   /** The SDK's own way grows an array, and copies each byte three times. */
-private static byte[] readWhole(GetObjectResponse head, AbortableInputStream body) {
-try {
-if (head.contentLength() == null) return body.readAllBytes();
-var object = new byte[Math.toIntExact(head.contentLength())];
-ByteStreams.readFully(body, object);
-return object;
-} catch (IOException e) {
-throw RetryableException.create("an object was cut short", e);
-}
-}
+  private static byte[] readWhole(GetObjectResponse head, AbortableInputStream body) {
+    try {
+      if (head.contentLength() == null) return body.readAllBytes();
+      var object = new byte[Math.toIntExact(head.contentLength())];
+      ByteStreams.readFully(body, object);
+      return object;
+    } catch (IOException e) {
+      throw RetryableException.create("an object was cut short", e);
+    }
+  }
 
-private <T> T call(Function<S3Client, T> request) throws IOException {
+  private <T> T call(Function<S3Client, T> request) throws IOException {
     try {
       return request.apply(client());
     } catch (S3Exception e) {

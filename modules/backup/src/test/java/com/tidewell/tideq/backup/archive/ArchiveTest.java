@@ -135,18 +135,19 @@ class ArchiveTest {
   }
 
   @Test
-void aPlaceIsInUseOnlyWhileASiteAtOtherAddressesStoresCutsThere() throws IOException {
-cut(archive, 100);
-var shelf = Shelf.in(store, OWN);
+  void aPlaceIsInUseOnlyWhileASiteAtOtherAddressesStoresCutsThere() throws IOException {
+    cut(archive, 100);
+    var shelf = Shelf.in(store, OWN);
 
-assertThat(shelf.isInUseBeside(List.of("there"), 99)).isTrue();
-assertThat(shelf.isInUseBeside(List.of("there"), 100)).isFalse();
-assertThat(shelf.isInUseBeside(List.of("here", "there"), 99)).isFalse();
-assertThat(shelf.seal(archive)).isTrue();
-assertThat(shelf.isInUseBeside(List.of("there"), 99)).isFalse();
-}
+    assertThat(shelf.isInUseBeside(List.of("there"), 99)).isTrue();
+    assertThat(shelf.isInUseBeside(List.of("there"), 100)).isFalse();
+    assertThat(shelf.isInUseBeside(List.of("here", "there"), 99)).isFalse();
+    assertThat(shelf.seal(archive)).isTrue();
+    assertThat(shelf.isInUseBeside(List.of("there"), 99)).isFalse();
+  }
 
-@Test void aDirectoryThatIsNotTheSharedOneIsFoundOut(@TempDir Path local) {
+  @Test
+  void aDirectoryThatIsNotTheSharedOneIsFoundOut(@TempDir Path local) {
     var unmounted = new Archive(Place.directory(local.toString()).open(), OWN, archive.chain());
 
     assertThatThrownBy(unmounted::isSealed).hasMessageContaining("mounted on every node");

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import com.tidewell.tideq.api.Tenant;
 import com.google.common.collect.Iterables;
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
@@ -36,31 +36,44 @@ public final class CatalogImage {
   }
 
   /**
- * With the keys, roles and suspensions that its tenants have in a later catalog, and that one's
- * admin keys. So nothing that was revoked between the two works again.
- */
-public CatalogImage withAccessOf(CatalogImage later) {
-var changed = new TreeMap<>(pages);
-changed.keySet().removeIf(key -> tables.keys.holdsKey(key) || tables.adminKeys.holdsKey(key));
-var edits = new ArrayList<>(tables.adminKeys.putAll(later.tables.adminKeys.sorted()));
-later.tables.keys.sorted().forEach((id, key) -> {
-var tenant = tables.accounts.get(key.account());
-if (tenant != null && tenant.state() != Tenant.State.REMOVED) edits.add(tables.keys.put(id, key));
-});
-tables.accounts.sorted().forEach((account, tenant) -> {
-var next = later.tables.accounts.get(account);
-if (tenant.state() == Tenant.State.ACTIVE && next != null && next.state() == Tenant.State.SUSPENDED)
-edits.add(tables.accounts.put(account, tenant.with(Tenant.State.SUSPENDED)));
-});
-for (var edit : edits) {
-var page = pages.get(edit.key());
-boolean isSame = page != null && CatalogEntry.decode(new Decoder(page)).value().equals(edit.value());
-changed.put(edit.key(), isSame ? page : new CatalogEntry(edit.key(), revision, edit.value()).toBytes());
-}
-return new CatalogImage(changed);
-}
+   * With the keys, roles and suspensions that its tenants have in a later catalog, and that one's
+   * admin keys. So nothing that was revoked between the two works again.
+   */
+  public CatalogImage withAccessOf(CatalogImage later) {
+    var changed = new TreeMap<>(pages);
+    changed.keySet().removeIf(key -> tables.keys.holdsKey(key) || tables.adminKeys.holdsKey(key));
+    var edits = new ArrayList<>(tables.adminKeys.putAll(later.tables.adminKeys.sorted()));
+    later
+        .tables
+        .keys
+        .sorted()
+        .forEach((id, key) -> {
+          var tenant = tables.accounts.get(key.account());
+          if (tenant != null && tenant.state() != Tenant.State.REMOVED)
+            edits.add(tables.keys.put(id, key));
+        });
+    tables
+        .accounts
+        .sorted()
+        .forEach((account, tenant) -> {
+          var next = later.tables.accounts.get(account);
+          if (tenant.state() == Tenant.State.ACTIVE
+              && next != null
+              && next.state() == Tenant.State.SUSPENDED)
+            edits.add(tables.accounts.put(account, tenant.with(Tenant.State.SUSPENDED)));
+        });
+    for (var edit : edits) {
+      var page = pages.get(edit.key());
+      boolean isSame =
+          page != null && CatalogEntry.decode(new Decoder(page)).value().equals(edit.value());
+      changed.put(
+          edit.key(),
+          isSame ? page : new CatalogEntry(edit.key(), revision, edit.value()).toBytes());
+    }
+    return new CatalogImage(changed);
+  }
 
-/** The key of that queue's page. */
+  /** The key of that queue's page. */
   public static Bytes keyOf(QueueName queue) {
     return new Tables().queues.remove(queue).key();
   }

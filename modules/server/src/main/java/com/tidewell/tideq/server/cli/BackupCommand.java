@@ -1,8 +1,5 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.backup.archive.Shelf;
-import com.tidewell.tideq.backup.archive.Envelope;
-import com.tidewell.tideq.backup.store.Store;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -10,9 +7,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.backup.Setting;
 import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.BadObjectException;
+import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Errands;
 import com.tidewell.tideq.backup.archive.Run;
+import com.tidewell.tideq.backup.archive.Shelf;
 import com.tidewell.tideq.backup.store.Place;
+import com.tidewell.tideq.backup.store.Store;
 import com.tidewell.tideq.server.BackupRuntime;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.cli.BackupSource.Current;
@@ -41,7 +41,7 @@ final class BackupCommand extends Subcommand {
   private static final Duration FIRST_CUT = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration IN_USE = Duration.ofMinutes(5);
-private static final int READS_AT_ONCE = 8;
+  private static final int READS_AT_ONCE = 8;
   private static final int MOST_HOURS = 24 * 30;
 
   @Command(
@@ -79,14 +79,14 @@ private static final int READS_AT_ONCE = 8;
     var before = Current.of(tideq());
     long nowMillis = System.currentTimeMillis();
     var kept = chainAt(before, place);
-var site = site();
+    var site = site();
     String chain =
         kept.map(Setting::chain).orElse(Archive.newChain(nowMillis, new SecureRandom().nextLong()));
     try (var store = place.open()) {
       var archive = new Archive(store, before.envelope(), chain);
       try {
         if (kept.isEmpty()) requireUnused(store, before.envelope(), site);
-archive.begin(site);
+        archive.begin(site);
       } catch (IOException e) {
         throw new UserException("the store cannot be used: " + Errands.explain(e), e);
       }
@@ -94,7 +94,8 @@ archive.begin(site);
       var setting =
           new Setting(
               place,
-              chain, site,
+              chain,
+              site,
               kept.map(Setting::startedMillis).orElse(nowMillis),
               lastMillis,
               everySeconds * 1000L,
@@ -191,19 +192,24 @@ archive.begin(site);
         Founding.readBeside(tideq().clusterFile()).locatedIn(now).founders());
   }
 
-  /** A restore takes the newest cut of all chains, so a rehearsal must not store any beside its original. */
-private static void requireUnused(Store store, Envelope envelope, List<String> site) throws IOException {
-long sinceMillis = System.currentTimeMillis() - IN_USE.toMillis();
-try {
-UserException.require(
-!Shelf.in(store, envelope).isInUseBeside(site, sinceMillis),
-"this cluster at other addresses has stored a cut there within %d minutes. A copy needs a place of its own.".formatted(IN_USE.toMinutes()));
-} catch (BadObjectException _) {
-// Only other clusters have chains there.
-}
-}
+  /**
+   * A restore takes the newest cut of all chains, so a rehearsal must not store any beside its
+   * original.
+   */
+  private static void requireUnused(Store store, Envelope envelope, List<String> site)
+      throws IOException {
+    long sinceMillis = System.currentTimeMillis() - IN_USE.toMillis();
+    try {
+      UserException.require(
+          !Shelf.in(store, envelope).isInUseBeside(site, sinceMillis),
+          "this cluster at other addresses has stored a cut there within %d minutes. A copy needs a place of its own."
+              .formatted(IN_USE.toMinutes()));
+    } catch (BadObjectException _) {
+      // Only other clusters have chains there.
+    }
+  }
 
-/** The setting so far, if its chain can go on in that place. */
+  /** The setting so far, if its chain can go on in that place. */
   private static Optional<Setting> chainAt(Current current, Place place) throws IOException {
     if (current.row().isEmpty()) return Optional.empty();
     try (var store = place.open()) {

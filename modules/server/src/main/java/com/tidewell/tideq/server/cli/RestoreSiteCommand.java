@@ -86,13 +86,17 @@ final class RestoreSiteCommand implements Callable<Integer> {
 
   @Option(
       names = "--rehearse",
-      description = "Leave the old site serving. Keep workers away from the new one, which has its cut's keys.")
+      description =
+          "Leave the old site serving. Keep workers away from the new one, which has its cut's keys.")
   private boolean rehearses;
 
-  @Option(names = "--old-keys", description = "With --at: take that cut's keys and roles, though later cuts show them revoked.")
-private boolean takesOldKeys;
+  @Option(
+      names = "--old-keys",
+      description =
+          "With --at: take that cut's keys and roles, though later cuts show them revoked.")
+  private boolean takesOldKeys;
 
-@Mixin private Output output = new Output();
+  @Mixin private Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
@@ -115,11 +119,12 @@ private boolean takesOldKeys;
                 ? "Sealed the backup. Nodes of the old site stop when they see that."
                 : "Warning: this cut is from before an earlier restore. The site which that made is NOT stopped: stop its nodes yourself.");
         cut = read(choose(shelf));
-if (!takesOldKeys) cut = cut.withAccessOf(shelf.cutAt(cut.archive().sealedMillis()));
-}
-var site = plan(old, cut, hosts);
+        if (!takesOldKeys) cut = cut.withAccessOf(shelf.cutAt(cut.archive().sealedMillis()));
+      }
+      var site = plan(old, cut, hosts);
       String time = BackupSource.timeOf(cut.manifest().timeMillis());
-      if (!Files.exists(dir.resolve(NOTE))) PrivateFiles.create(dir.resolve(NOTE), time + "\n" + keysChoice() + "\n");
+      if (!Files.exists(dir.resolve(NOTE)))
+        PrivateFiles.create(dir.resolve(NOTE), time + "\n" + keysChoice() + "\n");
       long lostBodies = restoreNodes(cut, site);
       writeOperatorsFiles(site);
       if (lostBodies > 0)
@@ -137,8 +142,11 @@ var site = plan(old, cut, hosts);
   private Shelf.Entry choose(Shelf shelf) throws IOException {
     if (!Files.exists(dir.resolve(NOTE))) return shelf.cutAt(BackupSource.millisOf(at));
     var note = Files.readAllLines(dir.resolve(NOTE));
-String begun = note.getFirst();
-UserException.require(note.getLast().equals(keysChoice()), "%s was begun %s. Run it in the same way, or choose another --dir.".formatted(dir, note.getLast()));
+    String begun = note.getFirst();
+    UserException.require(
+        note.getLast().equals(keysChoice()),
+        "%s was begun %s. Run it in the same way, or choose another --dir."
+            .formatted(dir, note.getLast()));
     var cut = shelf.cutAt(BackupSource.millisOf(at == null ? begun : at));
     UserException.require(
         BackupSource.timeOf(cut.timeMillis()).equals(begun),
@@ -148,10 +156,10 @@ UserException.require(note.getLast().equals(keysChoice()), "%s was begun %s. Run
   }
 
   private String keysChoice() {
-return (takesOldKeys || rehearses ? "with" : "without") + " --old-keys or --rehearse";
-}
+    return (takesOldKeys || rehearses ? "with" : "without") + " --old-keys or --rehearse";
+  }
 
-private static Cut read(Shelf.Entry entry) throws IOException {
+  private static Cut read(Shelf.Entry entry) throws IOException {
     return Cut.read(entry.archive(), entry.timeMillis());
   }
 

@@ -64,20 +64,20 @@ final class TenantCommand extends Subcommand {
   }
 
   private List<ObjectNode> tenants() {
-var tenants = new ArrayList<ObjectNode>();
-String after = "";
-do {
-var page = tideq().admin("ListTenants", Map.of("after", after)).path("tenants");
-after = "";
-for (var tenant : page) {
-after = tenant.path("name").asString();
-tenants.add(tenant.asObject());
-}
-} while (!after.isEmpty());
-return tenants;
-}
+    var tenants = new ArrayList<ObjectNode>();
+    String after = "";
+    do {
+      var page = tideq().admin("ListTenants", Map.of("after", after)).path("tenants");
+      after = "";
+      for (var tenant : page) {
+        after = tenant.path("name").asString();
+        tenants.add(tenant.asObject());
+      }
+    } while (!after.isEmpty());
+    return tenants;
+  }
 
-private void rankByQueues(List<ObjectNode> tenants) {
+  private void rankByQueues(List<ObjectNode> tenants) {
     try (var client = new BlockingClient(tideq().cluster())) {
       for (var tenant : List.copyOf(tenants)) {
         try {
@@ -118,25 +118,30 @@ private void rankByQueues(List<ObjectNode> tenants) {
 
   @Command(description = "Let a suspended tenant's keys work again, and call off its removal.")
   void resume(
-@Parameters(paramLabel = "NAME", arity = "0..1") @Nullable String name,
-@Option(names = "--all", description = "Every suspended tenant that is not being removed, as after a catalog's restore.") boolean all,
-@Mixin Output output) {
-UserException.require(all == (name == null), "give either a tenant's name or --all");
-if (name != null) {
-output.print(tideq().admin("ResumeTenant", Map.of("name", name)), TenantCommand::summary);
-return;
-}
-var answer = JsonMapper.shared().createObjectNode();
-var resumed = answer.putArray("resumed");
-try (var client = new BlockingClient(tideq().cluster())) {
-for (var tenant : tenants()) {
-if (!tenant.path("state").asString().equals("suspended") || tenant.has("destroyedInSeconds")) continue;
-var _ = tideq().admin(client, "ResumeTenant", Map.of("name", tenant.path("name")));
-resumed.add(tenant.path("name"));
-}
-}
-output.print(answer, _ -> "Resumed " + Terminal.counted(resumed.size(), "tenant") + ".");
-}
+      @Parameters(paramLabel = "NAME", arity = "0..1") @Nullable String name,
+      @Option(
+              names = "--all",
+              description =
+                  "Every suspended tenant that is not being removed, as after a catalog's restore.")
+          boolean all,
+      @Mixin Output output) {
+    UserException.require(all == (name == null), "give either a tenant's name or --all");
+    if (name != null) {
+      output.print(tideq().admin("ResumeTenant", Map.of("name", name)), TenantCommand::summary);
+      return;
+    }
+    var answer = JsonMapper.shared().createObjectNode();
+    var resumed = answer.putArray("resumed");
+    try (var client = new BlockingClient(tideq().cluster())) {
+      for (var tenant : tenants()) {
+        if (!tenant.path("state").asString().equals("suspended")
+            || tenant.has("destroyedInSeconds")) continue;
+        var _ = tideq().admin(client, "ResumeTenant", Map.of("name", tenant.path("name")));
+        resumed.add(tenant.path("name"));
+      }
+    }
+    output.print(answer, _ -> "Resumed " + Terminal.counted(resumed.size(), "tenant") + ".");
+  }
 
   @Command(
       description =
