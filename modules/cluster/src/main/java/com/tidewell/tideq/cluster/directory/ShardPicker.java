@@ -193,6 +193,8 @@ final class ShardPicker {
         .thenComparingInt(shard -> onNode.count(leaderOf(shard)))
         // Weights lag, so queues that are widened together would all choose the same light shards.
         .thenComparingInt(shard -> siblings.isEmpty() ? 0 : index.widePartsOn(shard))
+        // A queue that is widened for its depth is filling those disks.
+        .thenComparingLong(shard -> siblings.isEmpty() ? 0 : nodesInCommon(shard, siblings.getFirst()))
         .thenComparingLong(this::burden);
   }
 
@@ -200,6 +202,11 @@ final class ShardPicker {
   private long burden(int shard) {
     var weight = topology.weight(shard);
     return (index.partsOn(shard) + 1L) * (weight.traffic() + weight.bytes());
+  }
+
+  private long nodesInCommon(int shard, Part part) {
+    var nodes = topology.placement(part.shard()).replicas();
+    return topology.placement(shard).replicas().stream().filter(nodes::contains).count();
   }
 
   private int leaderOf(int shard) {

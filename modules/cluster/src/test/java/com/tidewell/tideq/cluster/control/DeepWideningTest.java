@@ -41,7 +41,13 @@ class DeepWideningTest {
     cluster.simulation.runFor(120_000);
     assertThat(cluster.lookUp(1, "jobs").parts()).as("while it rests").hasSize(1);
 
-    assertThat(fill("jobs", 50, 1_000).parts()).hasSize(4);
+    var parts = fill("jobs", 50, 1_000).parts();
+    assertThat(parts).hasSize(4);
+    var topology = cluster.node(1).catalog().topology();
+    var deepNodes = topology.placement(parts.getFirst().shard()).replicas();
+    assertThat(parts.subList(1, 4).stream().flatMap(part -> topology.placement(part.shard()).replicas().stream()).filter(deepNodes::contains))
+        .as("new replicas on the disks that are filling")
+        .hasSizeLessThanOrEqualTo(3);
   }
 
   @Test
