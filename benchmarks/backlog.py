@@ -235,6 +235,7 @@ def main():
     with tempfile.TemporaryDirectory(prefix="tideq-bench.") as scratch:
         with Nodes(options.dir or scratch, options.memory_mb) as nodes:
             nodes.until(lambda: all(map(nodes.is_ready, nodes.processes)))
+            nodes.until(lambda: not any(map(nodes.metrics().get, ("group_suspect", "bodies_missing"))))
             backlog = Backlog(nodes, options)
             for step in options.steps:
                 print(f"{step}: {getattr(backlog, step)()}", flush=True)

@@ -26,6 +26,9 @@ final class SnapshotBodies {
 
   private static final long ASK_AGAIN_MILLIS = 10_000;
 
+  /** A smaller body takes about as long to fetch. */
+  private static final long LEAST_BODY_BYTES = 512;
+
   private final StreamContext context;
   private final BodyFetcher fetcher;
   private final BodyRepair bodyRepair;
@@ -146,7 +149,7 @@ final class SnapshotBodies {
 
   private List<BodyRef> nextBatch() {
     var batch = cursor.next(snapshot, context.settings().requestBytes(), context.bodies()::lacks);
-    listedBytes += BodyRef.bytesOf(batch);
+    listedBytes += Math.max(BodyRef.bytesOf(batch), LEAST_BODY_BYTES * batch.size());
     return batch;
   }
 

@@ -194,7 +194,8 @@ final class ShardPicker {
         // Weights lag, so queues that are widened together would all choose the same light shards.
         .thenComparingInt(shard -> siblings.isEmpty() ? 0 : index.widePartsOn(shard))
         // A queue that is widened for its depth is filling those disks.
-        .thenComparingLong(shard -> siblings.isEmpty() ? 0 : nodesInCommon(shard, siblings.getFirst()))
+        .thenComparingLong(
+            shard -> siblings.isEmpty() ? 0 : nodesInCommon(shard, siblings.getFirst()))
         .thenComparingLong(this::burden);
   }
 

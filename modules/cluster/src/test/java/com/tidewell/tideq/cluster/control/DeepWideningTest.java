@@ -45,7 +45,10 @@ class DeepWideningTest {
     assertThat(parts).hasSize(4);
     var topology = cluster.node(1).catalog().topology();
     var deepNodes = topology.placement(parts.getFirst().shard()).replicas();
-    assertThat(parts.subList(1, 4).stream().flatMap(part -> topology.placement(part.shard()).replicas().stream()).filter(deepNodes::contains))
+    assertThat(
+            parts.subList(1, 4).stream()
+                .flatMap(part -> topology.placement(part.shard()).replicas().stream())
+                .filter(deepNodes::contains))
         .as("new replicas on the disks that are filling")
         .hasSizeLessThanOrEqualTo(3);
   }
