@@ -32,21 +32,11 @@ for work; do
   [[ -n ${works[$work]:-} ]] || die "there is no work '$work'. Choose among: ${!works[*]}"
 done
 
-mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
-for_nodes=${NODE_CORES:-$((${#cores[@]} / 2))}
-((for_nodes > 0 && for_nodes < ${#cores[@]})) || die "the nodes and the generator each need a core."
-
-run_on() {
-  local IFS=,
-  taskset -cp "$*" $$ >/dev/null
-}
-
-run_on "${cores[@]:0:for_nodes}"
+divide_cores "${NODE_CORES:-$(($(nproc) / 2))}"
+run_on "${node_cores[@]}"
 TIDEQ_DEV_ARGS="--tls ${TIDEQ_DEV_ARGS:-}" start_cluster
-run_on "${cores[@]:for_nodes}"
-# More threads than the nodes have cores would only wake more often.
-threads=$(((${#cores[@]} - for_nodes) * 3 / 4))
-generator=(--threads $((threads < 1 ? 1 : threads > for_nodes ? for_nodes : threads)) --seed "$RANDOM")
+run_on "${generator_cores[@]}"
+generator=(--threads "$generator_threads" --seed "$RANDOM")
 read -ra overrides <<<"${BENCH_ARGS:-}"
 generator+=("${overrides[@]}")
 

@@ -44,6 +44,25 @@ restart_node() {
   mv "$noted" "$cluster_dir/cluster.json"
 }
 
+# Gives the nodes that many of this shell's cores, and the generator the rest.
+# shellcheck disable=SC2034 # all three are read by the calling script
+divide_cores() {
+  local cores
+  mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
+  (($1 > 0 && $1 < ${#cores[@]})) || die "the nodes and the generator each need a core."
+  node_cores=("${cores[@]:0:$1}")
+  generator_cores=("${cores[@]:$1}")
+  # More threads than the nodes have cores would only wake more often.
+  generator_threads=$((${#generator_cores[@]} * 3 / 4))
+  generator_threads=$((generator_threads < 1 ? 1 : generator_threads > $1 ? $1 : generator_threads))
+}
+
+# What this shell starts from now on runs on those cores.
+run_on() {
+  local IFS=,
+  taskset -cp "$*" $$ >/dev/null
+}
+
 start_cluster() {
   local dev_args
   read -ra dev_args <<<"${TIDEQ_DEV_ARGS:-}"
