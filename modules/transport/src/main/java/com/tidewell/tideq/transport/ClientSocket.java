@@ -6,12 +6,10 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Prefetchable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
@@ -51,6 +49,9 @@ public final class ClientSocket implements Prefetchable, EpollIoHandle, IoRegist
 
   /** The kernel waits 40 ms from a request's arrival, some of which passes before it is read. */
   private static final long SLOW_ANSWER_MILLIS = 25;
+
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_QUICKACK = 12;
 
   private final Channel channel;
   private final EpollIoHandle netty;
@@ -316,8 +317,8 @@ public final class ClientSocket implements Prefetchable, EpollIoHandle, IoRegist
    */
   private void delayAcknowledgements() {
     try {
-      channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
-    } catch (ChannelException _) {
+      socket.setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
+    } catch (IOException _) {
       // The write will meet the same failure.
     }
   }

@@ -33,9 +33,13 @@ final class Frames {
     return channel
         .alloc()
         .ioBuffer(HEADER_BYTES + count)
-        .writeInt(count)
-        .writeInt(checksum(source, offset, count))
+        .writeLong(header(source, offset, count))
         .writeBytes(source, offset, count);
+  }
+
+  /** What goes before that content. */
+  long header(byte[] source, int offset, int count) {
+    return (long) count << Integer.SIZE | Integer.toUnsignedLong(checksum(source, offset, count));
   }
 
   /**

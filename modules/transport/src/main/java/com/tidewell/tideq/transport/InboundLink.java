@@ -65,19 +65,9 @@ final class InboundLink extends LinkHandler {
     expectBatches(channel);
     var reader = mesh.outbox(Math.floorMod(hello.thread(), mesh.group().size()));
     var thread = reader.thread();
-    channel
-        .deregister()
-        .addListener(_ ->
-            thread.adopt(
-                channel,
-                () -> {
-                  moveTo(reader);
-                  mesh.greeter()
-                      .greeted(
-                          hello.from(),
-                          hello.greeting(),
-                          () -> thread.execute(() -> answer(channel, hello)));
-                }));
+    Runnable answer = () -> thread.execute(() -> answer(channel, hello));
+    Runnable greet = () -> mesh.greeter().greeted(hello.from(), hello.greeting(), answer);
+    channel.deregister().addListener(_ -> thread.execute(() -> settle(channel, reader, greet)));
   }
 
   @Override

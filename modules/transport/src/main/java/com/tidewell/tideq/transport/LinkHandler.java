@@ -37,6 +37,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   /** That of the thread which reads the connection. */
   private Outbox outbox;
 
+  private @Nullable LinkSocket socket;
   private @Nullable Bytes peersChallenge;
   private @Nullable Hello hello;
   private ClusterClock.@Nullable Sender peersClock;
@@ -83,8 +84,16 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
             new AdaptiveRecvByteBufAllocator(512, 16 << 10, 2 * Batch.FULL_BYTES));
   }
 
-  final void moveTo(Outbox reader) {
+  /** Registers the channel, and then runs the task. Call it on the thread that is to read it. */
+  final void settle(Channel channel, Outbox reader, Runnable task) {
+    var thread = reader.thread();
     outbox = reader;
+    socket = LinkSocket.of(channel, this, thread.linkBuffers());
+    thread.adoptLink(channel, socket, task);
+  }
+
+  final boolean hasHeardHello() {
+    return hello != null;
   }
 
   /** Hands a batch's messages to their ports, unless the two ends must greet again first. */
@@ -115,8 +124,12 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   }
 
   final void write(Channel channel, Encoder content) {
-    var frame = frames.frame(channel, content.array(), 0, content.size());
-    var _ = channel.writeAndFlush(frame, channel.voidPromise());
+    if (socket != null) {
+      socket.write(frames.header(content.array(), 0, content.size()), content.array(), content.size());
+    } else {
+      var frame = frames.frame(channel, content.array(), 0, content.size());
+      var _ = channel.writeAndFlush(frame, channel.voidPromise());
+    }
     unsent.count(channel);
   }
 
@@ -159,14 +172,19 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   public final void channelRead(ChannelHandlerContext context, Object message) {
     var input = (ByteBuf) message;
     try {
-      Decoder frame;
-      while (!refused
-          && context.channel().isOpen()
-          && (frame = frames.next(input, maxFrameBytes(), outbox.arrays())) != null) {
-        take(context.channel(), frame);
-      }
+      read(context.channel(), input);
     } finally {
       input.release();
+    }
+  }
+
+  /** The bytes are lent. */
+  final void read(Channel channel, ByteBuf input) {
+    Decoder frame;
+    while (!refused
+        && channel.isOpen()
+        && (frame = frames.next(input, maxFrameBytes(), outbox.arrays())) != null) {
+      take(channel, frame);
     }
   }
 

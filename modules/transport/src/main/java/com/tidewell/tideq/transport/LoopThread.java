@@ -51,6 +51,7 @@ final class LoopThread implements Executor {
   private final ClientReads clientReads = new ClientReads();
   private final ClientWrites clientWrites = new ClientWrites();
   private @Nullable ClientCipher cipher;
+  private LinkSocket.@Nullable Buffers linkBuffers;
   private @Nullable TimedIoHandler io;
   private volatile long busyNanos;
   private volatile long backgroundNanos;
@@ -109,6 +110,11 @@ final class LoopThread implements Executor {
 
   ClientWrites clientWrites() {
     return clientWrites;
+  }
+
+  LinkSocket.Buffers linkBuffers() {
+    if (linkBuffers == null) linkBuffers = new LinkSocket.Buffers();
+    return linkBuffers;
   }
 
   ClientCipher cipher() {
@@ -187,6 +193,12 @@ final class LoopThread implements Executor {
   void adoptClient(Channel channel, Runnable task) {
     if (channel.unsafe() instanceof EpollIoHandle handle && channel.isOpen())
       io().interpose(handle, new ClientSocket(channel, handle, this));
+    adopt(channel, task);
+  }
+
+  /** As {@link #adopt}, but only on this thread. */
+  void adoptLink(Channel channel, @Nullable LinkSocket socket, Runnable task) {
+    if (socket != null) io().interpose((EpollIoHandle) channel.unsafe(), socket);
     adopt(channel, task);
   }
 

@@ -178,8 +178,9 @@ final class OutboundLink {
     if (kind == LinkKind.BULK) LinkHandler.expectBatches(dialled);
     var answers = new Answers(address);
     dialled.pipeline().addLast(answers);
-    thread.adopt(
+    answers.settle(
         dialled,
+        outbox,
         () -> {
           dialled.closeFuture().addListener(_ -> forget(dialled));
           dialled.closeFuture().addListener(_ -> answers.noteIfMissed());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class TimedIoHandler implements IoHandler, IoHandlerContext {
   private final IoHandler handler;
   private @Nullable IoHandlerContext context;
-  private final IdentityHashMap<IoHandle, ClientSocket> expected = new IdentityHashMap<>();
+  private final IdentityHashMap<IoHandle, IoHandle> expected = new IdentityHashMap<>();
   private long waitedNanos;
 
   TimedIoHandler(IoHandler handler) {
@@ -20,7 +20,7 @@ final class TimedIoHandler implements IoHandler, IoHandlerContext {
   }
 
   /** Puts that socket between epoll and a channel that is about to be registered. */
-  void interpose(IoHandle channel, ClientSocket socket) {
+  void interpose(IoHandle channel, IoHandle socket) {
     expected.put(channel, socket);
   }
 
@@ -82,10 +82,9 @@ final class TimedIoHandler implements IoHandler, IoHandlerContext {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    var client = expected.remove(handle);
-    return client == null
-        ? handler.register(handle)
-        : client.registeredAs(handler.register(client));
+    var socket = expected.remove(handle);
+    var registration = handler.register(socket == null ? handle : socket);
+    return socket instanceof ClientSocket client ? client.registeredAs(registration) : registration;
   }
 
   @Override

@@ -10,7 +10,11 @@ import com.tidewell.tideq.transport.tls.Authority;
 import com.tidewell.tideq.transport.tls.PeerTls;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CountDownLatch;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -59,6 +63,31 @@ class LinkSecurityTest {
     var next = two.received.take();
     while (next.length() < large.length) next = two.received.take();
     assertThat(next).isEqualTo(Bytes.wrap(large));
+  }
+
+  @Test
+  void framesKeepTheirOrderWhileAnEncryptedSocketFillsAndEmpties() throws Exception {
+    var one = network.start(1, certified(authority, 1));
+    var two = network.start(2, certified(authority, 2));
+    var random = new SplittableRandom(1);
+    one.send(2, Bytes.EMPTY);
+    two.received.take();
+
+    for (int round = 0; round < 3; round++) {
+      var stall = new CountDownLatch(1);
+      two.loops.getFirst().execute(() -> Uninterruptibles.awaitUninterruptibly(stall));
+      var sent = new ArrayDeque<Bytes>();
+      while (one.findsRoomFor(2, Duration.ofMillis(20))) {
+        var message = new byte[random.nextInt(1 << random.nextInt(19))];
+        random.nextBytes(message);
+        sent.add(Bytes.wrap(message));
+        one.send(2, sent.getLast());
+      }
+      stall.countDown();
+
+      for (var message : sent) assertThat(two.received.take()).isEqualTo(message);
+    }
+    assertThat(one.lost).isEmpty();
   }
 
   @Test
