@@ -55,6 +55,7 @@ final class LoopThread implements Executor {
   private @Nullable TimedIoHandler io;
   private volatile long busyNanos;
   private volatile long backgroundNanos;
+  private volatile long turns;
 
   LoopThread(LoopGroup group, int index, Consumer<Throwable> onFailure) {
     this.group = group;
@@ -125,6 +126,11 @@ final class LoopThread implements Executor {
   /** All the time that it has neither waited nor lingered. Safe for any thread. */
   long busyNanos() {
     return busyNanos;
+  }
+
+  /** Safe for any thread. */
+  long turns() {
+    return turns;
   }
 
   /** The part of {@link #busyNanos} that went to background tasks. Safe for any thread. */
@@ -222,6 +228,7 @@ final class LoopThread implements Executor {
     letLoopsGo();
     long endNanos = System.nanoTime();
     busyNanos = busyNanos() + endNanos - startNanos;
+    turns = turns() + 1;
     group.reviewIfDue(endNanos);
     long restNanos =
         finished ? linger.restNanos(endNanos - startNanos, group.isForShards(index)) : 0;
