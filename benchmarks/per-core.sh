@@ -12,7 +12,7 @@ TIDEQ_DEV_ARGS="--tls ${TIDEQ_DEV_ARGS:-}" start_cluster
 run_on "${generator_cores[@]}"
 
 changes=$cluster_dir/changes timeline=$cluster_dir/timeline.jsonl
-echo "--window 512" >"$changes"
+echo "--window 2048" >"$changes"
 bench "${main_job[@]}" --threads "$generator_threads" --seed "$RANDOM" --rate "$1" --warmup 0s --duration 1000m --json \
   --changes "$changes" --timeline "$timeline" --stop-file "$cluster_dir/stop" >"$cluster_dir/result.json" 2>"$cluster_dir/progress.txt" &
 generator=$!

@@ -125,7 +125,8 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
   final void write(Channel channel, Encoder content) {
     if (socket != null) {
-      socket.write(frames.header(content.array(), 0, content.size()), content.array(), content.size());
+      socket.write(
+          frames.header(content.array(), 0, content.size()), content.array(), content.size());
     } else {
       var frame = frames.frame(channel, content.array(), 0, content.size());
       var _ = channel.writeAndFlush(frame, channel.voidPromise());
