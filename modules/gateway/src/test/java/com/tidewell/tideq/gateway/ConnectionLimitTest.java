@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionLimitTest {
   private static final int MAX = 64;
+  private static final int LARGE_MAX = 512;
   private static final String JOBS = "{'QueueUrl':'jobs'}";
 
   private final TestNode node =
@@ -97,6 +99,44 @@ class ConnectionLimitTest {
 
     assertThat(countOpen(few) + countOpen(later)).isEqualTo(8);
     assertThat(countOpen(most)).isEqualTo(MAX - 8);
+  }
+
+  @Test
+  void aConnectionInUseGivesWayWithItsNextAnswer() {
+    var large = largeNode();
+    var inUse = many(LARGE_MAX, () -> listOn(large));
+
+    var newcomers = many(4, () -> listOn(large));
+
+    assertThat(countOpen(newcomers)).isEqualTo(4);
+    assertThat(countOpen(inUse)).isEqualTo(LARGE_MAX);
+    for (var socket : inUse) {
+      var answer = requireNonNull(socket.write(large.request("ListQueues", "{}")).read());
+      assertThat(answer.status()).isEqualTo(200);
+      assertThat(socket.channel().isOpen()).isNotEqualTo(answer.head().contains("onnection: close"));
+    }
+    assertThat(countOpen(inUse)).isEqualTo(LARGE_MAX - 4);
+  }
+
+  @Test
+  void onlyAFewMayBeLeavingAndThoseThatMakeNoCallAreClosed() {
+    var large = largeNode();
+
+    var all = many(2 * LARGE_MAX, () -> listOn(large));
+    assertThat(countOpen(all)).isBetween(LARGE_MAX + 1L, LARGE_MAX + LARGE_MAX / 64L);
+
+    large.loop.runFor(2_000);
+    assertThat(countOpen(all)).isEqualTo(LARGE_MAX);
+  }
+
+  private static TestNode largeNode() {
+    return new TestNode(new GatewaySettings(TestNode.SECRET, null, 64 << 20, LARGE_MAX));
+  }
+
+  private static Socket listOn(TestNode node) {
+    var socket = node.connect().write(node.request("ListQueues", "{}"));
+    assertThat(socket.read()).isNotNull();
+    return socket;
   }
 
   private Socket receive(AccessKey key) {

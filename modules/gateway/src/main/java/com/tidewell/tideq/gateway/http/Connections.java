@@ -248,8 +248,12 @@ public final class Connections {
   }
 
   void forget(Connection connection) {
-    if (open.remove(connection)) footprints.release(connection.footprintBytes());
+    uncount(connection);
     if (whenEmpty != null && open.isEmpty()) whenEmpty.run();
+  }
+
+  private void uncount(Connection connection) {
+    if (open.remove(connection)) footprints.release(connection.footprintBytes());
   }
 
   private void endTurn() {
@@ -273,8 +277,10 @@ public final class Connections {
   @CanIgnoreReturnValue
   private boolean evict() {
     var evicted = open.pick(awakeMillis);
-    if (evicted != null) evicted.close();
-    return evicted != null;
+    if (evicted == null) return false;
+    uncount(evicted);
+    open.dismiss(evicted, awakeMillis);
+    return true;
   }
 
   private void sweep() {
@@ -282,6 +288,7 @@ public final class Connections {
     drainedMillis = drainingMillis;
     drainingMillis = now;
     open.all().forEach(connection -> connection.expire(now));
+    open.closeUnusedLeavers(now);
     open.all().stream()
         .filter(connection -> connection.isIdle() && !belongsHere(connection))
         .limit(MOVES_PER_SWEEP)

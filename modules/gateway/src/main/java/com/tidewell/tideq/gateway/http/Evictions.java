@@ -3,12 +3,16 @@ package com.tidewell.tideq.gateway.http;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's connections, and which of them gives way to a new one. Some must, or whoever opened
  * enough of them would lock all others out.
+ *
+ * <p>To close one that is in use would fail its call, or race with its next. So that one is told to
+ * leave with its next answer. It no longer counts meanwhile, and only a few may be leaving.
  */
 final class Evictions {
   /** How many connections of a kind are looked at. */
@@ -20,10 +24,17 @@ final class Evictions {
    */
   private static final int SIGNED_PER_SPARED = 16;
 
+  /** The leaving must fit the files that a node keeps for connections in transit. */
+  private static final int SIGNED_PER_LEAVING = 64;
+
+  private static final int MOST_LEAVING = 64;
+
   /** Each has the next to look at first. */
   private final LinkedHashSet<Connection> unsigned = new LinkedHashSet<>();
 
   private final LinkedHashSet<Connection> signed = new LinkedHashSet<>();
+
+  private final LinkedHashSet<Connection> leaving = new LinkedHashSet<>();
 
   private volatile int unsignedCount;
 
@@ -37,8 +48,9 @@ final class Evictions {
     unsignedCount = unsigned.size();
   }
 
-  /** Returns whether it was here. */
+  /** Returns whether it counted. */
   boolean remove(Connection connection) {
+    leaving.remove(connection);
     boolean found = signed.remove(connection) || unsigned.remove(connection);
     unsignedCount = unsigned.size();
     return found;
@@ -50,11 +62,32 @@ final class Evictions {
   }
 
   boolean isEmpty() {
-    return unsigned.isEmpty() && signed.isEmpty();
+    return unsigned.isEmpty() && signed.isEmpty() && leaving.isEmpty();
   }
 
   List<Connection> all() {
-    return Stream.concat(unsigned.stream(), signed.stream()).toList();
+    return Stream.of(unsigned, signed, leaving).flatMap(Set::stream).toList();
+  }
+
+  /** Takes what {@link #pick} has given, once that has been removed. */
+  void dismiss(Connection connection, long nowMillis) {
+    if (!connection.isSigned() || isUnused(connection, nowMillis)) {
+      connection.close();
+      return;
+    }
+    leaving.add(connection);
+    connection.retire();
+    if (leaving.size() > Math.min(MOST_LEAVING, signed.size() / SIGNED_PER_LEAVING))
+      leaving.getFirst().close();
+  }
+
+  /** Their next answers may never come. */
+  void closeUnusedLeavers(long nowMillis) {
+    leaving.stream().filter(each -> isUnused(each, nowMillis)).toList().forEach(Connection::close);
+  }
+
+  private static boolean isUnused(Connection connection, long nowMillis) {
+    return connection.isIdle() && connection.isLingering(nowMillis);
   }
 
   /** One that has never carried a signed call, else an idle one, else a long call's. */
@@ -75,7 +108,7 @@ final class Evictions {
     for (int tries = Math.min(TRIES, line.size()); tries > 0; tries--) {
       var next = line.removeFirst();
       line.add(next);
-      if (next.isIdle() && next.isLingering(nowMillis)) return next;
+      if (isUnused(next, nowMillis)) return next;
       if (next.isIdle() && idle == null) idle = next;
       if (next.isLingering(nowMillis)
           && (best == null || next.tenantsConnections() > best.tenantsConnections())) best = next;

@@ -53,6 +53,7 @@ final class Http1Connection extends Connection implements Carrier {
   private long resumedMillis;
 
   private boolean keepAlive;
+  private boolean retired;
   private boolean answerHasBody;
   private boolean taking;
   private boolean paused;
@@ -116,7 +117,7 @@ final class Http1Connection extends Connection implements Carrier {
   void move() {
     // Reading the clock closes the connection if the process has been paused.
     var _ = connections.nowMillis();
-    if (phase != Phase.IDLE || unread != null || hasBacklog()) return;
+    if (phase != Phase.IDLE || retired || unread != null || hasBacklog()) return;
     channel.config().setAutoRead(false);
     if (used) channel.attr(USED).set(true);
     SocketBuffers.withdrawFrom(channel);
@@ -128,6 +129,7 @@ final class Http1Connection extends Connection implements Carrier {
 
   @Override
   void retire() {
+    retired = true;
     keepAlive = false;
   }
 
@@ -294,7 +296,7 @@ final class Http1Connection extends Connection implements Carrier {
     call = next;
     framing = connections.framings().take();
     framing.start(head);
-    keepAlive = head.keepsAlive();
+    keepAlive = head.keepsAlive() && !retired;
     answerHasBody = head.wantsBody();
     if (!next.expect(framing.announcedBytes())) {
       refuse(Trouble.TOO_LARGE, head.waitsForLeaveToSend() ? Phase.CLOSED : Phase.DISCARDING);
