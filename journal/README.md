@@ -166,7 +166,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Work whose cost a tenant chooses](bounded-work.md)
 - [One admission: slots, steered by the time in service](one-admission.md)
 - [Admission by the length of a turn, in place of pacing](admission.md), overtaken by [One admission](one-admission.md)
-- [A bounded share for handshakes](handshakes.md), and [off the loops, again](handshakes-off-the-loops.md)
+- [A bounded share for handshakes](handshakes.md), [off the loops, again](handshakes-off-the-loops.md), and [turning back a surge](turning-back-a-surge.md)
 - [Credit in place of limits and resends](credit.md)
 - [When one part is slow](one-slow-part.md)
 - [Quotas and keys without a shared counter](quotas-across-nodes.md)

@@ -113,7 +113,8 @@ class ConnectionLimitTest {
     for (var socket : inUse) {
       var answer = requireNonNull(socket.write(large.request("ListQueues", "{}")).read());
       assertThat(answer.status()).isEqualTo(200);
-      assertThat(socket.channel().isOpen()).isNotEqualTo(answer.head().contains("onnection: close"));
+      assertThat(socket.channel().isOpen())
+          .isNotEqualTo(answer.head().contains("onnection: close"));
     }
     assertThat(countOpen(inUse)).isEqualTo(LARGE_MAX - 4);
   }

@@ -29,15 +29,17 @@ public final class Newcomers {
   /** A client's first bytes have come by then. */
   private static final long LOOK_AFTER_MILLIS = 300;
 
-  private static final long REVIEW_MILLIS = 50;
+  private static final long REVIEW_MILLIS = 100;
 
   /** A line that the node will work off within this time is no surge. */
   private static final long SURGE_MILLIS = 1_000;
 
-  /** Nor is a shorter one, however slowly it moves. */
-  static final int LEAST_SURGE = 100;
+  /** Nor is a shorter one, which would only keep a real surge from being turned back. */
+  private static final int LEAST_SURGE = 400;
 
-  /** Each comes back as a call, which lengthens a later turn. So they fill only the time to spare. */
+  /**
+   * Each comes back as a call, which lengthens a later turn. So they fill only the time to spare.
+   */
   static final int TURNED_BACK_PER_TURN = 10;
 
   private static final long SHORTEST_TURN_MILLIS = 2;
@@ -95,11 +97,14 @@ public final class Newcomers {
     if (isReviewing) loop.schedule(REVIEW_MILLIS, this::review);
   }
 
-  /** While the line grows, the clients' pools are still empty, and a retry would only dial again. */
+  /**
+   * While the line grows, the clients' pools are still empty, and a retry would only dial again.
+   */
   private void review() {
     boolean hasPassed = line.size() <= reviewedSize;
     boolean isSurge = line.size() >= Math.max(LEAST_SURGE, begun * SURGE_MILLIS / REVIEW_MILLIS);
-    if (hasPassed && isSurge && loop.nowMillis() >= noSurgeUntilMillis) turnBack(line.takeSurplus());
+    if (hasPassed && isSurge && loop.nowMillis() >= noSurgeUntilMillis)
+      turnBack(line.takeSurplus());
     reviewLaterIfLong();
   }
 
@@ -107,8 +112,7 @@ public final class Newcomers {
     noteClosing();
     for (int count = 0; count < TURNED_BACK_PER_TURN && !surplus.isEmpty(); count++)
       surplus.remove().turnAway();
-    if (!surplus.isEmpty())
-      loop.schedule(SHORTEST_TURN_MILLIS, () -> loop.inSpareTime(() -> turnBack(surplus)));
+    if (!surplus.isEmpty()) loop.schedule(SHORTEST_TURN_MILLIS, () -> turnBack(surplus));
   }
 
   private void noteClosing() {
