@@ -1,6 +1,7 @@
 package com.tidewell.tideq.simulator.http;
 
 import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,7 @@ final class Bill {
    */
   private boolean isStoredAtUnknownTime(Response response) {
     return world.trace.tally().containsKey("fault: clock jump")
+        && world.trace.tally().containsKey(Machine.FULL_STOPS)
         && response.first("Message").startsWith("A message was stored under this deduplication ID");
   }
 

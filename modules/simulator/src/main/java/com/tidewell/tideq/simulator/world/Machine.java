@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A disk, and the node that runs on it now and then. */
 public final class Machine {
+  /** In the tally. */
+  public static final String FULL_STOPS = "stops of all nodes";
+
   private static final long PETITION_GAP_MILLIS = 200;
 
   private final int id;
@@ -82,10 +85,10 @@ public final class Machine {
   }
 
   private void start(FailedReads failedReads) {
-    if (!boots.isEmpty() && boot().process().isAlive()) return;
+    if (isRunning()) return;
     world.trace.say("node", "%d starts", id);
     var process = new SimProcess(world.simulation);
-    process.onDeath(() -> world.trace.say("node", "%d dies", id));
+    process.onDeath(this::noteDeath);
     try {
       var storage = NodeStorage.open(disk.mount(process), world.shape.storage(), failedReads);
       if (!tampered
@@ -108,6 +111,15 @@ public final class Machine {
             "no progress: %s has room for a segment, and cannot start".formatted(this), e);
       world.trace.count("starts without room", 1);
     }
+  }
+
+  private void noteDeath() {
+    world.trace.say("node", "%d dies", id);
+    if (world.machines().stream().noneMatch(Machine::isRunning)) world.trace.count(FULL_STOPS, 1);
+  }
+
+  private boolean isRunning() {
+    return !boots.isEmpty() && boot().process().isAlive();
   }
 
   private void askPeers(SimProcess process) {
