@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.faults;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Machine;
@@ -109,7 +110,10 @@ final class DataLoss {
     }
     // The worst case: the bystander returns just as one that could repair them both goes.
     var helper = dice.anyOf(world.machines());
-    if (!helper.equals(victim) && !helper.equals(bystander)) {
+    // Before finalizing, a restart beside a node that stays down waits for an operator.
+    boolean wouldWait =
+        victim.isPetitioning() && !helper.boot().storage().version().atLeast(ClusterVersion.V9);
+    if (!helper.equals(victim) && !helper.equals(bystander) && !wouldWait) {
       helper.kill();
       world.simulation.afterMillis(dice.between(500, 4_000), helper::start);
     }
