@@ -164,7 +164,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 ## Overload and budgets
 
 - [Work whose cost a tenant chooses](bounded-work.md)
-- [One admission: slots, steered by the time in service](one-admission.md)
+- [Admission by turns: permits at each loop](admission-by-turns.md)
+- [One admission: slots, steered by the time in service](one-admission.md), overtaken by [Admission by turns](admission-by-turns.md)
 - [Admission by the length of a turn, in place of pacing](admission.md), overtaken by [One admission](one-admission.md)
 - [A bounded share for handshakes](handshakes.md), [off the loops, again](handshakes-off-the-loops.md), and [turning back a surge](turning-back-a-surge.md)
 - [Credit in place of limits and resends](credit.md)

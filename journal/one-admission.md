@@ -1,6 +1,6 @@
 # One admission: slots, steered by the time in service
 
-**Decision.** A router bounds the calls that it has in service at each leading node, and steers that bound by how long they take. The rest wait in one fair line with a deadline. [The reference](../docs/internals/credit.md#slots) has the rules.
+**Decision.** A router bounds the calls that it has in service at each leading node, and steers that bound by how long they take. The rest wait in one fair line with a deadline. It lost on real nodes, and [admission by turns](admission-by-turns.md) has replaced it.
 The ration, its shield, the second queue at the shards, credit by rate, `Dispatch`, `RouteState` and `LostLinks` are gone.
 
 The least share below was raised later, since [it refused large tenants](bugs/large-tenant-was-held-back.md).

@@ -37,7 +37,7 @@ public enum Refusal {
   PAYLOAD_ALTERED,
   /** From version 9. It may be the resend of a message whose dedup key went with a loss. */
   KEY_MAY_BE_LOST,
-  /** From a router alone: the node that leads its shard is saturated, and its turn did not come. */
+  /** From a router alone: its loop is saturated, and the call's turn did not come. */
   NO_TURN,
   /**
    * From a router alone: its tenant's waiting calls hold all that they may of the node's memory.

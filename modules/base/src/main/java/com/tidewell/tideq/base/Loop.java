@@ -103,6 +103,18 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /**
+   * For end-of-turn work: how long its thread has worked since the last turn came to that point.
+   */
+  default long turnMicros() {
+    return 0;
+  }
+
+  /** The length beyond which a turn's own cost is spread little thinner. */
+  default long fullTurnMicros() {
+    return Long.MAX_VALUE;
+  }
+
   /** The processor time that its thread has used. It jumps when the loop changes threads. */
   default long cpuMillis() {
     return 0;

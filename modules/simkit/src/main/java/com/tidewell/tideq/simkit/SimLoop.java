@@ -17,6 +17,11 @@ final class SimLoop implements Loop {
   private final ArrayDeque<Runnable> background = new ArrayDeque<>();
   private final RecentLoad taskLoad;
   private boolean turnDue;
+  private long turnStartMicros;
+
+  /** What was still to be paid when the last turn's end-of-turn work had run. */
+  private long tailMicros;
+
   private long cpuMicros;
 
   SimLoop(SimProcess process) {
@@ -78,6 +83,16 @@ final class SimLoop implements Loop {
   }
 
   @Override
+  public long turnMicros() {
+    return tailMicros + simulation.nowMicros() - turnStartMicros;
+  }
+
+  @Override
+  public long fullTurnMicros() {
+    return process.fullTurnMicros();
+  }
+
+  @Override
   public long cpuMillis() {
     return (long) (process.load() * nowMillis())
         + (cpuMicros + process.processor().usedMicros()) / 1000;
@@ -109,6 +124,7 @@ final class SimLoop implements Loop {
 
   /** Work is paid for first. Tasks that come meanwhile wait for the next turn. */
   private void beginTurn() {
+    turnStartMicros = simulation.nowMicros();
     int count = tasks.size();
     long costMicros = process.taskMicros() * (count + (hasBackgroundWork() ? 1 : 0));
     if (costMicros == 0 || !process.isRunning()) {
@@ -130,6 +146,7 @@ final class SimLoop implements Loop {
 
   private void finishTurn() {
     endTurn();
+    tailMicros = process.freeAtMicros() - simulation.nowMicros();
     if (hasBackgroundWork() && process.isRunning()) background.remove().run();
     endTurn();
     turnDue = false;

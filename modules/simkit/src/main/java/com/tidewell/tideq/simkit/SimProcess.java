@@ -34,6 +34,7 @@ public final class SimProcess {
   int waitingLines;
   private long busyUntilMicros;
   private long taskMicros;
+  private long fullTurnMicros = 6_000;
   private boolean hasSpareTime = true;
 
   public SimProcess(Simulation simulation) {
@@ -125,6 +126,15 @@ public final class SimProcess {
   /** The part of a processor that each loop gets, which stretches the work that is charged for. */
   public void setCpuShare(double share) {
     processor.setShare(share);
+  }
+
+  /** See {@link Loop#fullTurnMicros}. The less a turn itself costs, the shorter this can be. */
+  public void setFullTurn(long micros) {
+    fullTurnMicros = micros;
+  }
+
+  long fullTurnMicros() {
+    return fullTurnMicros;
   }
 
   long taskMicros() {

@@ -53,6 +53,12 @@ final class LoopThread implements Executor {
   private @Nullable ClientCipher cipher;
   private LinkSocket.@Nullable Buffers linkBuffers;
   private @Nullable TimedIoHandler io;
+  private long workStartNanos;
+
+  /** When the last turn began its end-of-turn work, and how long that and its output took. */
+  private long tailStartNanos;
+
+  private long tailNanos;
   private volatile long busyNanos;
   private volatile long backgroundNanos;
   private volatile long turns;
@@ -136,6 +142,11 @@ final class LoopThread implements Executor {
   /** The part of {@link #busyNanos} that went to background tasks. Safe for any thread. */
   long backgroundNanos() {
     return backgroundNanos;
+  }
+
+  /** See {@link com.tidewell.tideq.base.Loop#turnMicros}. */
+  long turnNanos() {
+    return tailNanos + System.nanoTime() - workStartNanos;
   }
 
   /** Safe for any thread. */
@@ -222,8 +233,10 @@ final class LoopThread implements Executor {
     clock.nextStep();
     events.run(waitNanos(), TASK_SLICE_NANOS);
     startNanos += io().takeWaitedNanos();
+    workStartNanos = startNanos;
     boolean finished = work(startNanos);
     sendOutput();
+    tailNanos = System.nanoTime() - tailStartNanos;
     if (hasBackgroundWork()) finished &= workInBackground(startNanos);
     letLoopsGo();
     long endNanos = System.nanoTime();
@@ -254,6 +267,7 @@ final class LoopThread implements Executor {
         runTimers();
         serveClients(startNanos);
         runTasks(deadlineNanos);
+        tailStartNanos = System.nanoTime();
       }
       drain(endOfTurn);
       if (!hasWork()) return clientReads.isEmpty();

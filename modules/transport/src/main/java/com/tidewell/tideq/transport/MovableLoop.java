@@ -24,6 +24,9 @@ final class MovableLoop implements Loop {
   /** Longer than any process runs, and short enough that sums of it do not overflow. */
   private static final long MAX_DELAY_MILLIS = TimeUnit.DAYS.toMillis(50 * 365);
 
+  /** Shorter turns lower the ceiling: journal/admission-by-turns.md. */
+  private static final long FULL_TURN_MICROS = 6_000;
+
   final TaskQueue tasks = new TaskQueue();
   final ArrayDeque<Runnable> backgroundTasks = new ArrayDeque<>();
   final ArrayDeque<Runnable> spareTimeTasks = new ArrayDeque<>();
@@ -138,6 +141,16 @@ final class MovableLoop implements Loop {
   @Override
   public boolean keepsClient(int hash) {
     return group.loopOfClient(hash) == home.index();
+  }
+
+  @Override
+  public long turnMicros() {
+    return host.turnNanos() / 1_000;
+  }
+
+  @Override
+  public long fullTurnMicros() {
+    return FULL_TURN_MICROS;
   }
 
   @Override

@@ -57,8 +57,8 @@ final class CallBacklog {
     charge(call, 1);
     var line =
         wasTurnedDown || call.expectsLargeReply ? setAside : call.hasPayload ? sends : others;
-    int weight = Line.weightOf(call.backlogBytes());
-    line.add(call.place, call.account, weight, call.hasPayload, call.isPoll(), loop.nowMillis());
+    line.add(
+        call.place, call.account, call.weight, call.hasPayload, call.isPoll(), loop.nowMillis());
     pollSoon();
     return true;
   }

@@ -35,11 +35,11 @@ final class Chain<T> {
     }
   }
 
-  private final @Nullable Line<T> line;
+  private final Line<T> line;
   private @Nullable Place<T> first;
   private @Nullable Place<T> last;
 
-  Chain(@Nullable Line<T> line) {
+  Chain(Line<T> line) {
     this.line = line;
   }
 

@@ -32,12 +32,6 @@ final class Credit implements Encodable {
   /** Whether calls wait at the leader, so that a late answer does not mean a lost one. */
   boolean hasBacklog;
 
-  /** From version 9: whether the leader's node is {@linkplain Admission#isBusy busy}. */
-  boolean isBusy;
-
-  /** From version 9: whether several tenants have called the leader's loop lately. */
-  boolean isShared;
-
   /** What a call takes while it is under way. A long poll takes none, since it may park. */
   static int bytesFor(int payloadBytes, int waitMillis) {
     return waitMillis > 0 ? 0 : CALL_BYTES + payloadBytes;
@@ -64,8 +58,6 @@ final class Credit implements Encodable {
     otherBytes = other.otherBytes;
     isCounted = other.isCounted;
     hasBacklog = other.hasBacklog;
-    isBusy = other.isBusy;
-    isShared = other.isShared;
   }
 
   void read(Decoder in) {
@@ -73,13 +65,15 @@ final class Credit implements Encodable {
     otherBytes = in.fixed32();
     isCounted = in.bool();
     hasBacklog = in.bool();
-    isBusy = in.bool();
-    isShared = in.bool();
+    var _ = in.u8();
+    var _ = in.bool();
   }
 
   @Override
   public void encode(Encoder out) {
     out.fixed32(sendBytes).fixed32(otherBytes);
-    out.bool(isCounted).bool(hasBacklog).bool(isBusy).bool(isShared);
+    out.bool(isCounted).bool(hasBacklog);
+    // Routers of 0.2.0 would pace their tenants by these.
+    out.u8(0).bool(false);
   }
 }

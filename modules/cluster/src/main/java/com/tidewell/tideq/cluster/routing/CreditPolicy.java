@@ -8,8 +8,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * Divides one shard's room among the routers that are busy with it.
  *
  * <p>It grants twice the room, since a call that has credit spends part of its time on the links.
- * What arrives too soon waits in the {@link CallBacklog}, and the credit falls to nothing as that
- * grows to the size of the room.
+ * What arrives too soon waits in its loop's {@link ShardAdmission} or its {@link CallBacklog}, and
+ * the credit falls to nothing as those grow to the size of the room.
  */
 final class CreditPolicy {
   /** A router counts for one or two such periods after it has said that it is busy. */
@@ -18,14 +18,16 @@ final class CreditPolicy {
   private final Loop loop;
   private final int roomBytes;
   private final CallBacklog backlog;
+  private final ShardAdmission admission;
   private final LongSet counted = new LongOpenHashSet(2);
   private final LongSet busyLately = new LongOpenHashSet(2);
   private int routers;
 
-  CreditPolicy(Loop loop, int roomBytes, CallBacklog backlog) {
+  CreditPolicy(Loop loop, int roomBytes, CallBacklog backlog, ShardAdmission admission) {
     this.loop = loop;
     this.roomBytes = roomBytes;
     this.backlog = backlog;
+    this.admission = admission;
   }
 
   void countAsBusy(int node, int lane) {
@@ -36,10 +38,10 @@ final class CreditPolicy {
   }
 
   void grant(int node, int lane, Credit into) {
-    into.sendBytes = share(backlog.sendBytes());
-    into.otherBytes = share(backlog.otherBytes());
+    into.sendBytes = share(backlog.sendBytes() + admission.sendBytes());
+    into.otherBytes = share(backlog.otherBytes() + admission.otherBytes());
     into.isCounted = routers > 0 && counted.contains(key(node, lane));
-    into.hasBacklog = backlog.sendBytes() + backlog.otherBytes() > 0;
+    into.hasBacklog = backlog.sendBytes() + backlog.otherBytes() > 0 || !admission.isEmpty();
   }
 
   private int share(long waitingBytes) {

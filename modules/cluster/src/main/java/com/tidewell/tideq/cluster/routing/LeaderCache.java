@@ -93,7 +93,7 @@ final class LeaderCache {
     streamMillis = beacon.streamMillis;
     stateMillis = beacon.stateMillis;
     credit.copyFrom(beacon.credit);
-    if (credit.hasBacklog || credit.isBusy) lateMillis = nowMillis;
+    if (credit.hasBacklog) lateMillis = nowMillis;
     heardMillis = nowMillis;
     unansweredMillis = NEVER;
   }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.routing;
 
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.cluster.routing.Chain.Place;
@@ -9,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -124,31 +124,26 @@ final class Line<T> {
 
   /** The call whose turn it is, if there is one. */
   @Nullable T peek() {
-    return peek(_ -> true);
-  }
-
-  /** Tenants that fail the test lose their turns. */
-  @Nullable T peek(LongPredicate mayGo) {
-    for (int passed = 0; size > 0 && passed < byAccount.size(); ) {
+    while (size > 0) {
       var tenant = due().element();
       var place = tenant.next();
-      boolean isBarred = place != null && !mayGo.test(tenant.account);
-      if (place != null && !isBarred && tenant.debt == 0) return place.call;
+      if (place != null && tenant.debt == 0) return place.call;
       due().remove();
-      passed = isBarred ? passed + 1 : 0;
-      if (isBarred || tenant.debt-- > 0) regulars.add(tenant);
+      if (tenant.debt-- > 0) regulars.add(tenant);
       else drop(tenant);
     }
     return null;
   }
 
-  /** Takes out the call that {@link #peek} has just given, at the cost of its tenant's turn. */
-  void take(long now) {
+  /** Takes out the call that {@link #peek} has just given, and returns its weight. */
+  @CanIgnoreReturnValue
+  int take(long now) {
     var tenant = due().remove();
     var place = Invariant.present(tenant.next(), "the call whose turn it is");
     regulars.add(tenant);
     tenant.count(place);
     remove(place, now);
+    return place.weight;
   }
 
   void remove(Place<T> place, long now) {

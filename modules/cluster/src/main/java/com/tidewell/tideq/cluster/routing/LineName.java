@@ -4,7 +4,7 @@ package com.tidewell.tideq.cluster.routing;
 public enum LineName {
   /** At its router, while no leader of its shard is known. */
   LEADER,
-  /** At its router, while the node that it goes to is saturated. */
+  /** At its router, and again at its leader, while the loop there is saturated. */
   TURN,
   /** At its router, while its shard has all that it can keep, or the link is full. */
   CREDIT,

@@ -50,12 +50,13 @@ final class OpenCall extends Attempt implements Responder {
   long attemptKey;
 
   long account;
+  int weight;
   long subject;
   long version;
   long streamDeadlineMillis;
   long stateDeadlineMillis;
 
-  /** When it first had to wait for room. */
+  /** When it first had to wait, for its turn or for room. */
   long sinceMillis;
 
   /** When a long poll's wait is over. */
@@ -81,6 +82,7 @@ final class OpenCall extends Attempt implements Responder {
     arrivedMillis = head.arrivedMillis();
     isLastTry = false;
     account = ask.account;
+    weight = Line.weightOf(Credit.CALL_BYTES + ask.call.remaining());
     subject = ask.subject;
     version = ask.version;
     streamDeadlineMillis = ask.streamDeadlineMillis;
@@ -130,6 +132,14 @@ final class OpenCall extends Attempt implements Responder {
 
   boolean hasRoom() {
     return owner().hasRoom(this, callBytes);
+  }
+
+  boolean isOf(OpenCalls calls) {
+    return calls.equals(owner);
+  }
+
+  void hasItsTurn() {
+    owner().startOrAwait(this, callBytes);
   }
 
   void resume(boolean isLast) {

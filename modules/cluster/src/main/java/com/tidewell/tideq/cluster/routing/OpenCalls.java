@@ -32,6 +32,7 @@ final class OpenCalls {
 
   private final Engine engine;
   private final ShardTransport transport;
+  private final ShardAdmission admission;
   private final CallBacklog backlog;
   private final FlowControl flow;
   private final BiConsumer<Attempt, Encodable> answers;
@@ -64,6 +65,7 @@ final class OpenCalls {
     this.answers = answers;
     this.retry = retry;
     spares = transport.spareCalls();
+    admission = transport.admission();
     flow = transport.flow();
   }
 
@@ -94,11 +96,22 @@ final class OpenCalls {
       retried.noteEarlier(call, noting);
       return;
     }
+    if (!admission.mayBegin(call)) {
+      call.keep(ask);
+      admission.add(call);
+      return;
+    }
     var bytes = ask.call;
     boolean waits = mustWait(call, bytes.remaining());
     if (waits || !call.hasPayload || !engine.leadsStream()) call.keep(ask);
     if (waits) await(call, /* wasTurnedDown= */ false);
     else start(call, bytes);
+  }
+
+  /** For a call that has waited for its turn. */
+  void startOrAwait(OpenCall call, int callBytes) {
+    if (mustWait(call, callBytes)) await(call, /* wasTurnedDown= */ false);
+    else resume(call, /* isLastTry= */ false);
   }
 
   private boolean mustWait(OpenCall call, int callBytes) {
@@ -112,7 +125,8 @@ final class OpenCalls {
     if (call == null) return;
     var pending = call.pending;
     if (call.place.line() != null) {
-      backlog.remove(call);
+      if (admission.holds(call)) admission.remove(call);
+      else backlog.remove(call);
       close(call);
     } else if (pending == null) {
       call.isLastTry = true;
@@ -126,6 +140,7 @@ final class OpenCalls {
   /** A call was checked against the term in which it came, so it must not start in another. */
   void returnWaiting() {
     leaderChanges++;
+    for (var call : admission.removeAll(this)) end(call, retry.get());
     for (var call : backlog.removeAll()) end(call, retry.get());
   }
 
@@ -222,8 +237,7 @@ final class OpenCalls {
   }
 
   private void end(OpenCall call, Encodable reply) {
-    if (!call.isPoll() || nowMillis() < call.waitUntilMillis)
-      transport.company().note(call.account);
+    admission.answered(call);
     answers.accept(call, reply);
     close(call);
   }

@@ -94,9 +94,6 @@ final class PendingCall implements Calls.Ticket {
   boolean isInHoldings;
   final Chain.Place<PendingCall> place = new Chain.Place<>(this);
 
-  /** The one in which its attempt has a slot. */
-  @Nullable Admission admittedBy;
-
   /** Links spare slots. */
   @Nullable PendingCall next;
 

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** How one shard has been answering a {@link Route}: whether it serves, stalls, or is just back. */
 final class Responsiveness {
+  private static final int USUAL_CALLS = 16;
+
   private final int shard;
+  private double usualMillis;
 
   /** How many calls should be answered promptly, and since when there have been any. */
   private int prompt;
@@ -43,6 +46,15 @@ final class Responsiveness {
   void served(long now) {
     if (now - servedMillis > STALL_MILLIS) resumedMillis = now;
     servedMillis = now;
+  }
+
+  /** Takes the time in service of a call that is no long poll. */
+  void took(long millis) {
+    usualMillis += (Math.min(millis, STALL_MILLIS) - usualMillis) / USUAL_CALLS;
+  }
+
+  long usualMillis() {
+    return (long) usualMillis;
   }
 
   void leaderFound(long now) {

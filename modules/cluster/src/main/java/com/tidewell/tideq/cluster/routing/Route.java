@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The calls that one router holds for one shard.
  *
  * <p>A held call is under way, backing off after a replica has handed it back, or in one {@link
- * Line}: for a leader, for its turn at that node's {@link Admission}, or for credit.
+ * Line}: for a leader, for its turn at the router's {@link Admission}, or for credit.
  */
 final class Route {
   /** Only a lost message needs this. It doubles, so that a slow shard is not buried. */
@@ -36,7 +36,7 @@ final class Route {
       Topology topology,
       Budget budget,
       Holdings holdings,
-      Admissions admissions,
+      Admission<PendingCall> admission,
       ArrayDeque<Route> awaitingLinks,
       Outcomes outcomes,
       CallSlots calls,
@@ -48,7 +48,7 @@ final class Route {
   private final ClusterClock clock;
   private final LeaderSearch search;
   private final FlowControl flow;
-  private final Admissions admissions;
+  private final Admission<PendingCall> admission;
   private final ArrayDeque<Route> awaitingLinks;
   private final CallIds ids;
   private final Outcomes outcomes;
@@ -61,9 +61,6 @@ final class Route {
   private final Window sends;
   private final Window others;
   private final Line<PendingCall> leaderless;
-
-  /** That of the last node that was known to lead. */
-  private Admission admission;
 
   /** Of the calls that it holds. */
   private int size;
@@ -82,7 +79,7 @@ final class Route {
     transport = shared.transport;
     search = new LeaderSearch(shard, transport, shared.topology, lead);
     flow = transport.flow();
-    admissions = shared.admissions;
+    admission = shared.admission;
     leaderless = flow.newLine(LineName.LEADER);
     awaitingLinks = shared.awaitingLinks;
     ids = shared.ids;
@@ -93,7 +90,6 @@ final class Route {
     clock = transport.loop().clusterClock();
     self = transport.peers().self();
     responsiveness = new Responsiveness(shard);
-    admission = admissions.at(self);
     memory = new RouteMemory(shared.budget, shared.holdings, responsiveness);
     calls = shared.calls;
   }
@@ -171,7 +167,7 @@ final class Route {
    * Refuses a call that is in that line, if its wait is a sign of overload and not of an outage.
    */
   void shedIfOverdue(PendingCall call, Line<PendingCall> line, long now) {
-    if (!Overdue.isDue(call, line.name(), responsiveness, now)) return;
+    if (!Overdue.isDue(call, responsiveness, now)) return;
     line.countRefusal();
     shed(call, Overdue.refusal(line.name()));
   }
@@ -203,7 +199,6 @@ final class Route {
       if (size > 0 && !lead.isUsable(now) && beacon.leader != 0)
         search.probeGuess(beacon.leader, now);
     }
-    if (lead.node != 0 && lead.node != admission.node) admission = admissions.at(lead.node);
     if (attempt != null) answered(attempt, reply, now);
     if (lead.epoch != epoch && lead.node == 0 && size > 0) search.probeAllOnce(now);
     if (!lead.isUsable(now)) return;
@@ -253,7 +248,7 @@ final class Route {
   private void watchForStall(long now) {
     long silentMillis = Math.max(responsiveness.unansweredMillis(now), lead.ignoredMillis(now));
     boolean wasRationed = memory.isRationed();
-    memory.setRationed(silentMillis > memory.patienceMillis(admission.usualMillis(), now));
+    memory.setRationed(silentMillis > memory.patienceMillis(now));
     if (silentMillis > STALL_MILLIS) responsiveness.stalled(now);
     if (wasRationed || memory.mayPin(0)) return;
     for (var call : calls.select(shard, _ -> true).reversed()) {
@@ -263,8 +258,12 @@ final class Route {
   }
 
   private void offer(PendingCall call, long now) {
-    if (lead.isUsable(now) && admission.detains(call, now)) postpone(call, call.giveUpMillis);
-    else enter(call, now);
+    if (!lead.isUsable(now) || admission.admits(call.account, call.weight())) {
+      enter(call, now);
+    } else {
+      call.join(admission.line, now);
+      postpone(call, call.giveUpMillis);
+    }
   }
 
   private void enter(PendingCall call, long now) {
@@ -293,6 +292,7 @@ final class Route {
       return;
     }
     responsiveness.served(now);
+    admission.answered(call.account, call.weight(), call.parks() && call.waitLeftMillis(now) == 0);
     if (latest && !call.parks()) time(call, now);
     // An attempt that was repeated has been answered all the same, or one that nearly was.
     if (latest ? now - call.answerableMillis > RESEND_MILLIS : !call.parks()) lead.lateMillis = now;
@@ -310,7 +310,7 @@ final class Route {
   /** Its wait in line does not count: longer turns would slow the calls that did not wait. */
   private void time(PendingCall call, long now) {
     long millis = now - call.sentMillis;
-    admission.answered(millis, lead.credit, now);
+    responsiveness.took(millis);
     if (call.hasPayload() || call.kind == CallKind.DELETE) transport.loop().answered(millis);
   }
 
@@ -404,7 +404,7 @@ final class Route {
 
   private void sendOrLineUp(PendingCall call, long now) {
     var window = windowOf(call);
-    if (window.line.isEmpty() && mayGo(call, window, now)) {
+    if (!window.line.hasCallsOf(call.account) && mayGo(call, window, now)) {
       start(call, now);
     } else {
       call.join(lead.isUsable(now) ? window.line : leaderless, now);
@@ -412,20 +412,18 @@ final class Route {
     }
   }
 
-  /**
-   * Sends the calls for which there is credit, in turns by tenant. The slots may be gone by now.
-   */
+  /** Sends the calls for which there is credit, in turns by tenant. */
   private void advance(Window window, long now) {
     for (PendingCall call; (call = window.line.peek()) != null && mayGo(call, window, now); ) {
       window.line.take(now);
       if (call.isForsaken()) shed(call, Refusal.OVERLOADED);
-      else if (!admission.detains(call, now)) start(call, now);
+      else start(call, now);
     }
   }
 
   /** No answer will say that a link has cleared, so then it asks to be called again. */
   private boolean mayGo(PendingCall call, Window window, long now) {
-    if (!lead.isUsable(now) || !window.hasRoomFor(call)) return false;
+    if (!lead.isUsable(now) || !window.hasRoomFor(call, now)) return false;
     if (!isHeldByLink(call)) return true;
     if (!awaitsLink) awaitingLinks.add(this);
     awaitsLink = true;
@@ -442,7 +440,6 @@ final class Route {
       postpone(call, now);
     } else {
       windowOf(call).use(call);
-      admission.occupy(call, now);
       send(call, now);
     }
   }
@@ -464,7 +461,6 @@ final class Route {
 
   private void endAttempt(PendingCall call) {
     windowOf(call).giveBack(call);
-    if (call.admittedBy != null) call.admittedBy.vacate(call);
     call.sentTo = 0;
   }
 

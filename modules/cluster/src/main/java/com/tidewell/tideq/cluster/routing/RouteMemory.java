@@ -52,13 +52,12 @@ final class RouteMemory {
   }
 
   /**
-   * For how long a silent shard keeps its memory: only briefly, once calls have lacked some.
-   *
-   * @param usualMillis how long its node takes to answer, so that a slow one is not called silent
+   * For how long a silent shard keeps its memory: only briefly, once calls have lacked some. One
+   * that is always slow is not called silent for that.
    */
-  long patienceMillis(long usualMillis, long now) {
+  long patienceMillis(long now) {
     if (!budget.hasBeenShortSince(now - STALL_MILLIS)) return STALL_MILLIS;
-    return Math.clamp(USUAL_TIMES * usualMillis, SHORT_STALL_MILLIS, STALL_MILLIS);
+    return Math.clamp(USUAL_TIMES * shard.usualMillis(), SHORT_STALL_MILLIS, STALL_MILLIS);
   }
 
   boolean isRationed() {

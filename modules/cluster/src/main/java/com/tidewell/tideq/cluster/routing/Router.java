@@ -100,7 +100,8 @@ public final class Router implements Calls {
             topology,
             ownBudget,
             new Holdings(ownBudget),
-            new Admissions(loop, transport.flow()),
+            new Admission<>(
+                loop, transport.flow(), call -> call.route.admit(call, clock.nowMillis())),
             awaitingLinks,
             new Outcomes(loop),
             new CallSlots(PendingCall::new),
@@ -308,7 +309,8 @@ public final class Router implements Calls {
     retryLinks(now);
     var due = ticking;
     ticking = new ArrayList<>();
-    boolean isShort = shared.admissions().tick(now);
+    Overdue.shed(shared.admission().line, transport.flow(), now);
+    boolean isShort = !shared.admission().line.isEmpty();
     for (var route : due) {
       route.ticking = route.tick(now);
       if (route.ticking) ticking.add(route);

@@ -5,7 +5,6 @@ import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Ports;
@@ -68,7 +67,7 @@ public final class ShardHost {
     this.state = state;
     var flow = transport.flow();
     var backlog = new CallBacklog(transport.loop(), flow);
-    credit = new CreditPolicy(transport.loop(), flow.roomBytes(), backlog);
+    credit = new CreditPolicy(transport.loop(), flow.roomBytes(), backlog, transport.admission());
     calls =
         new OpenCalls(
             engine, transport, backlog, this::answer, this::retry, new RetriedReceives(stream));
@@ -245,8 +244,5 @@ public final class ShardHost {
     beacon.streamMillis = engine.streamMillis();
     beacon.stateMillis = engine.stateMillis();
     credit.grant(node, lane, beacon.credit);
-    if (!state.version().atLeast(ClusterVersion.V9)) return;
-    beacon.credit.isBusy = Admission.isBusy(transport.loop());
-    beacon.credit.isShared = transport.company().isMixed();
   }
 }

@@ -20,7 +20,7 @@ public final class ShardTransport {
   private final FlowControl flow;
   private final ArrayPool arrays;
   private final Pool<OpenCall> spareCalls;
-  private final Company company;
+  private final ShardAdmission admission;
 
   /** It may keep {@code spareBytes} for the next calls that have to be held, at either end. */
   public ShardTransport(int lane, Loop loop, Peers peers, FlowControl flow, long spareBytes) {
@@ -28,7 +28,7 @@ public final class ShardTransport {
     this.loop = loop;
     this.peers = peers;
     this.flow = flow;
-    company = new Company(loop);
+    admission = new ShardAdmission(loop, flow);
     arrays = new ArrayPool(spareBytes);
     spareCalls = new Pool<>(MAX_SPARE_CALLS, () -> new OpenCall(arrays));
   }
@@ -58,8 +58,8 @@ public final class ShardTransport {
     return spareCalls;
   }
 
-  Company company() {
-    return company;
+  ShardAdmission admission() {
+    return admission;
   }
 
   void start(Peers.Receiver router) {

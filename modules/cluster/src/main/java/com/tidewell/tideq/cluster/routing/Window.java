@@ -7,6 +7,9 @@ import com.tidewell.tideq.base.Invariant;
  * for more. An attempt uses credit until it is answered or taken for lost. A long poll uses none.
  */
 final class Window {
+  private static final int RESERVED_DIVISOR = 4;
+  private static final long FRESH_MILLIS = 50;
+
   private final boolean isForSends;
   private final Credit credit;
   final RetransmitPolicy losses = new RetransmitPolicy();
@@ -19,9 +22,15 @@ final class Window {
     line = flow.newLine(LineName.CREDIT);
   }
 
-  /** One call may always be under way. Its answer brings new credit, so a window never sticks. */
-  boolean hasRoomFor(PendingCall call) {
-    return usedBytes == 0 || usedBytes + call.creditBytes <= credit.limit(isForSends);
+  /**
+   * One call may always be under way. Its answer brings new credit, so a window never sticks. Calls
+   * that have had to wait leave a part to those that have just come.
+   */
+  boolean hasRoomFor(PendingCall call, long now) {
+    int limit = credit.limit(isForSends);
+    if (line.holds(call.place) || now - call.startMillis > FRESH_MILLIS)
+      limit -= limit / RESERVED_DIVISOR;
+    return usedBytes == 0 || usedBytes + call.creditBytes <= limit;
   }
 
   /** See {@link Credit#isCounted}. */

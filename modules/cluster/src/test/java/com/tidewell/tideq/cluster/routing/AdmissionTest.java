@@ -12,7 +12,6 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.cluster.routing.FlowControl.Stats;
 import com.tidewell.tideq.cluster.routing.LoadModel.Flow;
 import com.tidewell.tideq.cluster.routing.LoadModel.Kind;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,17 +43,20 @@ class AdmissionTest {
     assertThat(flood.done()).isGreaterThan(10 * CAPACITY * 95 / 100);
   }
 
-  /** Eight are no flood but an overload, for which calls may take 110 ms on average. */
   @ParameterizedTest
-  @CsvSource({"2, 12", "8, 300"})
-  void severalFloodersThroughSeveralNodesAreSlowedAlike(int count, int quietMillis) {
-    var floods = floods(count);
+  @ValueSource(ints = {2, 8})
+  void severalFloodersThroughSeveralNodesAreSlowedAlike(int count) {
+    var floods = IntStream.range(0, count).mapToObj(i -> flood(2 + i, Kind.SEND)).toList();
+    for (int i = 0; i < count; i++) {
+      floods.get(i).via = 1 + i % 2;
+      floods.get(i).connections = 400 + 100 * (i / 2);
+    }
 
-    assertQuietTakesAtMost(quietMillis, 5_000);
+    assertQuietIsShieldedAfter(5_000);
 
     // The routers begin at different moments, and so with different paces.
     model.runFor(30_000);
-    assertQuietTakesAtMost(quietMillis, 0);
+    assertQuietIsShieldedAfter(0);
     int mean = floods.stream().mapToInt(Flow::done).sum() / count;
     assertThat(floods)
         .allSatisfy(flood -> assertThat(flood.done()).isCloseTo(mean, withPercentage(10)))
@@ -62,26 +64,17 @@ class AdmissionTest {
   }
 
   @Test
-  @KnownBug("A flood slows a quiet tenant if it makes under two thirds of the calls")
-  void aQuietTenantIsHardlySlowedByEightFloods() {
-    floods(8);
-
-    assertQuietIsShieldedAfter(5_000);
-    assertQuietIsShieldedAfter(30_000);
-  }
-
-  @Test
   void aLoopHasNoTimeToSpareForHandshakesWhileItsCallsWait() {
     var flood = flood(2, Kind.SEND);
-    var gateway = model.host(flood.via).process();
+    var leader = model.host(LoadModel.LEADER).process();
     model.runFor(5_000);
-    assertThat(gateway.keepsCallsWaiting()).isTrue();
+    assertThat(leader.keepsCallsWaiting()).isTrue();
 
     flood.perSecond = 0;
     flood.dropBacklog();
     model.runFor(5_000);
 
-    assertThat(gateway.keepsCallsWaiting()).isFalse();
+    assertThat(leader.keepsCallsWaiting()).isFalse();
   }
 
   @Test
@@ -464,30 +457,16 @@ class AdmissionTest {
   }
 
   private void assertQuietIsShieldedAfter(long millis) {
-    assertQuietTakesAtMost(2 * model.floorMillis, millis);
-  }
-
-  private void assertQuietTakesAtMost(long mostMillis, long afterMillis) {
-    model.runFor(afterMillis);
+    model.runFor(millis);
     model.measure(5);
     assertThat(quiet.refused).isZero();
-    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(mostMillis);
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
   }
 
   private void assertNothingWaits() {
     long waited = model.waited();
     model.measure(3);
     assertThat(model.waited()).isEqualTo(waited);
-  }
-
-  @CanIgnoreReturnValue
-  private List<Flow> floods(int count) {
-    var floods = IntStream.range(0, count).mapToObj(i -> flood(2 + i, Kind.SEND)).toList();
-    for (int i = 0; i < count; i++) {
-      floods.get(i).via = 1 + i % 2;
-      floods.get(i).connections = 400 + 100 * (i / 2);
-    }
-    return floods;
   }
 
   @CanIgnoreReturnValue

@@ -97,6 +97,27 @@ class BackPressureTest {
     assertThat(cluster.drain(GATEWAY, queue)).containsExactly("first");
   }
 
+  @Test
+  void aPollThatIsCancelledWhileItWaitsForItsTurnClaimsNothing() {
+    var empty = cluster.create(GATEWAY, "empty");
+    cluster.send(GATEWAY, empty, "gone");
+    cluster.drain(GATEWAY, empty);
+    cluster.process(leader).pause();
+    for (int i = 1; i <= SENDS; i++) {
+      var _ = cluster.call(GATEWAY, empty, new Call.Receive(1, 600, 1_000, 1 + i, false));
+    }
+    var poll = cluster.call(GATEWAY, queue, new Call.Receive(1, 600, 20_000, 1, false));
+    cluster.simulation.runFor(20);
+    poll.cancel(false);
+    cluster.simulation.runFor(20);
+
+    cluster.process(leader).resume();
+    cluster.simulation.runFor(100);
+
+    assertThat(cluster.node(leader).flow().line(LineName.TURN).waited()).isPositive();
+    assertThat(cluster.drain(GATEWAY, queue)).containsExactly("first");
+  }
+
   private List<CompletableFuture<Reply.Sent>> burst() {
     var backend = cluster.node(GATEWAY).backend(1);
     var part = queue.parts().getFirst();

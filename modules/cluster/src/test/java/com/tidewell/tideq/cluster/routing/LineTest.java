@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.cluster.routing.FlowControl.LineStats;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 
 /** A call's name begins with its tenant's digit. */
@@ -17,10 +16,10 @@ class LineTest {
   @Test
   void tenantsTakeTurnsAndANewcomerGoesFirst() {
     for (var call : List.of("1a", "1b", "1c", "2a", "2b")) send(call, 1, 0);
-    assertThat(take(2, _ -> true)).containsExactly("1a", "2a");
+    assertThat(take(2)).containsExactly("1a", "2a");
     send("3a", 1, 0);
 
-    assertThat(take(9, _ -> true)).containsExactly("3a", "1b", "2b", "1c");
+    assertThat(take(9)).containsExactly("3a", "1b", "2b", "1c");
   }
 
   @Test
@@ -28,16 +27,7 @@ class LineTest {
     for (var call : List.of("1a", "1b")) send(call, 3, 0);
     for (var call : List.of("2a", "2b", "2c", "2d")) send(call, 1, 0);
 
-    assertThat(take(9, _ -> true)).containsExactly("1a", "2a", "2b", "2c", "1b", "2d");
-  }
-
-  @Test
-  void aBarredTenantHoldsUpNoOtherAndKeepsItsOrder() {
-    for (var call : List.of("1a", "1b", "2a", "2b", "3a")) send(call, 2, 0);
-
-    assertThat(take(9, account -> account == 2)).containsExactly("2a", "2b");
-    assertThat(take(9, account -> account == 1)).containsExactly("1a", "1b");
-    assertThat(line.size()).isOne();
+    assertThat(take(9)).containsExactly("1a", "2a", "2b", "2c", "1b", "2d");
   }
 
   @Test
@@ -60,9 +50,9 @@ class LineTest {
     return place;
   }
 
-  private List<String> take(int most, LongPredicate mayGo) {
+  private List<String> take(int most) {
     var taken = new ArrayList<String>();
-    for (String call; taken.size() < most && (call = line.peek(mayGo)) != null; line.take(0))
+    for (String call; taken.size() < most && (call = line.peek()) != null; line.take(0))
       taken.add(call);
     return taken;
   }

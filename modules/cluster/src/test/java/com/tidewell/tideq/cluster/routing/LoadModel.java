@@ -54,6 +54,9 @@ final class LoadModel {
   private static final long BACKLOG_BYTES = 16 << 20;
   private static final int PINNED_OVERHEAD_BYTES = 4 << 10;
 
+  /** Here a turn itself costs nothing. Real nodes need 6 ms, and are slower by that. */
+  private static final long FULL_TURN_MICROS = 1_000;
+
   /** As on a real node. */
   private static final double LOAD_SMOOTHING_MILLIS = 400;
 
@@ -75,7 +78,7 @@ final class LoadModel {
   final SimNetwork network = new SimNetwork(simulation);
 
   /** The delay that no load changes, such as a disk's. */
-  long floorMillis = 6;
+  long floorMillis = 3;
 
   /** A further delay for some of the calls, as when one follower's links are slow. */
   long lateMillis;
@@ -197,6 +200,7 @@ final class LoadModel {
 
   private Host boot(int id) {
     var process = new SimProcess(simulation);
+    process.setFullTurn(FULL_TURN_MICROS);
     var loop = process.newLoop();
     var peers = network.join(id, process, new TrustingGreeter()).peers(loop);
     var founders =

@@ -48,7 +48,7 @@ class StallsTest {
         row("overload, one node weak", THREE, Stories.unevenOverload(), 7_500, 2_600, 42, 9_000, 0),
         row("a herd after a kill", THREE, Stories.herd(2_000), 1_700, 800, 65, 1_300, 0),
         row("one tenant floods", THREE, Stories.flood(1), 720, 550, 95, 0, 0),
-        row("its flood lasts", THREE, Stories.lastingFlood(1), 720, 320, 100, 0, 0),
+        row("its flood lasts", THREE, Stories.lastingFlood(1), 220, 180, 95, 0, 0),
         row(
             "half the load is one tenant's",
             THREE,
@@ -62,7 +62,7 @@ class StallsTest {
   }
 
   @Test
-  @KnownBug("A flood slows a quiet tenant if it makes under two thirds of the calls")
+  @KnownBug("A flood slows the other tenants of its nodes")
   void aLastingFloodBesideOtherLoadSparesTheQuiet() throws Throwable {
     row("its flood lasts", THREE, Stories.lastingFlood(1), 150, 120, 82, 0, 0)
         .getExecutable()
@@ -70,8 +70,6 @@ class StallsTest {
   }
 
   @Test
-  @KnownBug(
-      "A tenant with most of a busy node's calls can be slowed below what the node could serve")
   void aTenantWithMostOfTheLoadIsServedInFullBelowTheCeiling() throws Throwable {
     row("most load is one tenant's", THREE, Stories.largeTenant(80, 8), 120, 100, 85, 0, 0)
         .getExecutable()

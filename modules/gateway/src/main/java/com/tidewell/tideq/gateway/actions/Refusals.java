@@ -71,7 +71,7 @@ public final class Refusals {
               "The call waited too long for room in its queue's shard, which is saturated or behind with its disks or links. Try again shortly.");
       case NO_TURN ->
           SqsError.UNAVAILABLE.because(
-              "The call waited too long for its turn. The queue's node is saturated, and this tenant is asking for more than its share. Try again shortly.");
+              "The call waited too long for its turn. This node is saturated, and this tenant is asking for more than its share. Try again shortly.");
       case NO_MEMORY ->
           SqsError.UNAVAILABLE.because(
               "This tenant's waiting calls hold its share of the node's memory. Try again shortly.");
