@@ -6,7 +6,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 Each that a user can meet has a line in the README's [known issues](../README.md#known-issues), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
 
-- [A fill outlived the copies that it rested on](bugs/fill-outlives-its-copies.md)
 - [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)

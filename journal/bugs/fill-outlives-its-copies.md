@@ -1,6 +1,6 @@
 # A fill outlived the copies that it rested on
 
-**Fixed,** but for a slow recovery. These faults came with [voting before filling](../voting-before-filling.md), and were never released. Replica N is filling, and A is wiped and rebuilt meanwhile, so only B has the old bodies.
+**Fixed.** These faults came with [voting before filling](../voting-before-filling.md), and were never released. Replica N is filling, and A is wiped and rebuilt meanwhile, so only B has the old bodies.
 
 ## A second replica voted without them
 
@@ -29,8 +29,12 @@ While it fills, a replica now counts only what it heard in its last pass.
 
 A replica that had to lead while it filled counted only the bodies that it had. A backup stores a shard anew once two thirds of what it has stored are gone, and takes no cut meanwhile. The count now includes what is yet to be fetched.
 
-## Left
+## The recovery then took hours
 
-After a loss is accepted onto a filling replica, with one peer gone, the other peer waits 7 s for each window of bodies that nobody has. On real nodes of 512 MB that came to 0.6 MB a second, and the shard has one voter meanwhile.
-Starting the gone node with an empty disk ends the wait. To wait for a silent node only once in a snapshot would end it too, but would have a replica vote with many more gaps beside a damaged donor and a peer that restarts.
-The better way is to tell the streams which nodes `--gone` has named. That is not built.
+After a loss was accepted onto a filling replica, with one peer gone, the other peer waited 7 s for each window of bodies that nobody had. On real nodes of 512 MB that came to 0.6 MB a second, and the shard had one voter meanwhile.
+
+| Option | Verdict |
+|---|---|
+| In any snapshot, ask a long silent replica only once a second | Built first, and too wide. Beside a damaged donor, a peer that was away for seconds let the newcomer vote with all of the donor's gaps. `VoteFirstTest` now shows that. |
+| Tell the streams which nodes `--gone` has named | Exact, but the streams know nothing of recoveries. |
+| **The first, only for bodies from before an accepted loss** | Chosen. Their sequence numbers say so, and the operator has given those up already. They stay recorded as gaps, so repair fetches them if the node returns. |

@@ -53,22 +53,27 @@ final class BodyFetcher {
   }
 
   void fetch(List<BodyRef> wanted, long timeoutMillis, Consumer<Result> done) {
-    fetch(wanted, helpfulNode, timeoutMillis, () -> {}, done);
+    fetch(wanted, helpfulNode, /* mayBeLost= */ false, timeoutMillis, () -> {}, done);
   }
 
   /**
    * Asks one replica after another for what is still missing, starting with this node.
    *
+   * @param mayBeLost whether they are from before an accepted loss. Once one replica has denied
+   *     them, they do not wait for one that has long been silent.
    * @param afterFirst runs once the first is no longer waited for
    */
   void fetch(
       List<BodyRef> wanted,
       int firstNode,
+      boolean mayBeLost,
       long timeoutMillis,
       Runnable afterFirst,
       Consumer<Result> done) {
     var nodes = context.otherReplicas(firstNode).iterator();
-    new Round(wanted, nodes, timeoutMillis, afterFirst, done).askNext();
+    var round = new Round(wanted, nodes, timeoutMillis, afterFirst, done);
+    round.mayBeLost = mayBeLost;
+    round.askNext();
   }
 
   void fetchOnlyFrom(int node, List<BodyRef> wanted, long timeoutMillis, Consumer<Result> done) {
@@ -158,6 +163,7 @@ final class BodyFetcher {
     /** Whether it leaves {@link #helpfulNode} as it is. */
     private boolean isAside;
 
+    private boolean mayBeLost;
     private boolean wasTurnedAway;
     private boolean showsDamage;
 
@@ -184,10 +190,7 @@ final class BodyFetcher {
         return;
       }
       int node = nodes.next();
-      // A snapshot asks again and again before it gives a body up.
-      if (showsDamage
-          && context.isPreparingSnapshot()
-          && !silences.isWorthAsking(node, context.loop().nowMillis())) {
+      if (showsDamage && mayBeLost && !silences.isWorthAsking(node, context.loop().nowMillis())) {
         askNext();
         return;
       }

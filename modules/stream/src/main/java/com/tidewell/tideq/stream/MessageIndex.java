@@ -43,8 +43,7 @@ final class MessageIndex {
     rows = new RowWriter(table);
     labels = new LabelIndex(table, cacheBytes / 8);
     sleep = new SleepIndex(this, table, cacheBytes / 8);
-    var row = table.get(RowKind.LOSSES.key());
-    losses = row == null ? 0 : new Decoder(row).number();
+    losses = lossesIn(table);
     subjects =
         new RowCache<>(
             cacheBytes / 2,
@@ -62,6 +61,11 @@ final class MessageIndex {
     var subject = readSubject(saved, id.subject());
     var page = id.number() == subject.tailNumber() ? subject.tail : readPage(saved, id);
     return id.slotsThrough(subject.last) & ~page.filled();
+  }
+
+  static long lossesIn(PageReader saved) {
+    var row = saved.get(RowKind.LOSSES.key());
+    return row == null ? 0 : new Decoder(row).number();
   }
 
   /** The bodies of a saved index's first subjects. */

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.storage.PageReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class SnapshotBodies {
   private final Filling filling;
   private final Pruner pruner;
   private final PageReader snapshot;
+  private final long firstAfterLoss;
   private final int donorNode;
   private final SecondDonor second;
   private final FetchWindow window;
@@ -78,6 +80,7 @@ final class SnapshotBodies {
     this.filling = filling;
     this.pruner = pruner;
     this.snapshot = snapshot;
+    firstAfterLoss = MessageIndex.lossesIn(snapshot) << StateMachine.LEAP_BITS;
     this.donorNode = donorNode;
     second = new SecondDonor(context, fetcher, () -> donorNode);
     window = new FetchWindow(context.settings());
@@ -214,6 +217,7 @@ final class SnapshotBodies {
     fetcher.fetch(
         batch,
         donorNode,
+        batch.stream().allMatch(ref -> ref.sequence() < firstAfterLoss),
         timeoutMillis,
         () -> {
           window.end(batch, context.loop().nowMillis() - beganMillis);

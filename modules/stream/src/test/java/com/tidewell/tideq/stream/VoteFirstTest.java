@@ -139,6 +139,19 @@ class VoteFirstTest {
   }
 
   @Test
+  void butWithNoLossAcceptedEveryBatchWaitsForASilentReplica() {
+    gather();
+    cluster.faults(leader).backedUpAfterCopies = 0;
+    cluster.nodes.get(leader).storage().damageAll();
+    cluster.nodes.network().cut(other, wiped);
+    wipe(wiped);
+
+    cluster.simulation.runFor(30_000);
+
+    assertThat(hasVote(wiped)).isFalse();
+  }
+
+  @Test
   void whichItHasOnceTheLastNodeIsBackWithAnEmptyDisk() {
     acceptLossAmidTheFill();
     wipe(other);
