@@ -66,6 +66,17 @@ The 0.90 is the first burst being repaid. Were it forgiven, bursts with pauses w
 - The share's floor was first 0.6 of an equal share of *all* nodes. A flood on 10 of 1,000 fell to 0.09 of its quota, and took 40 s to come back. The floor now counts only the nodes that the tenant has called: 0.66 at worst.
 - A loop pays ahead, and lets a call in while it has anything left. For bytes, 43 prepaid ones let a call of 4 KB in, whose payment bought 43 more: the quota held nothing. The unit test's quota was too small to prepay. The simulator found it in three seeds of its first 24. Nothing is now paid ahead into debt.
 
+**On five real nodes,** with a quota of 40 a second and eight waiting clients on each. One run, without the first three seconds of each case, in which up to 294 came in one.
+
+| Case | Admitted a second |
+|---|---|
+| Format 8, and until finalizing | About 200 |
+| All five | 35.9 |
+| Then one alone, from its sixth second; 10, 22 and 32 in its first three | 36.6 |
+| A quota of bytes that is worth 40 sends | 36.6 |
+| The arbiter is killed | 40.1, and at most 46 in a second |
+| The catalog has no majority | 37.6 |
+
 **Cost,** in the same model, with 1,000 nodes, 3,000 tenants and 450,000 calls a second spread evenly, which is the worst spread. One run on a shared machine; the times leave out the links, and the model's caches are cold.
 
 | Every tenant | Reports a second | To the arbiter | From it | Its core | Each node's |
