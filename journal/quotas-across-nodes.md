@@ -1,6 +1,6 @@
 # Quotas and keys without a shared counter
 
-**Decision.** No quota has a shared counter. One node steers a share of each rate for all the others, connections count on each node, queues are counted from the node's copy of the catalog, and stored bytes are measured afterwards.
+**Decision.** No quota has a shared counter. One node steers a share of each rate and of the connections for all the others, queues are counted from the node's copy of the catalog, and stored bytes are measured afterwards.
 
 A tenant can call any node, and the catalog is off the data path. An exact cluster-wide quota would put a round trip, or
 a lease protocol, on every call. The options here were reasoned about, not built, except the chosen ones.
@@ -87,4 +87,6 @@ The 0.90 is the first burst being repaid. Were it forgiven, bursts with pauses w
 
 If that ever matters, small uses can be sampled: keeping each with a chance in proportion to its size bounds a tenant's entries in a round, whatever the number of nodes.
 
-**Connections stay each node's.** That quota guards a node's own memory and files. Counted for the cluster, it would let a tenant put all of its connections on one node.
+On three real nodes with the main job at 2,000 messages a second, the purses and buckets had 9 of 33,976 samples: [the profile](usage-to-bill.md#what-the-main-job-pays).
+
+**Connections** were first left to each node, on the ground that they guard its own memory. But budgets do that, and a quota of 100 that allows 2,700 is no quota. What is open at the end of a round counts as spent for that round, and the same arbiter steers it. A long poll does not end when the share falls, so a swing was feared. With three times too many workers, the model's mean was 0.90 of the quota for calls of 20 s, and 0.99 to 1.00 for those of 2 s or less.

@@ -49,7 +49,7 @@ One node of `tideq dev` with 8 shards shared three cores with its client and wit
 | `DescribeTenant` | 7.3 | 33 |
 | `ListTenants`, a page of 1,000 | 15.8 | 34 |
 
-The last two decode every shard's marks for the stored bytes, on a loop that also serves clients. `tideq usage --csv` took 3.6 s for all tenants.
+The last two then decoded every shard's marks for the stored bytes, on a loop that also serves clients. `tideq usage --csv` took 3.6 s for all tenants.
 Each queue got one message, and 60,001 were billed over all tenants. `tideq dev` sends one of its own as it starts.
 
 ## Checks
@@ -57,3 +57,34 @@ Each queue got one message, and 60,001 were billed over all tenants. `tideq dev`
 The simulator's seeds with gateways have a tenant that knows how many messages it has stored, some in queues that it deletes amid the faults. `sent` must equal that, and `calls` must not exceed the attempts that may have succeeded. Twenty seeds billed 1,016 messages exactly.
 
 The meter is the first thing that writes the catalog beside every test. `InterruptedChangeTest` took its write for the first of the change under test, and killed the node too early. It now counts only the change's own.
+
+## What the main job pays
+
+Three nodes shared three cores with the generator: 3,000 tenants, 60,000 queues, 2,000 messages a second for 70 s. One profile, with a sample about every 4 ms. Its 33,976 samples include the generator's set-up, so the times say more than the shares.
+
+| Code | Samples | Share | Grows with |
+|---|---|---|---|
+| `Billing`: counting, and handing on | 45 | 0.13% | Calls, and tenants in use |
+| The quotas' purses and buckets | 9 | 0.03% | Calls |
+| The meter: reading shards, and writing rows | 153 | 0.45% | Queues, and not calls |
+
+So the meter took about 0.3% of a core on each node, whatever the load. The first two came to about 1.5 us a message, with cold caches and most of the handing on in it. No build without them was timed.
+
+## Each call, on three nodes
+
+The same cluster just afterwards, idle. One run from Python, of 100 calls each unless said, with a few minutes of usage and history.
+
+| Call | Median, ms | Slowest, ms |
+|---|---|---|
+| `CreateAccessKey`, `CreateRole`; `CreateAdminKey` (5) | 5.0 to 5.4 | 11 to 30 |
+| `ListAccessKeys`, `GetAccessKeyLastUsed` | 1.0 to 1.2 | 5 to 7 |
+| `UpdateAccessKey`, `DeleteAccessKey`, `DeleteRole`, and `RemoveTenant` later or at once (8 each) | 1,000, which is their wait for the next second | 1,129 |
+| `AssumeRoleWithWebIdentity`, with boto3 | 4.5 | 153 |
+| `GetUsage`: a tenant's own; a page of 256 | 2.2; 16 | 12; 33 |
+| `DescribeTenant`; `ListTenants`, a page of 1,000 | 1.8; 6.5 | 17; 16 |
+| `SetQuotas`; `ResumeTenant` (30) | 3.6; 3.7 | 13; 12 |
+| `SuspendTenant` (30); `RevokeAdminKey` (5) | 17; 20 | 36; 40 |
+| `ListMetrics` of 20 queues; `GetMetricStatistics` | 2.1; 2.1 | 14; 20 |
+| `GetMetricData`: 140 queries of 20 queues; 500 queues, with boto3 (20) | 7.4; 52 | 27; 87 |
+
+`tideq usage --csv` took 1.6 s, and `tideq tenant list --by-queues` 5.2 s. The sum of stored bytes is now kept until a mark changes, so `DescribeTenant` and `ListTenants` no longer decode every shard's.

@@ -8,7 +8,7 @@ import com.tidewell.tideq.base.Encoder;
  * A tenant's limits.
  *
  * @param requestsPerSecond in the cluster
- * @param connections those kept open, and those with a call under way, on each node
+ * @param connections those kept open, and those with a call under way, in the cluster
  * @param queues in the cluster
  * @param storedMb in the cluster, counting one replica; 0 for no limit
  * @param bytesPerSecond of requests' and answers' bodies, in the cluster; 0 for no limit. {@link

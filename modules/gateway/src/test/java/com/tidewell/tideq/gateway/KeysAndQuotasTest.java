@@ -383,6 +383,21 @@ class KeysAndQuotasTest {
   }
 
   @Test
+  void aNodeAllowsOnlyItsShareOfTheCallsAndConnections() {
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(1_000, 10, 100, 0)));
+    node.backend.rates().callsOf(TENANT.account()).setShare(0.1, 0);
+    node.backend.rates().connectionsOf(TENANT.account()).setShare(0.1, 0);
+    assertThat(staysOpenAfterACall(node.connect(), TENANT)).isTrue();
+    assertThat(staysOpenAfterACall(node.connect(), TENANT)).isFalse();
+
+    node.shards.holding = true;
+    node.connect().write(node.request("ReceiveMessage", POLL));
+    node.shards.holding = false;
+
+    assertThat(call(TENANT, "SendMessage", SEND).code()).isEqualTo("RequestThrottled");
+  }
+
+  @Test
   void idleConnectionsCountAndOneTooManyIsClosedAfterItsAnswer() {
     node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(1_000, 2, 100, 0)));
     var first = node.connect();

@@ -41,7 +41,7 @@ final class TestNode {
   final FakeShards shards = new FakeShards(catalog);
 
   final FakeCalls calls = new FakeCalls(loop, shards);
-  private final Backend backend;
+  final Backend backend;
   final Gateway gateway;
 
   TestNode() {

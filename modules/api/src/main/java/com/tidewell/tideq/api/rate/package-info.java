@@ -1,6 +1,6 @@
 /**
- * What holds a tenant's calls to its rates on one node. The gateway spends from a {@code
- * RateBucket}, and the cluster sets how fast that refills.
+ * What holds a tenant to its rates and connections on one node. The gateway uses an {@code
+ * Allotment}, and the cluster sets its share.
  */
 @NullMarked
 package com.tidewell.tideq.api.rate;

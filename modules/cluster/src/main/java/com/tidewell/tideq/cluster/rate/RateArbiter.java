@@ -1,6 +1,6 @@
 package com.tidewell.tideq.cluster.rate;
 
-import com.tidewell.tideq.api.rate.RateBucket;
+import com.tidewell.tideq.api.rate.Allotment;
 import com.tidewell.tideq.base.Encoder;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -32,7 +32,7 @@ final class RateArbiter {
   private static final class Rate {
     final BitSet nodes = new BitSet();
     double debtSeconds;
-    double share = RateBucket.WHOLE;
+    double share = Allotment.WHOLE;
     boolean isHeldBack;
 
     /** Of this round: on all nodes, and on the busiest. */
@@ -59,7 +59,7 @@ final class RateArbiter {
       rate.spentMicros += use.spentMicros();
       rate.mostMicros = Math.max(rate.mostMicros, use.spentMicros());
       rate.wasRefused |= use.hasRefused();
-      if (report.arbiter() != id && !rate.isHeldBack && use.share() < RateBucket.WHOLE) {
+      if (report.arbiter() != id && !rate.isHeldBack && use.share() < Allotment.WHOLE) {
         rate.isHeldBack = true;
         rate.share = use.share();
         rate.debtSeconds = Math.max(rate.debtSeconds, BURST_SECONDS);
@@ -94,7 +94,7 @@ final class RateArbiter {
         rate.share = Math.min(rate.share, rate.mostMicros / 1e6 / seconds);
       // It stays low while a tenant rests, or bursts with pauses would each get every node's whole.
       if (load > 1 || rate.wasRefused) rate.share *= StrictMath.exp(GAIN * (1 - load));
-      rate.share = Math.clamp(rate.share, LEAST_SHARE / rate.nodes.cardinality(), RateBucket.WHOLE);
+      rate.share = Math.clamp(rate.share, LEAST_SHARE / rate.nodes.cardinality(), Allotment.WHOLE);
     }
     boolean matters = rate.debtSeconds > 0 || (rate.isHeldBack && rate.wasRefused);
     rate.spentMicros = 0;
@@ -106,7 +106,7 @@ final class RateArbiter {
   private Shares encodeShares() {
     var out = new Encoder(64);
     rates.forEach((key, rate) -> {
-      if (rate.share < RateBucket.WHOLE) Shares.encodeEntry(out, key, rate.share);
+      if (rate.share < Allotment.WHOLE) Shares.encodeEntry(out, key, rate.share);
     });
     return new Shares(id, out.toBytes());
   }

@@ -1,6 +1,6 @@
 package com.tidewell.tideq.cluster.rate;
 
-import com.tidewell.tideq.api.rate.RateBucket;
+import com.tidewell.tideq.api.rate.Allotment;
 import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What one node's buckets have seen in a round.
+ * What one node's allotments have seen in a round.
  *
  * @param arbiter which {@link RateArbiter} its shares came from
  */
@@ -19,18 +19,20 @@ record RateReport(long arbiter, List<Use> uses) implements Encodable {
 
   record Use(long key, long spentMicros, boolean hasRefused, double share) {}
 
-  /** Takes it out of the buckets. */
+  /** Takes it out of the allotments. */
   static RateReport drain(Rates rates, long arbiter, int nodes, long roundMillis) {
     long leastMicros = 1000 * roundMillis / UNREPORTED_DIVISOR / nodes;
     var uses = new ArrayList<Use>();
-    rates.drainUsed(bucket -> {
+    rates.drainUsed(each -> {
       var use =
           new Use(
-              bucket.key(),
-              bucket.takeSpentNanos() / 1000,
-              bucket.takeHasRefused(),
-              bucket.share());
-      if (use.spentMicros > leastMicros || use.share < RateBucket.WHOLE) uses.add(use);
+              each.key(),
+              each.takeSpentNanos(roundMillis) / 1000,
+              each.takeHasRefused(),
+              each.share());
+      if (use.spentMicros <= leastMicros && use.share == Allotment.WHOLE) return;
+      uses.add(use);
+      each.noteReported();
     });
     return new RateReport(arbiter, uses);
   }

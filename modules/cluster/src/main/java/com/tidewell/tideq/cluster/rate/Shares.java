@@ -1,6 +1,6 @@
 package com.tidewell.tideq.cluster.rate;
 
-import com.tidewell.tideq.api.rate.RateBucket;
+import com.tidewell.tideq.api.rate.Allotment;
 import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -34,25 +34,25 @@ record Shares(long arbiter, Bytes entries) implements Encodable {
     return entries.length() == 0;
   }
 
-  /** Gives the buckets these shares in place of those. */
+  /** Gives the allotments these shares in place of those. */
   void replace(Shares former, Rates rates, long nowMillis) {
-    var kept = new HashSet<RateBucket>();
+    var kept = new HashSet<Allotment>();
     forEach(
         rates,
-        (bucket, share) -> {
-          bucket.setShare(share, nowMillis);
-          kept.add(bucket);
+        (each, share) -> {
+          each.setShare(share, nowMillis);
+          kept.add(each);
         });
     former.forEach(
         rates,
-        (bucket, _) -> {
-          if (!kept.contains(bucket)) bucket.setShare(RateBucket.WHOLE, nowMillis);
+        (each, _) -> {
+          if (!kept.contains(each)) each.setShare(Allotment.WHOLE, nowMillis);
         });
   }
 
-  private void forEach(Rates rates, ObjDoubleConsumer<RateBucket> visitor) {
+  private void forEach(Rates rates, ObjDoubleConsumer<Allotment> visitor) {
     for (var in = new Decoder(entries); in.remaining() > 0; )
-      visitor.accept(rates.bucket(in.signed()), decodeShare(in));
+      visitor.accept(rates.withKey(in.signed()), decodeShare(in));
   }
 
   @Override

@@ -2,7 +2,9 @@ package com.tidewell.tideq.cluster.rate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +87,34 @@ final class RateArbiterTest {
         assertThat(tenant.call((first + model.random.nextInt(used)) % nodes)).isTrue();
       model.passMillisecond();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,3,30,20000", "3,3,30,50", "3,1,30,2000", "27,27,500,20000", "27,2,500,200"})
+  void threeTimesTooManyWorkersHaveTheirQuotaOfCallsUnderWayWithinAFifth(
+      int nodes, int used, int quota, int callMillis) {
+    var model = new RateModel(nodes);
+    int[] open = new int[nodes];
+    IntStream.range(0, nodes).forEach(node -> model.calls(node).follow(() -> open[node]));
+    long[] dueMillis = new long[3 * quota];
+    int[] served = new int[dueMillis.length];
+    Arrays.fill(served, -1);
+    long sum = 0;
+    while (model.nowMillis < 90_000) {
+      for (int worker = 0; worker < served.length; worker++) {
+        if (model.nowMillis < dueMillis[worker]) continue;
+        if (served[worker] >= 0) open[served[worker]]--;
+        int node = model.random.nextInt(used);
+        served[worker] = ++open[node] <= model.calls(node).limit(quota) ? node : -1;
+        if (served[worker] < 0) open[node]--;
+        dueMillis[worker] =
+            model.nowMillis + (served[worker] < 0 ? 200 : callMillis) + model.random.nextInt(50);
+      }
+      if (model.nowMillis >= 30_000) sum += Arrays.stream(open).sum();
+      model.passMillisecond();
+    }
+
+    assertThat(sum / 60_000.0 / quota).isBetween(0.8, 1.2);
   }
 
   @Test

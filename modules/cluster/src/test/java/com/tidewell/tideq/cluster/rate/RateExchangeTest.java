@@ -3,7 +3,6 @@ package com.tidewell.tideq.cluster.rate;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
@@ -63,7 +62,7 @@ class RateExchangeTest {
     for (int call = 0; call < 2 * QUOTA * seconds; call++) {
       for (int id : nodes) {
         var backend = cluster.node(id).backend(0);
-        var bucket = backend.rates().bucket(ACCOUNT, Rates.Unit.REQUESTS);
+        var bucket = backend.rates().requestsOf(ACCOUNT);
         if (!bucket.admits(QUOTA, backend.loop().nowMillis())) continue;
         var _ = bucket.spend(1, QUOTA, backend.loop().nowMillis());
         admitted++;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.rate;
 
+import com.tidewell.tideq.api.rate.Level;
 import com.tidewell.tideq.api.rate.RateBucket;
 import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.base.Decoder;
@@ -31,7 +32,11 @@ final class RateModel {
   }
 
   RateBucket bucket(int node, long account) {
-    return nodes.get(node).rates.bucket(account, Rates.Unit.REQUESTS);
+    return nodes.get(node).rates.requestsOf(account);
+  }
+
+  Level calls(int node) {
+    return nodes.get(node).rates.callsOf(1);
   }
 
   void passMillisecond() {

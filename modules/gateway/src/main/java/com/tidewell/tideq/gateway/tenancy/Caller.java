@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.gateway.auth.Secret;
@@ -34,6 +35,10 @@ public final class Caller extends KeyTable.Entry implements Prefetchable {
   final Usage.Meter meter;
   final long expiresSeconds;
   final int maxConnections;
+
+  /** So many on a node, or calls on a loop, need no look at the node's share. */
+  final int fewConnections;
+
   final int requestsPerSecond;
   final int bytesPerSecond;
   final boolean active;
@@ -53,7 +58,7 @@ public final class Caller extends KeyTable.Entry implements Prefetchable {
   private final TenantKey key;
   private final String tenantName;
 
-  Caller(Tenants.Access access, Proof proof, TenantUsage usage, long version) {
+  Caller(Tenants.Access access, Proof proof, TenantUsage usage, Rates rates, long version) {
     this.proof = proof;
     secret = proof.secret;
     token = proof.token;
@@ -70,6 +75,7 @@ public final class Caller extends KeyTable.Entry implements Prefetchable {
     var tenant = access.tenant();
     tenantName = tenant.name();
     maxConnections = tenant.quotas().connections();
+    fewConnections = (int) rates.sliceOf(maxConnections);
     requestsPerSecond = tenant.quotas().requestsPerSecond();
     bytesPerSecond = tenant.quotas().bytesPerSecond();
     active = tenant.state() == Tenant.State.ACTIVE;

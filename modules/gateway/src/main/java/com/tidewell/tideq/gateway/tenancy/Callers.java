@@ -208,7 +208,7 @@ public final class Callers {
   }
 
   private Caller make(Tenants.Access access, Caller.Proof proof, long version) {
-    return new Caller(access, proof, usageOf(access.key().account()), version);
+    return new Caller(access, proof, usageOf(access.key().account()), rates, version);
   }
 
   private TenantUsage usageOf(long account) {

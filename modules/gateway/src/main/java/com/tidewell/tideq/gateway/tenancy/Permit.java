@@ -48,8 +48,9 @@ public final class Permit {
   /** Counts the call as the tenant's until it ends. Returns whether that is within its quota. */
   boolean countCall() {
     isCounted = true;
-    isMetered = ++caller.usage.openCalls > TenantUsage.slackOf(caller.maxConnections);
-    return !isMetered || caller.meter.beginCall() <= caller.maxConnections;
+    isMetered = ++caller.usage.openCalls > caller.fewConnections;
+    return !isMetered
+        || caller.meter.beginCall() <= caller.meter.callsLevel.limit(caller.maxConnections);
   }
 
   /** Counts the body of its request or answer in the tenant's bytes a second. */

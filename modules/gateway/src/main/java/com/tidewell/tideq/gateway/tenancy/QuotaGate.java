@@ -56,7 +56,12 @@ public final class QuotaGate {
       applicant.admit(permit);
       return;
     }
-    applicant.countConnection(caller.meter, caller.maxConnections);
+    var meter = caller.meter;
+    applicant.countConnection(
+        meter,
+        meter.connections() < caller.fewConnections
+            ? caller.maxConnections
+            : meter.connectionsLevel.limit(caller.maxConnections));
     if (!permit.countCall()) {
       throttle(permit, overConnections);
     } else if (!caller.usage.admits(caller.requestsPerSecond, loop)) {

@@ -5,8 +5,8 @@ import com.tidewell.tideq.base.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One tenant on one loop, which has a thousandth of its quota of calls under way to itself. It is
- * itself the purse for its requests, which spares every call a cache miss.
+ * One tenant on one loop, which has a slice of its quota of calls under way to itself. It is itself
+ * the purse for its requests, which spares every call a cache miss.
  */
 final class TenantUsage extends Purse {
   final long account;
@@ -34,8 +34,8 @@ final class TenantUsage extends Purse {
   private @Nullable CostlyWork costlyWork;
 
   TenantUsage(long account, Usage.Meter meter, Rates rates) {
-    super(rates.bucket(account, Rates.Unit.REQUESTS));
-    bytes = new Purse(rates.bucket(account, Rates.Unit.BYTES));
+    super(rates.requestsOf(account));
+    bytes = new Purse(rates.bytesOf(account));
     this.account = account;
     this.meter = meter;
   }
@@ -43,9 +43,5 @@ final class TenantUsage extends Purse {
   CostlyWork costlyWork(Loop loop) {
     if (costlyWork == null) costlyWork = new CostlyWork(loop);
     return costlyWork;
-  }
-
-  static int slackOf(int quota) {
-    return quota / 1024;
   }
 }

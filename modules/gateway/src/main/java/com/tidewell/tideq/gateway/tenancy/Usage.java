@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.tidewell.tideq.api.rate.Level;
 import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.gateway.http.ConnectionCount;
 import java.util.HashMap;
@@ -31,14 +32,16 @@ public final class Usage {
 
   /** For a loop that meets the tenant for the first time. */
   TenantUsage newTenantUsage(long account, Rates rates) {
-    var usage = new TenantUsage(account, meters.computeIfAbsent(account, _ -> new Meter()), rates);
+    var usage =
+        new TenantUsage(
+            account, meters.computeIfAbsent(account, _ -> new Meter(account, rates)), rates);
     usages.add(usage);
     return usage;
   }
 
   /**
-   * One tenant's calls, in one cache line. Its quota of them is the node's, so these counts cannot
-   * be kept by each loop.
+   * One tenant's calls, in one cache line. Its share of their quota is the node's, so these counts
+   * cannot be kept by each loop.
    */
   static final class Meter implements ConnectionCount {
     private static final AtomicIntegerFieldUpdater<Meter> CONNECTIONS =
@@ -51,10 +54,20 @@ public final class Usage {
 
     final AuditBudget othersAudit = new AuditBudget();
 
+    final Level connectionsLevel;
+    final Level callsLevel;
+
     volatile int connections;
 
     /** Its calls that are under way or waiting, beyond each loop's slack. */
     volatile int calls;
+
+    Meter(long account, Rates rates) {
+      connectionsLevel = rates.connectionsOf(account);
+      callsLevel = rates.callsOf(account);
+      connectionsLevel.follow(() -> connections);
+      callsLevel.follow(() -> calls);
+    }
 
     @Override
     public int connections() {

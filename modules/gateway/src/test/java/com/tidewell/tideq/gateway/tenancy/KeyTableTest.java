@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class KeyTableTest {
+  private static final Rates RATES = new Rates(() -> {});
+
   @Test
   void itFindsWhatAMapFindsAmongIdsThatDifferOnlyAtTheirEnds() {
     var random = new SplittableRandom(1);
@@ -39,9 +41,6 @@ class KeyTableTest {
     var key = new TenantKey(id, Bytes.EMPTY, 1, Scope.ALL, 0, TenantKey.NEVER);
     var access = new Tenants.Access(new Tenant("t", 1), key);
     return new Caller(
-        access,
-        new Caller.Proof(new Secret("")),
-        new TenantUsage(1, new Usage.Meter(), new Rates(() -> {})),
-        0);
+        access, new Caller.Proof(new Secret("")), new Usage().newTenantUsage(1, RATES), RATES, 0);
   }
 }

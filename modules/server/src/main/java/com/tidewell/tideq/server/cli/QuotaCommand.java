@@ -27,7 +27,7 @@ final class QuotaCommand extends Subcommand {
               paramLabel = "N",
               description = "Of requests and answers, in the cluster; 0 for no limit.")
           @Nullable Integer bytesPerSecond,
-      @Option(names = "--connections", paramLabel = "N", description = "Kept open, on each node.")
+      @Option(names = "--connections", paramLabel = "N", description = "Kept open, in the cluster.")
           @Nullable Integer connections,
       @Option(names = "--queues", paramLabel = "N", description = "In the cluster.")
           @Nullable Integer queues,
@@ -59,7 +59,7 @@ final class QuotaCommand extends Subcommand {
     return new Table("QUOTA", "LIMIT", "COUNTED")
         .row("requests-per-second", quotas.path("requestsPerSecond"), "in the cluster")
         .row("bytes-per-second", bytesPerSecond == 0 ? "none" : bytesPerSecond, "in the cluster")
-        .row("connections", quotas.path("connections"), "on each node")
+        .row("connections", quotas.path("connections"), "in the cluster")
         .row("queues", quotas.path("queues"), "in the cluster")
         .row("stored-mb", storedMb == 0 ? "none" : storedMb, "in the cluster");
   }

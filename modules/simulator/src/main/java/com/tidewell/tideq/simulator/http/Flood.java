@@ -4,14 +4,16 @@ import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simulator.world.World;
+import java.util.List;
 
 /**
- * A tenant that asks for three times its rate, through the faults and after them. It must then get
- * its quota within a fifth, also while the catalog can commit nothing.
+ * A tenant that asks for three times one of its quotas, through the faults and after them. It must
+ * then get its quota within a fifth, also while the catalog can commit nothing.
  */
 final class Flood {
   private static final int CALLS_A_SECOND = 10;
   private static final int PADDING_BYTES = 4_000;
+  private static final int POLL_SECONDS = 2;
   private static final long SETTLING_MILLIS = 8_000;
   private static final long MEASURED_SECONDS = 15;
 
@@ -25,15 +27,22 @@ final class Flood {
   Flood(World world, Sdk sdk, String tenant, AccessKey key) {
     this.world = world;
     this.sdk = sdk;
-    boolean limitsBytes = world.dice.oneIn(2);
-    request =
-        Request.sts(
-            key, "GetCallerIdentity", "Padding", "x".repeat(limitsBytes ? PADDING_BYTES : 0));
-    int callBytes = request.body().length() + sdk.demand(request).result.body().length();
-    String quota =
-        limitsBytes
-            ? "\"bytesPerSecond\":" + CALLS_A_SECOND * callBytes
-            : "\"requestsPerSecond\":" + CALLS_A_SECOND;
+    String limited =
+        world.dice.anyOf(List.of("requestsPerSecond", "bytesPerSecond", "connections"));
+    int ofACall = 1;
+    if (limited.equals("connections")) {
+      sdk.demand(Request.sqs(key, "CreateQueue", "QueueName", "empty"));
+      request =
+          Request.sqs(
+              key, "ReceiveMessage", "QueueUrl", "empty", "WaitTimeSeconds", "" + POLL_SECONDS);
+      ofACall = POLL_SECONDS;
+    } else {
+      request = Request.sts(key, "GetCallerIdentity", "Padding", "x".repeat(PADDING_BYTES));
+      if (limited.equals("bytesPerSecond"))
+        ofACall = request.body().length() + sdk.demand(request).result.body().length();
+    }
+    String quota = "\"%s\":%s".formatted(limited, CALLS_A_SECOND * ofACall);
+    world.trace.count("rates: limited by " + limited, 1);
     sdk.demand(Request.admin("SetQuotas", "{\"name\":\"%s\",%s}".formatted(tenant, quota)));
   }
 
