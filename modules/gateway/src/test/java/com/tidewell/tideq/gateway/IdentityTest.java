@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.AccessKey;
 import org.junit.jupiter.api.Test;
 
 class IdentityTest {
@@ -18,6 +19,18 @@ class IdentityTest {
         .contains(
             "<GetCallerIdentityResult><Arn>arn:aws-cn:iam::111122223333:root</Arn>",
             "<Account>111122223333</Account>");
+  }
+
+  @Test
+  void oneKeySignsForSeveralRegionsInAnyOrderAndAWrongSecretForNone() {
+    var forged = new AccessKey(FakeCatalog.TENANT.id(), "wrong", FakeCatalog.TENANT.account());
+    for (char region : "abababcabccba".toCharArray()) {
+      node.region = "eu-" + region + "-1";
+
+      assertThat(node.call("ListQueues", "{}").status()).isEqualTo(200);
+      assertThat(node.exchange(node.request(forged, "AmazonSQS.ListQueues", "{}")).code())
+          .isEqualTo("SignatureDoesNotMatch");
+    }
   }
 
   @Test

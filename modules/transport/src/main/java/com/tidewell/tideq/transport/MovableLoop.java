@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.Ports;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
@@ -19,6 +20,9 @@ import java.util.random.RandomGenerator;
  * they have all gone.
  */
 final class MovableLoop implements Loop {
+  /** To look it up takes ten times as long as to read the clock. */
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private static final long ORIGIN_NANOS = System.nanoTime();
 
   /** Longer than any process runs, and short enough that sums of it do not overflow. */
@@ -160,7 +164,7 @@ final class MovableLoop implements Loop {
 
   @Override
   public long cpuMillis() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1_000_000;
+    return THREADS.getCurrentThreadCpuTime() / 1_000_000;
   }
 
   @Override

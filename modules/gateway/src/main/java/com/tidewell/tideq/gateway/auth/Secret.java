@@ -4,10 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.tidewell.tideq.gateway.http.Words;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An access key's secret, with the signing key that it last gave. That one is good for a day and a
- * region, and takes four HMACs to derive. It belongs to one loop.
+ * An access key's secret, with the signing keys that it last gave. Each is good for a day, a region
+ * and a service, and takes four HMACs to derive. It belongs to one loop.
  */
 public final class Secret {
   private static final byte[] NO_SCOPE = {};
@@ -22,6 +23,9 @@ public final class Secret {
   private long key2;
   private long key3;
 
+  /** Has the key before that, since an app that publishes and receives signs for two services. */
+  private @Nullable Secret former;
+
   public Secret(String text) {
     this.text = text;
   }
@@ -31,12 +35,14 @@ public final class Secret {
     return scope.length;
   }
 
-  /** What the signing key is for. */
-  byte[] scope() {
-    return scope;
+  /** The one that has the key for that signature's scope, if any does. */
+  @Nullable Secret keyedFor(Signature signature) {
+    if (signature.head.is(signature.scopeStart(), signature.scopeEnd, scope)) return this;
+    return former == null ? null : former.keyedFor(signature);
   }
 
   void keep(byte[] forScope, byte[] key) {
+    if (scope.length > 0) former = copyOfKey();
     scope = forScope;
     key0 = Words.get(key, 0);
     key1 = Words.get(key, Long.BYTES);
@@ -59,5 +65,15 @@ public final class Secret {
       derived = new Hmac(derived).sign(bytes, 0, bytes.length);
     }
     return derived;
+  }
+
+  private Secret copyOfKey() {
+    var copy = new Secret(text);
+    copy.scope = scope;
+    copy.key0 = key0;
+    copy.key1 = key1;
+    copy.key2 = key2;
+    copy.key3 = key3;
+    return copy;
   }
 }

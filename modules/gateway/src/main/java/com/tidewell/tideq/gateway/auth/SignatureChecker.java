@@ -23,9 +23,9 @@ public final class SignatureChecker {
   /** Throws unless the holder of this secret signed the request that has this body. */
   public void verify(Signature signature, byte[] body, int bodyLength, Secret secret) {
     var head = signature.head;
-    boolean keyKnown = head.is(signature.scopeStart(), signature.scopeEnd, secret.scope());
-    if (keyKnown) {
-      secret.setKeyOf(hmac);
+    var keyed = secret.keyedFor(signature);
+    if (keyed != null) {
+      keyed.setKeyOf(hmac);
       check(signature, body, bodyLength, hmac);
       return;
     }

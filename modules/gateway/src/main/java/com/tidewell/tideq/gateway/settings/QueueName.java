@@ -81,8 +81,13 @@ public record QueueName(long account, String name) {
   }
 
   public static boolean isValid(String name) {
-    return name.length() <= MAX_LENGTH
-        && isWord(isFifo(name) ? name.substring(0, name.length() - FIFO_SUFFIX.length()) : name);
+    return name.length() <= MAX_LENGTH && isWellSpelt(name);
+  }
+
+  /** The same at any length, as topics may have longer names. */
+  public static boolean isWellSpelt(String name) {
+    String stem = isFifo(name) ? name.substring(0, name.length() - FIFO_SUFFIX.length()) : name;
+    return !stem.isEmpty() && WORD.matchesAllOf(stem);
   }
 
   public static boolean isFifo(String name) {

@@ -10,7 +10,6 @@ import java.util.regex.Pattern;
 /** A topic's account and name, which its ARN spells out. */
 public record TopicName(long account, String name) {
   private static final int MAX_LENGTH = 256;
-  private static final Pattern NAME = Pattern.compile("[\\w-]+(\\.fifo)?");
   private static final Pattern REGION = Pattern.compile("arn:[^:]*:sns:([a-z0-9-]{1,32}):");
   private static final int ARN_FIELDS = 6;
 
@@ -54,7 +53,7 @@ public record TopicName(long account, String name) {
   }
 
   public static boolean isValid(String name) {
-    return name.length() <= MAX_LENGTH && NAME.matcher(name).matches();
+    return name.length() <= MAX_LENGTH && QueueName.isWellSpelt(name);
   }
 
   /** Its name in the catalog. */
