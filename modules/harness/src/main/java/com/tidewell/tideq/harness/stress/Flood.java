@@ -58,5 +58,6 @@ final class Flood implements Case {
     findings.atLeast("others' % of their rate", 100 * others.goodput() / settings.rate(), 95);
     findings.atMost("quiet p99", beside.p99Millis(), 2 * calm.healthyCalls().p99Millis());
     findings.atMost("others' p99", others.healthyCalls().p99Millis(), 2 * calmMillis);
+    findings.note("quiet p50 %.0f, others' %s", beside.p50Millis(), others.causes());
   }
 }
