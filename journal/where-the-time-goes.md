@@ -78,3 +78,40 @@ That is 87% of these machines' ceiling, and it failed twice.
 Once a call takes over 40 ms, the kernel acknowledges it and its answer with packets of their own. Those were 33 to 42% of the clients' packets in the second run. So a full tunnel makes itself fuller.
 
 In the first run the busiest queue went from replica to replica, and each was ejected as slow in turn. Leads were planned anew 564 times in three minutes, and 40 replicas were traded as the load climbed. 64 elections began with no fault made.
+
+## Faults at 150,000
+
+A fresh cluster of `9604cdc9`, which [widens sooner](widening-unasked.md#a-wait-that-never-ended) and shares leads by capacity, over HTTP/2 with nothing set by hand. It widened the busiest queue 54 s after the load began.
+In calm the p99 was 160 to 250 ms, and the slowest send of each 5 s took 0.3 to 0.7 s. The history checker ran beside it, and found no violation.
+
+| Fault | Rate in the worst 5 s | Slowest send through healthy nodes | The last release, earlier, over HTTP/1.1 |
+|---|--:|--:|---|
+| 32 busy loops starve a machine for 30 s | 99% | 2.5 s | 99%, 2.8 s |
+| A node is cut off and killed, and starts 10 s later | 99% | 0.6 s, and 1.9 s at its return | 99%, 4.2 s |
+| A zone is cut off for 40 s, from the clients too | 93% | 1.3 s | 96%, 1.6 s |
+| It returns | 99% | 1.6 s, and 6.6 s when its leads came back | 90%, 7.9 s |
+| All nodes restart | 91% | **18 s,** and 28,000 attempts got 503 | 96%, 9.2 s |
+
+The last column is of other machines and another protocol, so it is no comparison of builds.
+
+**Our restarts were harsher than the manual's.** The script stopped three nodes of a zone every 10 s, and went on to the next zone after 50 s, without waiting for them to be ready. We had timed it on an idle cluster, where a restart took 8 s.
+Under load one took 22 to 84 s. A stop took 5.7 s. Loops then stood still for 2 to 3 s at a time, 76 times in all. Every warm-up was cut short, by its time limit or since the node was needed, and four had carried no message.
+So cold nodes took leads, and those shards backed up for seconds.
+
+**A wasted run.** We gave the generators a start that was 2 s away, and they refused it. The faults then ran on an idle cluster for seven minutes, before we looked.
+
+## Backups at 150,000
+
+One MinIO server took the cuts. Backups were off for 45 s, and then on for 120.
+
+| | Off | On |
+|---|--:|--:|
+| Cores in a median node's loops | 1.67 | 1.63 |
+| Send p99 of each 10 s, ms | 123 to 205 | 102 to 205 |
+
+So their cost is below these machines' noise. The last cuts came every 10.0 s. They stored 5.1 GB while clients sent 77, which is 6.6%.
+
+## The balancer
+
+Each generator was to call through an HAProxy on its own machine, with the shipped file and two threads. Only eight of the 39 were set up in time, so the cluster had a sixth of the load.
+Even so five of the eight fell behind: HAProxy took 1.3 to 1.7 cores for 3,200 to 4,300 messages a second, and its machine had half a core idle. That is about 400 µs a message, or 60 cores for the peak, which is more than the nodes take.
