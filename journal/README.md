@@ -45,6 +45,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [HTTP/2 on the client port](http2-on-the-client-port.md)
 - [HTTP/2 between the balancer and the nodes](http2-behind-a-balancer.md), overtaken by that
 - [A record layer of our own for TLS](own-tls-records.md), which lost
+- [The edge, by stage](the-edge-by-stage.md)
 - [What is left in the gateway](what-is-left-in-the-gateway.md)
 - [What a request costs in the gateway](the-cost-of-a-request.md), overtaken by [Actions in place](actions-in-place.md)
 
