@@ -106,9 +106,9 @@ public final class Machine {
       askPeers(process);
     } catch (NoSpaceException e) {
       process.kill();
-      if (disk.freeBytes() >= world.shape.storage().segmentBytes())
-        throw new AssertionError(
-            "no progress: %s has room for a segment, and cannot start".formatted(this), e);
+      // Only damage needs room, to be recorded.
+      if (!tampered || disk.freeBytes() >= world.shape.storage().segmentBytes())
+        throw new AssertionError("no progress: %s cannot start for lack of room".formatted(this), e);
       world.trace.count("starts without room", 1);
     }
   }
