@@ -198,7 +198,7 @@ public final class SimDisk {
   public List<Place> find(String name, Bytes wanted) {
     var places = new ArrayList<Place>();
     for (var file : files(name)) {
-      var content = directory.get(file).read(0, usedBytes(file)).toArray();
+      var content = directory.get(file).peek(0, usedBytes(file)).toArray();
       int position = com.google.common.primitives.Bytes.indexOf(content, wanted.toArray());
       if (position >= 0) places.add(new Place(file, position));
     }

@@ -77,6 +77,11 @@ final class SimFile {
   Bytes read(long position, int bytes) {
     if (position <= unreadablePosition && unreadablePosition < position + bytes)
       throw new UnreadableException("simulated bad sector", null);
+    return peek(position, bytes);
+  }
+
+  /** For the simulator itself, which no bad sector stops. */
+  Bytes peek(long position, int bytes) {
     var result = new byte[Math.clamp(size - position, 0, bytes)];
     int stored = Math.clamp(usedBytes - position, 0, result.length);
     if (stored > 0) System.arraycopy(data, (int) position, result, 0, stored);
