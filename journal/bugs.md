@@ -66,6 +66,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [An added shard was moved before it was founded, and never had a leader](bugs/added-shard-was-moved-unfounded.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [After a loss of the state store alone, an added shard was not asked for its moves](bugs/state-loss-missed-an-added-shard.md)

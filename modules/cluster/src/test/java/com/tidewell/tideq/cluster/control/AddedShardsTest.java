@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
@@ -91,6 +92,23 @@ class AddedShardsTest {
 
     assertThat(cluster.node(1).backend(0).admin().shardsToAdd()).isZero();
     assertThat(cluster.drain(drained, queue)).containsExactly("job");
+  }
+
+  /** The controller then plans five times a second, and surveys only every two. */
+  @Test
+  void shardThatIsAddedAmidAMoveIsFoundedBeforeItIsMoved() {
+    cluster = new TestCluster(5, 4, 4);
+    cluster.join(1, 5, "");
+    cluster.eventually(60_000, () -> !cluster.node(5).shards().isEmpty());
+    for (int node = 2; node <= 5; node++) cluster.starvePort(node, Ports.CATALOG);
+
+    raiseTo(6);
+    cluster.on(1, node -> node.admin().setDraining(2, true));
+    cluster.simulation.runFor(3_000);
+    cluster.feedAll();
+
+    for (int shard : List.of(4, 5))
+      cluster.eventually(60_000, () -> !cluster.leaders(Groups.stream(shard)).isEmpty());
   }
 
   @Test

@@ -108,7 +108,8 @@ public final class Machine {
       process.kill();
       // Only damage needs room, to be recorded.
       if (!tampered || disk.freeBytes() >= world.shape.storage().segmentBytes())
-        throw new AssertionError("no progress: %s cannot start for lack of room".formatted(this), e);
+        throw new AssertionError(
+            "no progress: %s cannot start for lack of room".formatted(this), e);
       world.trace.count("starts without room", 1);
     }
   }
