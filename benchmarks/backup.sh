@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# What the backup costs the main job, with MinIO as its store: off and on in turn, in one warm cluster.
+# What the backup costs the main job, with MinIO as its store: off and on in turn, during one run.
 # One node takes its share of the peak. The last core is for the generator and the store.
-# usage: benchmarks/backup.sh [PAIRS]     BENCH_ARGS overrides options of `tideq bench`, as in "--body random".
+# usage: benchmarks/backup.sh [PAIRS]     RATE (5556) is in messages a second. BENCH_ARGS overrides options of `tideq bench`, as in "--body random".
 set -euo pipefail
 source "$(dirname "$0")/lib/cluster.sh"
 
@@ -22,29 +22,46 @@ store_pid=$!
 trap 'kill $store_pid; stop_cluster' EXIT
 read -ra overrides <<<"${BENCH_ARGS:-}"
 
-stored_bytes() {
-  du -sb "$cluster_dir/store/backups" | cut -f1
+rate=${RATE:-5556}
+seconds=30
+progress=$cluster_dir/progress.txt
+
+# The node's CPU so far, in microseconds, and the size of the store.
+sample() {
+  echo "$(awk -v tick="$(getconf CLK_TCK)" '{ printf "%d", ($14 + $15) * 1000000 / tick }' "/proc/$(node_pids)/stat")" \
+    "$(du -sb "$cluster_dir/store/backups" 2>/dev/null | cut -f1)"
 }
 
-run() {
-  local before
-  before=$(stored_bytes)
-  bench --queues 2222 --rate 5556 --threads 1 --warmup 10s --duration 30s --seed "$RANDOM" "${overrides[@]}" --json \
-    >"$cluster_dir/result.json" 2>"$cluster_dir/progress.txt" || die "a run has failed: $(tail -n 3 "$cluster_dir/progress.txt")"
-  jq -r --arg name "$1" --argjson stored $(($(stored_bytes) - before)) \
-    '"\($name): \(.messagesPerSecond | round)/s, \(.serverCpu.microsPerMessage) us, send \(.sendMillis | "\(.p50)/\(.p99)/\(.p999)") ms,"
-    + " stored \($stored / (.messagesPerSecond * 40 * 4096) * 1000 | round / 10)% of the bytes sent"' "$cluster_dir/result.json"
+measure() {
+  local before after
+  sleep 8
+  before=$(sample)
+  sleep $seconds
+  after=$(sample)
+  tail -n $seconds "$progress" | tr -d , | awk '{ print $8 }' | sort -g | paste -sd ' ' |
+    awk -v name="$1" -v before="$before" -v after="$after" -v messages=$((rate * seconds)) '{
+      split(before, a); split(after, b)
+      printf "%s: %.1f us, stored %.1f%% of the bytes sent; send p99 %s ms in the middle second, %s in the worst\n",
+        name, (b[1] - a[1]) / messages, 100 * (b[2] - a[2]) / messages / 4096, $(int(NF / 2)), $NF }'
 }
 
-start_backup() {
-  tideq backup start --to s3://backups --endpoint "http://$store" >/dev/null
+backup() {
+  nice "$root/bin/tideq" --cluster "$cluster_dir/cluster.json" backup "$@" >/dev/null
 }
 
-start_backup
-run "warming up"
+start=(start --to s3://backups --endpoint "http://$store")
+backup "${start[@]}"
+bench --queues 2222 --rate "$rate" --threads 1 --warmup 45s --duration 1h --stop-file "$cluster_dir/stop" --seed "$RANDOM" \
+  "${overrides[@]}" --json >"$cluster_dir/result.json" 2>"$progress" &
+bench_pid=$!
+trap 'touch "$cluster_dir/stop"; wait $bench_pid || true; kill $store_pid; stop_cluster' EXIT
+sleep 50
 for _ in $(seq "${1:-3}"); do
-  tideq backup stop >/dev/null
-  run off
-  start_backup
-  run on
+  measure on
+  backup stop
+  measure off
+  backup "${start[@]}"
 done
+touch "$cluster_dir/stop"
+wait $bench_pid || die "the run has failed: $(tail -n 3 "$progress") $(jq -c .checks "$cluster_dir/result.json")"
+echo "Every check passed."

@@ -8,7 +8,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.queue.call.Operation;
-import com.tidewell.tideq.queue.cleanup.PurgeHolds;
+import com.tidewell.tideq.queue.cleanup.Cleanup;
 import com.tidewell.tideq.queue.history.History;
 import com.tidewell.tideq.queue.metrics.Census;
 import com.tidewell.tideq.queue.metrics.CensusTaker;
@@ -192,8 +192,8 @@ public final class QueueEngine implements Engine {
     return shard.oldWork();
   }
 
-  public PurgeHolds purgeHolds() {
-    return shard.purgeHolds();
+  public Cleanup cleanup() {
+    return new Cleanup(shard.sweeper(), shard.purgeHolds());
   }
 
   @Override

@@ -202,6 +202,10 @@ public final class Shard implements Views.Observer {
     return workspace;
   }
 
+  Sweeper sweeper() {
+    return sweeper;
+  }
+
   PurgeHolds purgeHolds() {
     return purgeHolds;
   }

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.queue.cleanup.Cleanup;
 import com.tidewell.tideq.queue.cleanup.PurgeHolds;
 import com.tidewell.tideq.queue.cleanup.PurgeNote;
 import com.tidewell.tideq.raft.Replica;
@@ -25,7 +26,7 @@ final class Capture {
   final @Nullable HeldBodies bodies;
 
   /** Null unless the group is a state store. */
-  private final @Nullable PurgeHolds holds;
+  private final @Nullable Cleanup cleanup;
 
   private final Wave wave;
   private PurgeHolds.Listing purges = new PurgeHolds.Listing(List.of(), 0);
@@ -39,9 +40,9 @@ final class Capture {
       Loop loop,
       Replica<?> replica,
       @Nullable HeldBodies bodies,
-      @Nullable PurgeHolds holds,
+      @Nullable Cleanup cleanup,
       Wave wave) {
-    this.holds = holds;
+    this.cleanup = cleanup;
     this.group = group;
     this.loop = loop;
     this.replica = replica;
@@ -67,7 +68,7 @@ final class Capture {
               local.loop(),
               local.state().replica(),
               null,
-              local.purgeHolds(),
+              local.cleanup(),
               wave));
     }
     return all;
@@ -76,6 +77,7 @@ final class Capture {
   void arm() {
     isWatching = true;
     replica.tap().watch(this::freezeIfPast);
+    if (cleanup != null) cleanup.sweeper().hurry();
   }
 
   /**
@@ -108,7 +110,7 @@ final class Capture {
 
   /** Its cut is in the store. */
   void published() {
-    if (holds != null) holds.saved(purges.throughKey());
+    if (cleanup != null) cleanup.purgeHolds().saved(purges.throughKey());
   }
 
   void letBodiesGo() {
@@ -128,7 +130,7 @@ final class Capture {
     stopWatching();
     still = replica.tap().freezeIfLeader();
     if (still != null && bodies != null) endHold = bodies.hold();
-    if (still != null && holds != null) purges = holds.list();
+    if (still != null && cleanup != null) purges = cleanup.purgeHolds().list();
   }
 
   private void stopWatching() {

@@ -26,6 +26,9 @@ public final class Participant {
   /** With no word from its coordinator for so long, a node lets go of all that it has frozen. */
   private static final long ABANDONED_MILLIS = 8_000;
 
+  /** For the sweepers to release what has finished. That is most of what a cut would upload. */
+  private static final long SWEEP_MILLIS = 60;
+
   private static final int MOST_UPLOADS = 4;
 
   /** This node's state in one round. */
@@ -108,7 +111,9 @@ public final class Participant {
           capture.arm();
           done.accept(true);
         },
-        _ -> answer.accept(new Armed(begun.ticket, home.wallMillis())));
+        _ ->
+            home.schedule(
+                SWEEP_MILLIS, () -> answer.accept(new Armed(begun.ticket, home.wallMillis()))));
   }
 
   private Frozen ready(Token ticket) {

@@ -208,7 +208,7 @@ public final class LaneHost {
             stream,
             state,
             engine,
-            engine.purgeHolds(),
+            engine.cleanup(),
             door.sends(),
             door.work(),
             streamHost.storage()::retainedBytes);

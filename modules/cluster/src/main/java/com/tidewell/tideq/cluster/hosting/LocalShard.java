@@ -4,7 +4,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.routing.SendMeter;
 import com.tidewell.tideq.cluster.routing.WorkMeter;
 import com.tidewell.tideq.queue.Engine;
-import com.tidewell.tideq.queue.cleanup.PurgeHolds;
+import com.tidewell.tideq.queue.cleanup.Cleanup;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.ReplicatedStream;
 import java.util.function.LongSupplier;
@@ -16,7 +16,7 @@ public record LocalShard(
     ReplicatedStream stream,
     StateStore state,
     Engine engine,
-    PurgeHolds purgeHolds,
+    Cleanup cleanup,
     SendMeter sends,
     WorkMeter work,
     LongSupplier heldBytes) {}

@@ -26,6 +26,9 @@ final class SweepSchedule {
 
   private int tidyAtSize = SPARE_APPOINTMENTS;
 
+  /** Those in the line up to this time are due at once. */
+  private long hurriedThroughMillis = Long.MIN_VALUE;
+
   SweepSchedule(Views views) {
     this.views = views;
   }
@@ -39,6 +42,11 @@ final class SweepSchedule {
     view.inLine = true;
     line.enqueue(nowMillis + GATHER_MILLIS);
     line.enqueue(view.subject());
+  }
+
+  /** For those that are in the line now. */
+  void hurry(long nowMillis) {
+    hurriedThroughMillis = nowMillis + GATHER_MILLIS - 1;
   }
 
   /** Does nothing if the queue has an earlier appointment. */
@@ -66,7 +74,9 @@ final class SweepSchedule {
   }
 
   private long firstInLineMillis() {
-    return line.isEmpty() ? SweepState.NEVER : line.firstLong();
+    if (line.isEmpty()) return SweepState.NEVER;
+    long dueMillis = line.firstLong();
+    return dueMillis <= hurriedThroughMillis ? dueMillis - GATHER_MILLIS : dueMillis;
   }
 
   private @Nullable QueueView appointed(long subject, long dueMillis) {

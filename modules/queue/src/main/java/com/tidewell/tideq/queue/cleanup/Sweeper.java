@@ -76,6 +76,14 @@ public final class Sweeper {
     setTimer();
   }
 
+  /** Releases what has finished without the usual wait, so that a backup need not upload it. */
+  public void hurry() {
+    if (!stores.isLeader()) return;
+    sweepSchedule.hurry(loop.nowMillis());
+    pausedUntilMillis = 0;
+    setTimer();
+  }
+
   public void close() {
     closed = true;
     if (timer != null) timer.cancel();
