@@ -327,12 +327,14 @@ public record NodeConfig(
         : !isLoopback(HostAndPort.fromString(peerListen).getHost());
   }
 
-  /** How long after the start of the process a warm-up may last. */
-  public long warmUpMillis() {
+  /**
+   * Until how long after the start of the process a rehearsal may last that began then. Only an
+   * operator's limit counts the time before: a node with much to load needs its rehearsal no less.
+   */
+  public long warmUpEndMillis(long beganMillis) {
+    if (warmUpSeconds != null) return 1000L * warmUpSeconds;
     int byCores = WARM_UP_CORE_SECONDS / Runtime.getRuntime().availableProcessors();
-    return 1000L
-        * Objects.requireNonNullElse(
-            warmUpSeconds, Math.max(LEAST_DEFAULT_WARM_UP_SECONDS, byCores));
+    return beganMillis + 1000L * Math.max(LEAST_DEFAULT_WARM_UP_SECONDS, byCores);
   }
 
   /** Without the setting it is the launcher's choice, which follows a container's limit. */

@@ -89,7 +89,7 @@ public final class WarmUp {
   private boolean isWorthIt(Future<?> rush) {
     long beganMillis = uptimeMillis();
     var rate = new SendRate();
-    while (hasTime()) {
+    while (hasTime(beganMillis)) {
       boolean lastLook = rush.isDone();
       var readings = readShards();
       readings.forEach(rate::add);
@@ -129,10 +129,11 @@ public final class WarmUp {
 
   /** Ends the rehearsal, and says why. */
   private String watch(Rehearsal rehearsal, boolean mayBeNeeded) {
+    long beganMillis = uptimeMillis();
     var ended = rehearsal.start();
     int timesNeeded = 0;
     var obstacles = askForObstacles();
-    while (!ended.isDone() && hasTime()) {
+    while (!ended.isDone() && hasTime(beganMillis)) {
       Uninterruptibles.sleepUninterruptibly(ASK_EVERY);
       if (!mayBeNeeded || !obstacles.isDone()) continue;
       timesNeeded = obstacles.join().isEmpty() ? 0 : timesNeeded + 1;
@@ -161,8 +162,8 @@ public final class WarmUp {
         .exceptionally(failure -> List.of(failure.toString()));
   }
 
-  private boolean hasTime() {
-    return uptimeMillis() < config.warmUpMillis();
+  private boolean hasTime(long beganMillis) {
+    return uptimeMillis() < config.warmUpEndMillis(beganMillis);
   }
 
   private static long uptimeMillis() {
