@@ -204,6 +204,8 @@ public final class Survey {
   }
 
   Standing standing(int node) {
+    // A warm-up makes any node slow.
+    if (says(node, Report.DECLINES_LEADS)) return Standing.WELL;
     if (says(node, NodeStatus.SLOW)) return Standing.EJECTED;
     var report = byNode.get(node);
     if (report == null

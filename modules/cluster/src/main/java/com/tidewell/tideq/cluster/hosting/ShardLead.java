@@ -35,11 +35,11 @@ final class ShardLead {
   /** How long a node must have been wanted and fit, unless this one has to be rid of its lead. */
   private static final long TRIAL_MILLIS = 1_000;
 
-  /** A node gets its shards back spread over this time, so that its delays show what it carries. */
+  /**
+   * A node gets its shards back over this time, the lightest first. Its code is compiled on those,
+   * and its delays show whether it can carry more.
+   */
   private static final long ROUND_MILLIS = 4_000;
-
-  /** A few ticks, since they may be late. */
-  private static final long TURN_MILLIS = 300;
 
   private final int self;
   private final int shard;
@@ -54,6 +54,11 @@ final class ShardLead {
   private List<Integer> ranking = List.of();
   private int onTrial;
 
+  /** For how long in all the wanted node has been fit. The count stops while it falls behind. */
+  private long fitMillis;
+
+  private long steeredMillis;
+
   /** Whether this node is stopping, warming up or ejected, or its replica is moving away. */
   private boolean declines;
 
@@ -62,6 +67,9 @@ final class ShardLead {
 
   /** Whether the stream replica here is behind, or has no leader. */
   private boolean streamLags;
+
+  /** For how long it has lagged while this node led the state. */
+  private long unableMillis;
 
   private boolean stallLogged;
 
@@ -91,13 +99,17 @@ final class ShardLead {
     }
     if (!declines) away.remove(self);
     ranking = plan.ranking(shard, placement, away::contains);
-    logStall(now);
+    unableMillis = unable.update(state.isLeader() && streamLags, now);
+    logStall();
   }
 
   void steer(LeadPlan.Turn turn, long now) {
     int wanted = stream.isLeader() && !declines ? wanted() : 0;
     long trialMillis = trial.update(wanted != 0 && wanted == onTrial, now);
     onTrial = wanted;
+    if (!stream.isLeader() || first(ranking) == self) fitMillis = 0;
+    else if (trialMillis > 0) fitMillis += now - steeredMillis;
+    steeredMillis = now;
     if (!stream.isLeader()) {
       steerState(now);
     } else if (declines) {
@@ -145,13 +157,14 @@ final class ShardLead {
     if (state.isLeader() && !away.isEmpty()) return trialMillis >= LEADERLESS_MILLIS;
     if (trialMillis < TRIAL_MILLIS) return false;
     if (!state.isLeader()) return true;
-    long sinceTurnMillis =
-        Math.floorMod(now - ROUND_MILLIS * turn.index() / turn.of(), ROUND_MILLIS);
-    return sinceTurnMillis < TURN_MILLIS && returns.tryNow(now);
+    long turnMillis = TRIAL_MILLIS + ROUND_MILLIS * turn.index() / turn.of();
+    return fitMillis >= turnMillis && returns.tryNow(now);
   }
 
   private void steerState(long now) {
     if (!state.isLeader() || followStream() || !(streamLags || leaving)) return;
+    // After an outage of both groups, the stream's election may be just behind the state's.
+    if (!leaving && stream.leader() == 0 && unableMillis < LEADERLESS_MILLIS) return;
     int heir = heir(Fitness.RELUCTANT);
     // If no replica has a current stream, the lead would go round and round.
     if (heir != 0 && escapes.tryNow(now)) state.transferLeadership(heir);
@@ -190,8 +203,8 @@ final class ShardLead {
     return state.isLeader() && inState.compareTo(inStream) < 0 ? inState : inStream;
   }
 
-  private void logStall(long now) {
-    boolean stalled = unable.update(state.isLeader() && streamLags, now) >= TRIAL_MILLIS;
+  private void logStall() {
+    boolean stalled = unableMillis >= TRIAL_MILLIS;
     if (stalled && !stallLogged)
       LOG.warn(
           "This node cannot serve {}: it leads the state, but its stream is behind. Stream: {}. State: {}",

@@ -27,7 +27,7 @@ import java.util.function.IntPredicate;
 public final class LeadPlan {
   public static final LeadPlan NONE = new LeadPlan(Set.of(), Map.of(), Map.of());
 
-  /** A shard's place among those that prefer the same node, the heaviest first. */
+  /** A shard's place among those that prefer the same node, the lightest first. */
   public record Turn(int index, int of) {}
 
   /** Survivors have nothing to spare. */
@@ -83,7 +83,7 @@ public final class LeadPlan {
     }
     var hosts = new TreeSet<>(List.of(node));
     linked.values().forEach(placement -> hosts.addAll(placement.hosts()));
-    return new LeadPlan(hosts, leadersWithout, turns(heaviestFirst));
+    return new LeadPlan(hosts, leadersWithout, turns(heaviestFirst.reversed()));
   }
 
   /** The shard's replicas, from the one that should lead it most. Those that are away come last. */
@@ -167,9 +167,9 @@ public final class LeadPlan {
     return leaders;
   }
 
-  private static Map<Integer, Turn> turns(List<Map.Entry<Integer, Placement>> heaviestFirst) {
+  private static Map<Integer, Turn> turns(List<Map.Entry<Integer, Placement>> lightestFirst) {
     var byNode = new HashMap<Integer, List<Integer>>();
-    for (var each : heaviestFirst)
+    for (var each : lightestFirst)
       byNode
           .computeIfAbsent(each.getValue().preferred(), _ -> new ArrayList<>())
           .add(each.getKey());

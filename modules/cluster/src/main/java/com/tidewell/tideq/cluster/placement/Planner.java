@@ -308,7 +308,8 @@ public final class Planner {
     var movable = new TreeMap<Integer, Placement>();
     forEachSettled(movable::put);
     movable.remove(Groups.CATALOG_SHARD);
-    var serving = Sets.filter(members.keySet(), this::isServing);
+    var serving =
+        Sets.filter(members.keySet(), node -> isActive(node) && !health.dead().contains(node));
     long total = serving.stream().mapToLong(leadTraffic::count).sum();
     var traffic = HashMultiset.create(leadTraffic);
     loads.capacities().handicap(traffic, serving, total);

@@ -122,6 +122,32 @@ class BalancingTest {
     assertThat(busiest(cluster, 12, _ -> 1)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aNodeGetsItsLeadsBackOneByOneAndTheLightestFirst(long seed) {
+    var cluster = new TestCluster(seed, 3, 9);
+    var queues = cluster.queueOnEachShard(1);
+    IntUnaryOperator sends = shard -> 18 - 6 * (shard / 3);
+    load(cluster, queues, sends, 14);
+    var own = IntStream.range(0, 9).filter(shard -> cluster.leader(shard) == 1).boxed().toList();
+    assertThat(own).hasSize(3);
+    cluster.node(1).declineLeads(true);
+    cluster.simulation.runFor(3_000);
+
+    cluster.node(1).declineLeads(false);
+
+    for (int count = 1; count <= own.size(); count++) {
+      int expected = count;
+      Supplier<List<Integer>> led =
+          () ->
+              own.stream()
+                  .filter(shard -> cluster.node(1).replicas().get(Groups.state(shard)).isLeader())
+                  .toList();
+      cluster.eventually(2_000, () -> led.get().size() >= expected);
+      assertThat(led.get()).isEqualTo(own.subList(own.size() - count, own.size()));
+    }
+  }
+
   @Test
   void survivorsShareTheTrafficEvenlyAndAllLeadsGoBackAfterwards() {
     var cluster = new TestCluster(89, 3, 9);

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableSetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Member;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -102,6 +103,24 @@ class PlannerTest {
     var members = members(nodes, zones, nodes);
 
     assertThat(settle(members, first(members, shards), ALL_WELL)).isZero();
+  }
+
+  @Test
+  void aNodeThatRestartsChangesNoPreferredNode() {
+    var members = members(9, 3, 9);
+    for (int seed = 0; seed < 10; seed++) {
+      var placements = first(members, 36);
+      var weights = WeightedPlannerTest.zipf(seed, 9, 36, true).weights();
+      var loads = new Loads(weights, Map.of(), Map.of(), false);
+      settle(members, placements, ALL_WELL, loads);
+
+      for (var restarting : members) {
+        var up = new HashSet<>(ALL_WELL.up());
+        up.remove(restarting.id());
+        var health = new Health(up, Set.of(), Set.of());
+        assertThat(Planner.plan(members, placements, health, loads, Cells.UNDIVIDED)).isEmpty();
+      }
+    }
   }
 
   @Test
