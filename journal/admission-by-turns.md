@@ -36,3 +36,66 @@ A flood is a closed loop over its connections. Once its calls are held after par
 | No limit for a lone tenant? | Turns of 25 ms | Without a line its deletes no longer went before its sends, and 21,109 were refused in `CreditTest`. |
 
 So this is still feedback, but on a quantity that the loop measures itself, in the turn in which it happens.
+
+## Three nodes: turns against capacity
+
+One node had made turns of 3 ms look free. On three one-core nodes of a quiet machine they were not: a turn also sends to two peers, wakes the log's writer, and does a follower's work.
+The host withheld about 5% of the cores, and a closed loop served 9,700 a second where the last release had once had 12,439. Most cells are one trial, so differences of a tenth say little.
+
+| A closed loop of 500 Zipf tenants | Messages a second | Their p99, ms |
+|---|---|---|
+| No admission | 9,979, 8,921, 9,950 | 90, 238, 123 |
+| A limit of 9 ms, cut by up to half | 9,048, 9,357 | 180, 156 |
+| 6 ms | 9,692, 8,756 | 205, 311 |
+| 4 ms | 7,471, 8,811 | 688, 328 |
+| **6 ms, cut by up to 15%** | 9,793 | 172 |
+
+An earlier run, on nodes that were still compiling, lost about 13% at 3 ms and 18% at 2.
+
+| A flood beside 5,000 a second, through any node | Turn, weighted | Quiet p50; p99 | Steady p99 | Steady and flood, a second |
+|---|--:|---|--:|---|
+| No flood | 1.3 | 12; 41 | 35 | 5,086 |
+| No admission | 23 | 279; 655 | 2,228 | 2,441 + 6,556 |
+| 4 ms, cut by up to half | 6.8 | 55; 344 | 311 | 5,001 + 1,797 |
+| 6 ms | 9.5 | 63; 180 | 180 | 4,954 + 3,000 |
+| 6 ms, with 5 new permits a ms for 20 | 6.8 | 49; 139 | 180 | 5,123 + 1,986 |
+| 6 ms, with 48 permits at least for 16 | 10.6 | 70; 172 | 172 | 5,084 + 3,744 |
+| **6 ms, cut by up to 15%** | 10.6 | 78; 139 | 147 | 5,142 + 4,240 |
+
+The gentle cut had the best rate and the best tail. We take it that deep cuts make waves: the loop then idles, makes permits, and has another long turn. With it, turns run at nearly twice their limit.
+
+**At 70% of the ceiling the steady tenants still waited seconds.** With 6,841 a second sent to the leaders, a backlog arose in the flood's first 14 s, and then went at only 100 to 900 a second. Their p99 was 4.7 to 7.9 s, for 10 with no admission, and the quiet one's 188 to 377 ms.
+An equal share is all that the largest of them gets at its node, and it fills the pools that they share.
+
+**The flood's start is not explained.** In both clusters the trial from its 10th to its 14th second had a quiet p99 of 0.9 and 1.5 s, with some very long turns, while the flood was still dialling. On two local nodes, watched each second, no turn took over 71 ms.
+
+## What stands in the way
+
+**Twice the calm p99 and 80% of the spare capacity cannot both be had on one core.** The quiet p50 was six to eight weighted turns in each of the rows with permits, as it is in calm. So a p99 of 36 ms needs turns of under 3 ms, and those cost more than the 9% of the ceiling that the target leaves.
+Admission only picks a point on that curve. To move it, a turn must cost less, or a call must need fewer. In a profile of one node beside a flood, admission itself was under 1% of the loop.
+
+A tenant with nearly all of one node's calls pays most, since its neighbours get short turns. In alternated trials on the noisy machine it had 5,886 and 5,498 a second for 5,950 and 6,259, and earlier 3,800 to 5,200 for 5,200 to 8,000.
+The quiet p99 was then 39 to 90 ms for 139 to 197.
+
+## In the model and the rig
+
+`LoadModel` charges nothing for a turn, so its loops say that 1 ms is a full one. With that, `AdmissionTest` has the last release's bounds again: a calm call of 3 ms, and twice that beside eight floods. It tests the rule, and says nothing of real nodes' times.
+
+[The rig](stalls-as-cases.md) keeps the real 6 ms on cores that are nine times slower, so the least permits decide there. Seed 1:
+
+| Case | Goodput %, slots | Now | Quiet p99 ms, slots | Now |
+|---|--:|--:|--:|--:|
+| A lasting flood | 108 | 98 | 267 | 148 |
+| Twice the ceiling | 93 | 95 | 340 | 401 |
+| Three times | 88 | 86 | 387 | 363 |
+| One tenant offers 80%, and others 8 | About 64 | 87 | | 88 |
+
+The slots' figures are those of their entries. "Its flood lasts" now allows 220 and 180 ms where it allowed 720 and 320, but asks for 95% where it asked for 100. Its first bounds, of 150 and 120 ms, are still a known bug.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A quiet p99 of 19 ms for 12, beside 6,000 connections | The flood had all of the shard's credit, and that fell as its calls waited at the leader | Calls that have waited leave a quarter free |
+| 45 ms beside endless connections | Overdue calls were shed, so the flood's next one found no line, and took that quarter | A call that has waited anywhere counts |
+| Calls waited at 95% of capacity | One long turn cut the permits | The second of saturation |
+| A weak node was deposed as an overload began | That second also allowed bursts of 2,048 | Only turns are longer in it |
+| A flood of polls was never slowed | Polls did not count as company | Only those that wait in vain do not |

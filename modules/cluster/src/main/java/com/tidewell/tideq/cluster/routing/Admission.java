@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.routing;
 
 import com.tidewell.tideq.base.Loop;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Lets a loop begin no more calls than keep its turns to a {@linkplain TurnLength length}. The rest
@@ -30,6 +31,7 @@ final class Admission<T> {
   final Line<T> line;
 
   private final Loop loop;
+  private final LongSupplier lineClock;
   private final TurnLength length;
   private final Consumer<T> begin;
   private final Runnable settle = this::settle;
@@ -42,9 +44,13 @@ final class Admission<T> {
   private boolean isSettlementDue;
   private boolean isPolling;
 
-  /** {@code begin} is given each call that has waited, when its turn has come. */
-  Admission(Loop loop, FlowControl flow, Consumer<T> begin) {
+  /**
+   * @param lineClock the one by which calls join the line
+   * @param begin is given each call that has waited, when its turn has come
+   */
+  Admission(Loop loop, LongSupplier lineClock, FlowControl flow, Consumer<T> begin) {
     this.loop = loop;
+    this.lineClock = lineClock;
     this.begin = begin;
     length = new TurnLength(loop);
     line = flow.newLine(LineName.TURN);
@@ -80,7 +86,7 @@ final class Admission<T> {
     if (now > settledMillis) adjustPermits(now - settledMillis, loop.turnMicros());
     settledMillis = now;
     for (T call; permits > 0 && (call = line.peek()) != null; ) {
-      permits -= line.take(now);
+      permits -= line.take(lineClock.getAsLong());
       begin.accept(call);
     }
     permits = Math.min(permits, MOST_SAVED);

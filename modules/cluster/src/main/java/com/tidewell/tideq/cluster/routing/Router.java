@@ -101,7 +101,10 @@ public final class Router implements Calls {
             ownBudget,
             new Holdings(ownBudget),
             new Admission<>(
-                loop, transport.flow(), call -> call.route.admit(call, clock.nowMillis())),
+                loop,
+                clock::nowMillis,
+                transport.flow(),
+                call -> call.route.admit(call, clock.nowMillis())),
             awaitingLinks,
             new Outcomes(loop),
             new CallSlots(PendingCall::new),

@@ -20,7 +20,7 @@ final class ShardAdmission {
   ShardAdmission(Loop loop, FlowControl flow) {
     this.loop = loop;
     this.flow = flow;
-    admission = new Admission<>(loop, flow, this::begin);
+    admission = new Admission<>(loop, loop::nowMillis, flow, this::begin);
   }
 
   long sendBytes() {

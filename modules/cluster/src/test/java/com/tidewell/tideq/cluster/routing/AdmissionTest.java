@@ -78,6 +78,20 @@ class AdmissionTest {
   }
 
   @Test
+  void theTimeThatABurstWaitsForItsTurnsIsCounted() {
+    var burst = model.flow(2, Kind.SEND, 0);
+    model.runFor(1_000);
+    burst.perSecond = 1_000 * 1_000;
+    model.runFor(1);
+    burst.perSecond = 0;
+    model.runFor(1_000);
+
+    var line = model.host(1).flow().stats().line(LineName.TURN);
+    assertThat(line.waited()).isPositive();
+    assertThat(line.waitedMillis()).isBetween(line.waited(), 100 * line.waited());
+  }
+
+  @Test
   void aFloodThatFollowsAnOutageIsSlowed() {
     model.runFor(2_000);
     model.host(LoadModel.LEADER).process().pause();
