@@ -25,7 +25,7 @@ A profile of one node through such a stall, in µs for each dial, without its ca
 | **All** | **about 410** | **55** | **250, or 150 without ML-KEM** |
 
 A call costs the same node 120. Sessions did resume in that profile, which saves only the signature, 25 µs by `openssl speed`: TLS 1.3 repeats the exchange, and the library has no mode without it.
-Two tickets cost 10 µs, so fewer would gain nothing. The certificate is ECDSA P-256, and Netty caches its compressed form.
+Two tickets cost 10 µs, so fewer would gain nothing. The certificate is ECDSA P-256, and Netty caches its compressed form. An operator's RSA key would add 315 µs to each full handshake at 2,048 bits, and 4,500 at 4,096, by `openssl speed`.
 
 ## The limit
 
