@@ -28,7 +28,7 @@ final class AheadCache {
   /** By the block's address. */
   private final Long2IntLinkedOpenHashMap slots = new Long2IntLinkedOpenHashMap();
 
-  private final AtomicInteger sharers = new AtomicInteger();
+  private final AtomicInteger shares = new AtomicInteger();
 
   AheadCache(Disk disk, StorageSettings settings) {
     this.disk = disk;
@@ -38,9 +38,9 @@ final class AheadCache {
     slots.defaultReturnValue(NONE);
   }
 
-  /** Changes the number of queues that are read ahead, and gives what each may have here. */
-  long share(int moreSharers) {
-    return (long) capacity * blockBytes / Math.max(1, sharers.addAndGet(moreSharers));
+  /** Changes the number of shares, and gives the size of one. */
+  long share(int moreShares) {
+    return (long) capacity * blockBytes / Math.max(1, shares.addAndGet(moreShares));
   }
 
   long blockOf(long address) {

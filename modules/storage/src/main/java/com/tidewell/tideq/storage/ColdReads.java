@@ -148,8 +148,8 @@ final class ColdReads {
     });
   }
 
-  long shareReadAhead(int moreQueues) {
-    return ahead.share(moreQueues);
+  long shareReadAhead(int moreShares) {
+    return ahead.share(moreShares);
   }
 
   /** For any other read that a loop should not wait for. */

@@ -40,7 +40,7 @@ final class Group implements GroupStorage {
   private List<Runnable> checkpointWaiters = new ArrayList<>();
   private List<Long> coldWrites = new ArrayList<>();
   private int drops;
-  private int queuesReadAhead;
+  private int readAheadShares;
   private @Nullable Runnable save;
   private @Nullable Evacuator evacuator;
 
@@ -163,9 +163,9 @@ final class Group implements GroupStorage {
   }
 
   @Override
-  public long shareReadAhead(int queues) {
-    int more = queues - queuesReadAhead;
-    queuesReadAhead = queues;
+  public long shareReadAhead(int shares) {
+    int more = shares - readAheadShares;
+    readAheadShares = shares;
     return node.coldReads.shareReadAhead(more);
   }
 

@@ -110,8 +110,8 @@ public interface GroupStorage {
    */
   void readAhead(long fromAddress, long toAddress, Runnable done);
 
-  /** Says for how many queues this group reads ahead, and gives the memory that each may use. */
-  long shareReadAhead(int queues);
+  /** Says how many shares this group takes for reading ahead, and gives the memory of one. */
+  long shareReadAhead(int shares);
 
   /** Gives null if the record fails its checksum or has been freed. */
   void read(Location location, Consumer<@Nullable LogRecord> done);

@@ -24,6 +24,11 @@ final class ReadAhead {
   private static final int MOST_SUBJECTS = 4_096;
   private static final long IDLE_MILLIS = 10_000;
 
+  /** Of a subject whose rate is not known yet. */
+  private static final int FIRST_WEIGHT = 2;
+
+  private static final int MOST_WEIGHT = 64;
+
   /** The last run of one subject. */
   private static final class Run {
     long first;
@@ -33,6 +38,8 @@ final class ReadAhead {
     long trigger = Long.MAX_VALUE;
 
     int limitBytes;
+    long bytes;
+    int weight;
     long beganMillis;
     boolean isUnderWay;
     List<Runnable> waiters = List.of();
@@ -43,6 +50,7 @@ final class ReadAhead {
   /** The least recently begun first. */
   private final Long2ObjectLinkedOpenHashMap<Run> runs = new Long2ObjectLinkedOpenHashMap<>();
 
+  private int allWeights;
   private boolean isSweepDue;
 
   ReadAhead(StreamContext context) {
@@ -86,6 +94,7 @@ final class ReadAhead {
 
   void close() {
     runs.clear();
+    allWeights = 0;
     var _ = context.storage().shareReadAhead(0);
   }
 
@@ -106,7 +115,7 @@ final class ReadAhead {
     if (start == null || context.storage().isInMemory(start.address(), start.length())) return;
     remember(subject, run);
     // The rest of its share is for the end of the last run.
-    long shareBytes = context.storage().shareReadAhead(runs.size()) * 7 / 8;
+    long shareBytes = context.storage().shareReadAhead(allWeights) * run.weight * 7 / 8;
     int limitBytes = (int) Math.min(Math.min(wantedBytes, shareBytes), GroupStorage.MAX_RUN_BYTES);
     long end = start.end();
     long last = first;
@@ -124,6 +133,7 @@ final class ReadAhead {
     run.first = first;
     run.last = last;
     run.limitBytes = limitBytes;
+    run.bytes = end - start.address();
     run.beganMillis = context.loop().nowMillis();
     run.isUnderWay = last > first;
     run.trigger = run.isUnderWay ? last - (last - first) / 8 : Long.MAX_VALUE;
@@ -149,9 +159,14 @@ final class ReadAhead {
     waiters.forEach(Runnable::run);
   }
 
+  /** For a given memory, reads are fewest if each run grows as the root of its subject's rate. */
   private void remember(long subject, Run run) {
-    runs.putAndMoveToLast(subject, run);
-    if (runs.size() > MOST_SUBJECTS) runs.removeFirst();
+    var known = runs.putAndMoveToLast(subject, run);
+    double bytesPerMilli = (double) run.bytes / Math.max(1, context.loop().nowMillis() - run.beganMillis);
+    if (known != null) allWeights -= known.weight;
+    run.weight = known == null ? FIRST_WEIGHT : Math.clamp(Math.round(Math.sqrt(bytesPerMilli)), 1, MOST_WEIGHT);
+    allWeights += run.weight;
+    if (runs.size() > MOST_SUBJECTS) allWeights -= runs.removeFirst().weight;
     if (!isSweepDue) context.later(IDLE_MILLIS, this::sweep);
     isSweepDue = true;
   }
@@ -159,8 +174,8 @@ final class ReadAhead {
   private void sweep() {
     long idleMillis = context.loop().nowMillis() - IDLE_MILLIS;
     while (!runs.isEmpty() && runs.get(runs.firstLongKey()).beganMillis <= idleMillis)
-      runs.removeFirst();
-    var _ = context.storage().shareReadAhead(runs.size());
+      allWeights -= runs.removeFirst().weight;
+    var _ = context.storage().shareReadAhead(allWeights);
     isSweepDue = !runs.isEmpty();
     if (isSweepDue) context.later(IDLE_MILLIS, this::sweep);
   }

@@ -128,8 +128,8 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
-  public long shareReadAhead(int queues) {
-    return real.shareReadAhead(queues);
+  public long shareReadAhead(int shares) {
+    return real.shareReadAhead(shares);
   }
 
   @Override
