@@ -23,6 +23,7 @@ final class Group implements GroupStorage {
       ColdReads coldReads,
       PageDatabase database,
       Checkpointer checkpointer,
+      Reclaimer reclaimer,
       Room room,
       Stop lastStop) {}
 
@@ -280,6 +281,11 @@ final class Group implements GroupStorage {
   @Override
   public long retainedBytes() {
     return liveBytes.total();
+  }
+
+  @Override
+  public boolean retainsDamagedFile() {
+    return node.reclaimer.isAnyDamaged(segment -> liveBytes.in(segment) > 0);
   }
 
   @Override

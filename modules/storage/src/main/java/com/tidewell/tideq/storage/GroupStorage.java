@@ -141,6 +141,9 @@ public interface GroupStorage {
   /** The size of the records that are retained. */
   long retainedBytes();
 
+  /** Whether some of them lie in a file that is missing, cut short or has failed a read. */
+  boolean retainsDamagedFile();
+
   /**
    * Asks that the log from this address on be kept while there is room, for lagging peers. Cold
    * files are not.

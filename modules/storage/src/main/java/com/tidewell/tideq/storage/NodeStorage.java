@@ -90,6 +90,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
             coldReads,
             recovered.pages(),
             checkpointer,
+            reclaimer,
             room,
             new GroupStorage.Stop(
                 recovered.stoppedWallMillis(),

@@ -114,6 +114,11 @@ final class Reclaimer {
     damaged.add(segment);
   }
 
+  /** Safe for any thread. */
+  boolean isAnyDamaged(LongPredicate among) {
+    return damaged.stream().anyMatch(among::test);
+  }
+
   int damagedSegments() {
     return damaged.size();
   }

@@ -76,6 +76,7 @@ final class Pledges {
         && status.term() == question.term()
         && !status.suspect()
         && !context.isPreparingSnapshot()
+        && !context.storage().retainsDamagedFile()
         && bodyRepair.health().missing() == 0;
   }
 

@@ -254,6 +254,11 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public boolean retainsDamagedFile() {
+    return real.retainsDamagedFile();
+  }
+
+  @Override
   public long stalledMillis() {
     return real.stalledMillis();
   }

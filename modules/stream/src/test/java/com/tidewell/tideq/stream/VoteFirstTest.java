@@ -184,6 +184,21 @@ class VoteFirstTest {
   }
 
   @Test
+  void norOneThatHasLostAFileAndYetToReadIt() {
+    gather();
+    cluster.simulation.runFor(60_000);
+    cluster.faults(other).backedUpAfterCopies = 0;
+    cluster.nodes.crash(other);
+    var disk = cluster.nodes.disk(other);
+    disk.delete(disk.find("log", SimulatedStream.body(2_000)).getLast().file());
+    cluster.nodes.restart(other);
+    cluster.simulation.runFor(3_000);
+    assertThat(cluster.nodes.storage(other).stats().damagedSegments()).isOne();
+
+    assertIsRebuiltWholeOrNotAtAll();
+  }
+
+  @Test
   void clusterThatIsNotFinalizedIsNotAsked() {
     cluster.nodes.foundAgain(ClusterVersion.V8);
     gather();
