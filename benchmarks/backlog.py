@@ -129,9 +129,13 @@ class Backlog:
         return f"{time.monotonic() - began:.1f} s; heap {self.nodes.live_heap_mb(3)} MB"
 
     def rebuild(self):
+        def count_trusted():
+            return (nodes.dir / "node3.log").read_text().count("is trusted in group")
+
         nodes = self.nodes
         self.begin_live()
-        voters = nodes.metrics()["group_voters"]
+        groups = nodes.get(3, "/metrics").count("\ntideq_group_suspect{")
+        trusted = count_trusted()
         wanted = nodes.metrics(3)["disk_live_bytes"]
         nodes.wipe(3)
         time.sleep(3)  # The failover is no part of the rebuild.
@@ -139,16 +143,18 @@ class Backlog:
         with self.evicting():
             began = time.time()
             nodes.start(3)
-            nodes.until(lambda: (own := nodes.metrics(3)) and not own["group_suspect"])
-            nodes.until(lambda: nodes.metrics()["group_voters"] >= voters)
+            # The metrics of groups may be five seconds old.
+            nodes.until(lambda: count_trusted() >= trusted + groups, pause=0.1)
             voting = time.time()
-            nodes.until(lambda: (own := nodes.metrics(3)) and not own["bodies_missing"], pause=0.5)
+            nodes.until(lambda: (own := nodes.metrics(3)) and not own["disk_expected_bytes"])
             ended = time.time()
         donors = nodes.cpu_seconds(1) + nodes.cpu_seconds(2) - donors
+        sends = self.live_sends(began)
+        nodes.until(lambda: not nodes.metrics(3)["bodies_missing"], seconds=10)
         return (
             f"votes {voting - began:.1f} s, whole {ended - began:.1f}:"
             f" {wanted / 1e6 / (ended - began):.0f} MB/s; CPU {nodes.cpu_seconds(3):.0f} s,"
-            f" donors' {donors:.0f}{self.live_sends(began)}"
+            f" donors' {donors:.0f}{sends}"
         )
 
     def join(self):
@@ -239,6 +245,7 @@ def main():
             backlog = Backlog(nodes, options)
             for step in options.steps:
                 print(f"{step}: {getattr(backlog, step)()}", flush=True)
+                nodes.check_running()
             backlog.end_live()
 
 

@@ -110,13 +110,16 @@ class Nodes:
     def is_ready(self, node):
         return self.get(node, "/health/ready") is not None
 
+    def check_running(self):
+        for node, process in self.processes.items():
+            if process.poll() is not None:
+                log = (self.dir / f"node{node}.log").read_text()
+                raise SystemExit(f"node {node} stopped with {process.returncode}: {log[-1500:]}")
+
     def until(self, condition, pause=0.2, seconds=3600):
         end = time.monotonic() + seconds
         while not condition():
-            for node, process in self.processes.items():
-                if process.poll() is not None:
-                    log = (self.dir / f"node{node}.log").read_text()
-                    raise SystemExit(f"node {node} stopped: {log[-1500:]}")
+            self.check_running()
             if time.monotonic() > end:
                 raise SystemExit(f"gave up after {seconds} s: {self.tideq('status')}")
             time.sleep(pause)
