@@ -162,9 +162,13 @@ final class ReadAhead {
   /** For a given memory, reads are fewest if each run grows as the root of its subject's rate. */
   private void remember(long subject, Run run) {
     var known = runs.putAndMoveToLast(subject, run);
-    double bytesPerMilli = (double) run.bytes / Math.max(1, context.loop().nowMillis() - run.beganMillis);
+    double bytesPerMilli =
+        (double) run.bytes / Math.max(1, context.loop().nowMillis() - run.beganMillis);
     if (known != null) allWeights -= known.weight;
-    run.weight = known == null ? FIRST_WEIGHT : Math.clamp(Math.round(Math.sqrt(bytesPerMilli)), 1, MOST_WEIGHT);
+    run.weight =
+        known == null
+            ? FIRST_WEIGHT
+            : Math.clamp(Math.round(Math.sqrt(bytesPerMilli)), 1, MOST_WEIGHT);
     allWeights += run.weight;
     if (runs.size() > MOST_SUBJECTS) allWeights -= runs.removeFirst().weight;
     if (!isSweepDue) context.later(IDLE_MILLIS, this::sweep);
