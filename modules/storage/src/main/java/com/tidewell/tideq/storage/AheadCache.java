@@ -30,6 +30,9 @@ final class AheadCache {
 
   private final AtomicInteger shares = new AtomicInteger();
 
+  /** Until then, the readers of a cold copy do not meet at the lock for each body. */
+  private volatile boolean isInUse;
+
   AheadCache(Disk disk, StorageSettings settings) {
     this.disk = disk;
     blockBytes = settings.blockBytes();
@@ -58,8 +61,12 @@ final class AheadCache {
   }
 
   /** By its first and last blocks. */
-  synchronized boolean holds(long address, int length) {
-    return slots.containsKey(blockOf(address)) && slots.containsKey(blockOf(address + length - 1));
+  boolean holds(long address, int length) {
+    if (!isInUse) return false;
+    synchronized (this) {
+      return slots.containsKey(blockOf(address))
+          && slots.containsKey(blockOf(address + length - 1));
+    }
   }
 
   /** Copies the bytes out. False if any of them is not here. */
@@ -79,6 +86,7 @@ final class AheadCache {
   }
 
   private synchronized void putBlock(long address, byte[] source, int from, int length) {
+    isInUse = true;
     int slot = slots.get(address);
     if (slot == NONE) slot = slots.size() < capacity ? slots.size() : slots.removeFirstInt();
     if (slot == chunks.size() * blocksPerChunk)

@@ -2,6 +2,7 @@ package com.tidewell.tideq.storage;
 
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.storage.GroupStorage.Haste;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
@@ -36,6 +37,11 @@ final class Compactor {
 
   /** Twice what a node writes at the peak that it is sized for. */
   private static final int SEGMENTS_PER_TICK = 2;
+
+  /** Copying is urgent once the old bodies in the log take this part of the room that is left. */
+  private static final int URGENT_DIVISOR = 4;
+
+  private static final int URGENT_GROUPS_AT_ONCE = 4;
 
   /** An evacuation that has not reported back by then is not waited for. Its group may be gone. */
   private static final long PATIENCE_MILLIS = 60_000;
@@ -75,6 +81,10 @@ final class Compactor {
   private volatile long overdueBytes;
   private volatile double bytesPerMilli;
   private long leastOverdueBytes = Long.MAX_VALUE;
+
+  /** What copies have lately taken of their originals in the log: a third, for tiny bodies. */
+  private double copyShare;
+
   private long busyUntilMillis = Long.MIN_VALUE;
   private long smallRoundDueMillis = Long.MIN_VALUE;
 
@@ -152,12 +162,24 @@ final class Compactor {
 
   private boolean isDue(Source source) {
     double share = source.liveShare();
-    if (room.isShort()) return share <= Reclaimer.MOST_LIVE_SHARE;
+    if (room.isShort()) return share <= Reclaimer.MOST_LIVE_SHARE || shrinks(source);
     if (!Addresses.isCold(source.number))
       return isOld(source) && (source.liveQuarters() == 1 || sorts());
     if (room.bytes() < room.logBytes()) return share <= THIN_SHARE_WHEN_HALF_FULL;
     // One that is being drained will soon be gone anyway.
     return share <= THIN_SHARE && isOld(source);
+  }
+
+  /** Whether a segment that is too full to copy frees room all the same, or has yet to show it. */
+  private boolean shrinks(Source source) {
+    return copiesGoCold()
+        && !Addresses.isCold(source.number)
+        && isOld(source)
+        && source.liveShare() * copyShare <= Reclaimer.MOST_LIVE_SHARE;
+  }
+
+  private boolean copiesGoCold() {
+    return version.atLeast(ClusterVersion.V9) && !room.isFull();
   }
 
   private boolean isOld(Source source) {
@@ -187,7 +209,7 @@ final class Compactor {
     int wholeFiles = 0;
     var chosen = new ArrayList<Source>();
     for (var source : due) {
-      boolean mayWait = source.liveQuarters() > 1 || !chosen.isEmpty();
+      boolean mayWait = (source.liveQuarters() > 1 && !shrinks(source)) || !chosen.isEmpty();
       if (source.liveBytes > (mayWait ? spareBytes : roomFor(source) / 2)) break;
       chosen.add(source);
       leftBytes -= source.liveBytes;
@@ -228,6 +250,12 @@ final class Compactor {
         : room.bytesForCopies();
   }
 
+  private Haste hasteOf(boolean isToSort) {
+    if (overdueBytes > 0 && overdueBytes * URGENT_DIVISOR > room.comfortableBytes())
+      return Haste.URGENT;
+    return isToSort && !isFallingBehind() && !room.isNearlyShort() ? Haste.YIELDING : Haste.STEADY;
+  }
+
   /** Whether old bodies have piled up by over a round's worth, since they were fewest. */
   private boolean isFallingBehind() {
     return overdueBytes - leastOverdueBytes > (long) ROUND_SEGMENTS * settings.segmentBytes();
@@ -246,15 +274,17 @@ final class Compactor {
   private final class Round {
     private final List<Source> sources;
     private final boolean isToSort;
-    private final boolean mayYield;
+    private final Haste haste;
     private final TreeMap<Integer, Move> moves = new TreeMap<>();
     private final long startMillis = worker.nowMillis();
+    private final long coldBytesBefore = coldFiles.takenBytes();
     private long copiedBytes;
+    private int running;
 
     Round(List<Source> sources, boolean isToSort) {
       this.sources = sources;
       this.isToSort = isToSort;
-      mayYield = isToSort && !isFallingBehind() && !room.isNearlyShort();
+      haste = hasteOf(isToSort);
     }
 
     /**
@@ -278,13 +308,19 @@ final class Compactor {
       noteTried();
       busyUntilMillis = worker.nowMillis() + PATIENCE_MILLIS;
       var whole = sources.stream().filter(Source::isReadWhole).limit(ROUND_WHOLE_FILES);
-      reads.preload(whole.map(Source::number).toList(), () -> worker.execute(this::next));
+      reads.preload(whole.map(Source::number).toList(), () -> worker.execute(this::start));
+    }
+
+    private void start() {
+      int atOnce = haste == Haste.URGENT ? URGENT_GROUPS_AT_ONCE : 1;
+      running = atOnce;
+      for (int i = 0; i < atOnce; i++) next();
     }
 
     private void next() {
       var entry = moves.pollFirstEntry();
       if (entry == null || isCalledOff()) {
-        end();
+        if (--running == 0) end();
         return;
       }
       busyUntilMillis = worker.nowMillis() + PATIENCE_MILLIS;
@@ -300,7 +336,7 @@ final class Compactor {
           .loop()
           .execute(() ->
               group.evacuate(
-                  move.files, mayYield, this::isCalledOff, () -> worker.execute(this::pace)));
+                  move.files, haste, this::isCalledOff, () -> worker.execute(this::pace)));
     }
 
     private void pace() {
@@ -314,6 +350,9 @@ final class Compactor {
       if (isCalledOff()) triedMillis.clear();
       else noteTried();
       busyUntilMillis = worker.nowMillis();
+      boolean isFromLog = sources.stream().noneMatch(source -> Addresses.isCold(source.number));
+      if (isFromLog && copiesGoCold() && copiedBytes > 0)
+        copyShare = (double) (coldFiles.takenBytes() - coldBytesBefore) / copiedBytes;
       if (copiedBytes > settings.segmentBytes())
         bytesPerMilli =
             (double) copiedBytes / (worker.nowMillis() - startMillis + settings.tickMillis() / 2);

@@ -356,10 +356,10 @@ final class Group implements GroupStorage {
     cut.waiters().forEach(Runnable::run);
   }
 
-  void evacuate(List<Long> segments, boolean mayYield, BooleanSupplier isCalledOff, Runnable done) {
+  void evacuate(List<Long> segments, Haste haste, BooleanSupplier isCalledOff, Runnable done) {
     var held = segments.stream().filter(segment -> liveBytes.in(segment) > 0).toList();
     if (evacuator == null || held.isEmpty()) done.run();
-    else evacuator.evacuate(held, mayYield, isCalledOff, done);
+    else evacuator.evacuate(held, haste, isCalledOff, done);
   }
 
   private List<Location> appendEach(List<Bytes> bodies) {

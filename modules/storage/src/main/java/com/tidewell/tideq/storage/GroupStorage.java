@@ -25,6 +25,16 @@ public interface GroupStorage {
     void visit(Location location, LogRecord record);
   }
 
+  /** How an evacuation shares its loop with live traffic. */
+  enum Haste {
+    /** It waits whenever the loop is late. */
+    YIELDING,
+    /** It takes the share of background work, since old bodies pile up. */
+    STEADY,
+    /** It takes turns with calls, since those bodies would fill the disk. */
+    URGENT
+  }
+
   /** Moves retained records out of files that are old or mostly dead. */
   @FunctionalInterface
   interface Evacuator {
@@ -32,11 +42,9 @@ public interface GroupStorage {
      * Has each {@linkplain #copy copied}, retains the copy and releases the original. A record's
      * segment is its address divided by {@link #segmentBytes}.
      *
-     * @param mayYield whether there is time to give way to live traffic
      * @param isCalledOff is asked before each batch, and ends the work there
      */
-    void evacuate(
-        List<Long> segments, boolean mayYield, BooleanSupplier isCalledOff, Runnable done);
+    void evacuate(List<Long> segments, Haste haste, BooleanSupplier isCalledOff, Runnable done);
   }
 
   /** Table numbers from 0 to 15 are Raft's, and those from 16 to 255 the state machine's. */

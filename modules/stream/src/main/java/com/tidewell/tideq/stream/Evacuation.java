@@ -3,6 +3,7 @@ package com.tidewell.tideq.stream;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.storage.GroupStorage;
+import com.tidewell.tideq.storage.GroupStorage.Haste;
 import com.tidewell.tideq.storage.LentRecords;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.LogRecord;
@@ -30,7 +31,7 @@ final class Evacuation {
   private final BodyReader reader;
   private final LongSet segments;
   private final Iterator<Long> unlisted;
-  private final boolean mayYield;
+  private final Haste haste;
   private final BooleanSupplier isCalledOff;
   private final Runnable done;
   private final TreeSet<PageId> pages = new TreeSet<>();
@@ -45,21 +46,21 @@ final class Evacuation {
       StreamContext context,
       BodyReader reader,
       List<Long> segments,
-      boolean mayYield,
+      Haste haste,
       BooleanSupplier isCalledOff,
       Runnable done) {
     this.context = context;
     this.reader = reader;
     this.segments = new LongOpenHashSet(segments);
-    this.mayYield = mayYield;
+    this.haste = haste;
     this.isCalledOff = isCalledOff;
     this.done = done;
     unlisted = segments.iterator();
   }
 
   static GroupStorage.Evacuator evacuator(StreamContext context, BodyReader reader) {
-    return (segments, mayYield, isCalledOff, done) ->
-        new Evacuation(context, reader, segments, mayYield, isCalledOff, done).step();
+    return (segments, haste, isCalledOff, done) ->
+        new Evacuation(context, reader, segments, haste, isCalledOff, done).step();
   }
 
   private void step() {
@@ -70,10 +71,11 @@ final class Evacuation {
       context.loop().schedule(PAUSE_MILLIS, this::step);
     } else if (unlisted.hasNext()) {
       context.bodies().addPagesIn(unlisted.next(), pages);
-      context.loop().inBackground(this::step);
+      inTurn(this::step);
     } else if (wantsMore()) {
-      findSurvivors();
-      context.loop().inBackground(this::step);
+      do findSurvivors();
+      while (haste == Haste.URGENT && wantsMore());
+      inTurn(this::step);
     } else {
       var batches = takeBatches();
       // All are read before any is written, so that they lie together and in order.
@@ -83,6 +85,11 @@ final class Evacuation {
               context.storage().borrow(batch.stream().map(Survivor::location).toList(), read),
           lent -> copy(batches, lent));
     }
+  }
+
+  private void inTurn(Runnable task) {
+    if (haste == Haste.URGENT) context.loop().execute(task);
+    else context.loop().inBackground(task);
   }
 
   private boolean wantsMore() {
@@ -133,13 +140,11 @@ final class Evacuation {
       var batch = batches.get(i);
       var read = lent.get(i);
       var slot = copied.slot(i);
-      context
-          .loop()
-          .inBackground(() -> {
-            if (context.isClosed()) slot.accept(false);
-            else copy(batch, read.records(), () -> slot.accept(true));
-            read.giveBack().run();
-          });
+      inTurn(() -> {
+        if (context.isClosed()) slot.accept(false);
+        else copy(batch, read.records(), () -> slot.accept(true));
+        read.giveBack().run();
+      });
     }
   }
 
@@ -206,8 +211,8 @@ final class Evacuation {
 
   private void rest() {
     hasCopiedToLog = false;
-    long restMillis = mayYield ? context.replica().restAfterChore(copiedBytes) : 0;
-    if (restMillis == 0) context.loop().inBackground(this::step);
-    else context.loop().schedule(restMillis, () -> context.loop().inBackground(this::step));
+    long restMillis = haste == Haste.YIELDING ? context.replica().restAfterChore(copiedBytes) : 0;
+    if (restMillis == 0) inTurn(this::step);
+    else context.loop().schedule(restMillis, () -> inTurn(this::step));
   }
 }

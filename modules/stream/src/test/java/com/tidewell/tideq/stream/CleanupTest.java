@@ -2,6 +2,7 @@ package com.tidewell.tideq.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.storage.Location;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,30 @@ class CleanupTest {
     }
     for (long subject = 2; subject <= 20; subject++) cluster.release(subject, 1, 80);
     for (int node : cluster.nodes.ids()) cluster.assertHoldsIntact(node, 1, 80);
+  }
+
+  @Test
+  void nodeThatIsShortOfRoomGoesOnCopyingBodiesThatShrink() {
+    var cluster = new SimulatedStream(1);
+    int small = cluster.follower();
+    cluster.nodes.disk(small).setCapacity(3 << 20);
+    cluster.nodes.restart(small);
+    cluster.catchUp(small);
+    cluster.faults(small).backedUpAfterCopies = 0;
+    for (long name = 1; !cluster.nodes.storage(small).stats().shortOfRoom(); name += 100) {
+      var tiny =
+          SimulatedStream.messages(name, name + 99).stream()
+              .map(each -> new Stream.Keyed(each.key(), new Stream.Draft(0, Bytes.utf8("ping"))))
+              .toList();
+      cluster.append(cluster.leader(), ORDERS, tiny);
+      cluster.simulation.runFor(10);
+    }
+    long before = cluster.nodes.storage(small).stats().liveBytes();
+
+    cluster.faults(small).backedUpAfterCopies = Long.MAX_VALUE;
+    cluster.simulation.runFor(120_000);
+
+    assertThat(cluster.nodes.storage(small).stats().liveBytes()).isLessThan(before / 2);
   }
 
   @Test
