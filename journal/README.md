@@ -124,6 +124,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 ## Lost data and recovery
 
 - [Cuts: backing up a cluster that serves](cuts.md)
+- [Restoring a queue to just before its purge](undoing-a-purge.md)
 - [Suspect replicas](suspect-replicas.md)
 - [A strict roll call](strict-roll-call.md)
 - [Proving that a disk is current](proving-a-disk-current.md)

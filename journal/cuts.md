@@ -39,11 +39,26 @@ Manifests are named by their time, not by a counter, so listing, `--at` and expi
 
 ## One queue
 
-`restore-queue` reads a subject's rows and bodies from a cut, decrypts them in the command, and sends them as `tideq import` does, which keeps FIFO order.
-The first version wrote them to a file and imported that. It could resume, but it left a tenant's messages in plain text on the operator's disk, for good if it failed. They now pass through memory, a chunk at a time, and an interrupted run starts over.
-An admin action that takes stored payloads would let unchecked bytes into shards.
+The first `restore-queue` wrote a queue's messages to a file and imported that. It could resume, but it left them in plain text on the operator's disk, for good if it failed. They now pass through memory, and an interrupted run starts over.
+[Restoring to just before a purge](undoing-a-purge.md) has the rest.
 
-Restoring to *exactly* before a purge is not built. It needs the sweeper to keep purged bodies and records until the next upload, and a cut lacks what came in the seconds after it.
+## Replacing dead bodies
+
+A shard whose runs were mostly dead was first stored anew within one cut. No cut was published meanwhile, which for a deep shard is many minutes.
+
+| Option | Against |
+|---|---|
+| Drop the runs that are older than every live message | One old message pins them all. |
+| A long upload beside the cuts, from pages that stay frozen | It pins old pages for its whole length, and a failover starts it over. |
+| **A place in the part, which each cut moves on for a third of its interval** | It takes three times as long. |
+
+The walk cannot go by the rows' keys. A subject's tail becomes a closed page meanwhile, behind the walk's back, and a queue's reader needs its bodies in order. So it goes by subject and sequence number.
+A finished repack takes over only at the *next* cut: it holds nothing back, so it may lack a body that its own cut still lists. With a late repack counted as whole (`planted-bugs/repack-ends-early.patch`), 1 of 59 seeds fails.
+
+Rows are still stored whole after a change of leader. Followers could note their changed keys too, but a row that is made and deleted between two of a follower's saves is never written there, though the old leader may have uploaded it.
+
+One shard held 1.75 million messages beside 700,000 of 4 KB, on one node with a directory as its store. Its first cut, of 4 GiB, took 35 s. Once the 700,000 had drained, its cuts came every 9 to 11 s, and each was stored 4 s after its time.
+The repack had not ended after seven of them, since most of its bodies were of 64 bytes. After a restart, the cut that stored all rows anew took 5 s, the repack's 3.3 included.
 
 ## Evidence
 
@@ -75,9 +90,32 @@ The cores were nearly saturated, so that hides a cost of 5%, and says nothing of
 Over half of the profile's samples were GHASH and the counter mode in plain Java: the JDK uses its intrinsics only in compiled callers, and a few hundred large calls compile nothing. `verify` fell from 17 to 11 CPU seconds too.
 The rate then reached 130 to 160 MiB/s in the last seconds, against a target of 500 MB/s. The store's own rate was not measured.
 
+### The upload
+
+Finished messages wait about a second for their release, and a cut uploaded them all. That was 6.6% of the bytes sent on 27 machines at 150,000 a second, with JSON that compresses, and 10.2% in one overloaded local run with bodies that do not.
+Leaving out finished bodies at the upload would need the state store's still, which may be on another node, and a restore would see them as lost. Instead each node has its sweepers run as it is armed, and answers 60 ms later. Three runs then gave 2.1, 2.1 and 2.2%.
+
+Those 27 machines showed no cost above their noise, before that change: 1.67 cores of loops a node without the backup, and 1.63 with it, in one run of 45 and 120 s. Cuts came every 10.0 s.
+[The manual](../docs/performance/features.md#backups) has the local figures. Half of the backup's 2.9% is on the loops, and half on its own threads. A first benchmark started the generator anew for each turn, and measured only that generator's warming up.
+
+### The restore
+
+One node's 2.4 GiB came from MinIO, on the same three cores of a busy machine. The store alone gave it in 1.1 to 2.2 s, to eight `curl` transfers, and the disk wrote at 1.4 GB/s. So the limit is neither. It is CPU.
+
+| Build | Whole command, s | Best second, MiB/s | Its CPU, s |
+|---|--:|--:|--:|
+| Bodies to the log, a group at a time | 12.3; 12.3; 11.9 | about 400 | 26; 27; 26 |
+| Each object read into one array, bodies to cold files, four groups at once | 11.3 | about 500 | 25 |
+| The same, with a young generation of 512 MB and huge pages | 9.8 | about 600 | 22 |
+| The first two in turn, while the machine was busier | 20.3; 19.0, and 14.7; 16.9; 20.4 | 200 to 350 | 30 to 39 |
+
+So the gain in speed is small, and within this machine's noise. What it surely saves is the node's later copy of every body from its log to cold files.
+Of 23 CPU seconds in the third row's profile, 7.6 were the compilers', 2.9 the command's start, and about 1.5 AES before it was compiled. Those do not grow with the data. The rest is 4.3 s a GB: fetching and decrypting 2.1, cold files 0.9, the restore's one loop 0.7, and the collector 0.5.
+That is 500 MB/s on a little over two cores, and 1.5 GB/s as the loop's limit. It is arithmetic: no restore ran on a quiet machine.
+
+The third row's flags were not kept. With a small heap, or no huge pages, the JVM warns on standard output, which spoils `--json`.
+
 ## Left
 
-- No cut is stored while a deep shard is uploaded anew. Repacking should run beside the cuts.
-- Bodies that are finished but not yet released are uploaded.
-- A restore fills a node's groups one after another, on one thread.
-- A clock that jumps far ahead on the catalog's leader expires all earlier cuts, and dates later ones wrongly.
+- A shard's rows are stored whole after each change of its leader, and no cut is published meanwhile.
+- A key that is revoked after the newest cut works again after a restore.

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.acceptance;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
@@ -93,10 +94,10 @@ final class SiteLoad implements AutoCloseable {
   }
 
   @Override
-  public void close() throws InterruptedException, ExecutionException {
+  public void close() throws ExecutionException {
     isOver = true;
     threads.close();
-    for (var client : clients) client.get();
+    for (var client : clients) Uninterruptibles.getUninterruptibly(client);
   }
 
   private void repeat(int meanPauseMillis, Consumer<BlockingClient> step) {
