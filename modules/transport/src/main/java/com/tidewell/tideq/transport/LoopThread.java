@@ -62,6 +62,7 @@ final class LoopThread implements Executor {
   private volatile long busyNanos;
   private volatile long backgroundNanos;
   private volatile long turns;
+  private volatile Runnable afterLinks = () -> {};
 
   LoopThread(LoopGroup group, int index, Consumer<Throwable> onFailure) {
     this.group = group;
@@ -173,6 +174,11 @@ final class LoopThread implements Executor {
     output.add(task);
   }
 
+  /** Sets what each turn does once it has read its links. Safe for any thread. */
+  void afterLinks(Runnable task) {
+    afterLinks = task;
+  }
+
   void takeOn(MovableLoop loop) {
     loops.add(loop);
   }
@@ -231,8 +237,9 @@ final class LoopThread implements Executor {
   private void takeTurn() {
     long startNanos = System.nanoTime();
     clock.nextStep();
-    events.run(waitNanos(), TASK_SLICE_NANOS);
+    events.run(answerFirst(startNanos) ? DO_NOT_WAIT : waitNanos(), TASK_SLICE_NANOS);
     startNanos += io().takeWaitedNanos();
+    afterLinks.run();
     workStartNanos = startNanos;
     boolean finished = work(startNanos);
     sendOutput();
@@ -246,6 +253,17 @@ final class LoopThread implements Executor {
     long restNanos =
         finished ? linger.restNanos(endNanos - startNanos, group.isForShards(index)) : 0;
     if (restNanos > 0) LockSupport.parkNanos(restNanos);
+  }
+
+  /**
+   * A thread that is only for clients sends no frames, so it loses nothing by writing its answers
+   * before it looks for calls. Both then wait less. Returns whether there was anything to do.
+   */
+  private boolean answerFirst(long startNanos) {
+    if (group.isForShards(index) || !hasWork()) return false;
+    runTasks(startNanos);
+    sendOutput();
+    return true;
   }
 
   private long waitNanos() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one thread's turn has for other nodes and for this node's loops. All loops on the thread
- * share it, so a turn makes one write for each peer and one {@link Handoff} for each thread.
+ * share it, so a turn makes one write for each peer, and two {@link Handoff}s for each thread.
  */
 final class Outbox {
   private static final int MAX_SPARE_HANDOFFS = 64;
@@ -55,6 +55,8 @@ final class Outbox {
     this.mesh = mesh;
     this.thread = thread;
     handoffs = new Handoff[threads];
+    // Most replies come of a turn's frames, and need not wait for the rest of it.
+    thread.afterLinks(this::handOver);
   }
 
   LoopThread thread() {
