@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,9 @@ public final class ThreadPriorities {
   private static final ImmutableMap<String, Integer> ONCE_WARM =
       ImmutableMap.of("C2 Compiler", A_THIRTIETH);
 
+  /** It wakes three times for each sync, and every send waits for it. */
+  private static final String PROMPT = "log-writer";
+
   static final Duration PERIOD = Duration.ofSeconds(5);
   private static final double BUSY_CORES = 0.5;
   private static final double WARM_COMPILER_SHARE = 0.15;
@@ -64,6 +68,7 @@ public final class ThreadPriorities {
         () -> {
           var priorities = new ThreadPriorities();
           priorities.lower(ALWAYS);
+          hasten(PROMPT);
           if (!isWarm)
             awaitWarmth(
                 cpuMillis,
@@ -93,16 +98,26 @@ public final class ThreadPriorities {
   }
 
   void lower(Map<String, Integer> nicenessByName) {
+    nicenessByName.forEach(
+        (start, niceness) -> forEachNamed(start, thread -> setNiceness(thread, niceness)));
+  }
+
+  static void hasten(String start) {
+    forEachNamed(start, thread -> ShortSlices.giveTo(idOf(thread)));
+  }
+
+  private static void forEachNamed(String start, Consumer<Path> action) {
     try (var threads = Files.newDirectoryStream(THREADS)) {
       for (Path thread : threads) {
-        String name = nameOf(thread);
-        nicenessByName.forEach((start, niceness) -> {
-          if (name.startsWith(start)) setNiceness(thread, niceness);
-        });
+        if (nameOf(thread).startsWith(start)) action.accept(thread);
       }
     } catch (IOException e) {
       LOG.warn("Background threads keep their priority: {}", e.toString());
     }
+  }
+
+  private static int idOf(Path thread) {
+    return Integer.parseInt(thread.getFileName().toString());
   }
 
   private static String nameOf(Path thread) {
@@ -115,9 +130,8 @@ public final class ThreadPriorities {
 
   /** The kernel refuses if the thread is nicer than that already. */
   private void setNiceness(Path thread, int niceness) {
-    int id = Integer.parseInt(thread.getFileName().toString());
     try {
-      var _ = (int) setPriority.invokeExact(/* PRIO_PROCESS */ 0, id, niceness);
+      var _ = (int) setPriority.invokeExact(/* PRIO_PROCESS */ 0, idOf(thread), niceness);
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }

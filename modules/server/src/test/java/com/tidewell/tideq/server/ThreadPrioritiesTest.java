@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -31,6 +32,28 @@ class ThreadPrioritiesTest {
 
     assertThat(named.get()).isEqualTo(19);
     assertThat(ownNiceness()).isEqualTo(before);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aHastenedThreadGetsShortSlicesAndKeepsItsNiceness() throws Exception {
+    var release = Splitter.onPattern("\\D").splitToList(System.getProperty("os.version"));
+    assumeTrue(
+        Integer.parseInt(release.get(0)) * 1_000 + Integer.parseInt(release.get(1)) >= 6_012);
+    var schedule = Path.of("/proc/thread-self/sched");
+    assumeTrue(Files.exists(schedule));
+    var named =
+        new FutureTask<>(() -> {
+          new ThreadPriorities().lower(Map.of("prompt", 19));
+          ThreadPriorities.hasten("prompt");
+          assertThat(ownNiceness()).isEqualTo(19);
+          return Files.readString(schedule);
+        });
+    Thread.ofPlatform().name("prompt-1").start(named);
+
+    String slice = "se.slice +: +" + ShortSlices.SLICE_NANOS + "\n";
+    assertThat(named.get()).containsPattern(slice);
+    assertThat(Files.readString(schedule)).doesNotContainPattern(slice);
   }
 
   @Test
