@@ -47,7 +47,7 @@ The same rig, with 30 s of warming and one case for each cluster. Every message 
 
 So the balancer keeps its gain with receives on HTTP/1.1. The admission now gives the flood its share, does the quiet tenant no clear good, and is worse for steady tenants in all three pairs. It has not earned its place yet.
 
-Of 2,110 new seeds on this build, 7061138 fails `KEEPS_SERVING`. It has not been traced.
+Of 2,110 new seeds on this build, 7061138 fails `KEEPS_SERVING`. It is [a known refusal before finalizing](bugs/outage-before-finalizing.md#seeds-7061138-and-7041711).
 
 ## Cost: `641eee0c` and `50dfc39b`
 

@@ -55,3 +55,10 @@ Only the first word of a new term marks any, or resends that follow a long outag
 A peer may know better, but has no frame to say so in. A sleep of all machines is not counted either: only wall clocks see it, and a step of theirs would then refuse resends. All this ends 315 s of log time after finalizing.
 
 **Tests.** In `ReusedDedupIdTest`, the six cases of `anIdFromBeforeFinalizingThatExpiredInAnOutageIsRefused` and the three of `beforeFinalizingAnOutageNeitherRefusesAResendNorHidesItsEnd` failed before. So did `beforeFinalizingASecondRestartDoesNotHideAnOutage` and `beforeFinalizingALeaderThatGotTheKeyAfterAFullStopRefusesIt`. `beforeFinalizingAnEmptiedReplicaDoesNotHideAnOutage` is expected to fail. `beforeFinalizingAWallClockThatWasBehindAtARestartRefusesNoResend` guards the mark's date, as the four seeds do, which failed without it. The random simulator reuses IDs only on version 9.
+
+## Seeds 7061138 and 7041711
+
+Both failed `KEEPS_SERVING`, on `bc739198` and `7adf03b6`: a resend got 503 before finalizing, after several clocks had jumped. We traced the first. Two of three wall clocks were 7 and 8 days behind when the leader noted the time for its keys.
+It then restarted, which set its clock right, and the middle clock was suddenly 7 days later. A restarted node has not watched the clocks, so it cannot tell that from a sleep of all machines. One node's restart is therefore enough.
+
+Ignoring backward steps in the note would end the refusal. But a clock that stays a minute behind would then make a later outage look a minute shorter, and a new send would be dropped. So the 503 stays. Reasoned only: a peer that has watched throughout could vouch.

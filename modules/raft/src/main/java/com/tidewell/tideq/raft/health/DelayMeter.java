@@ -17,7 +17,7 @@ final class DelayMeter {
   private static final long LEAST_SYNC_MICROS = 1_100;
 
   /** Above this, two loops could not take on the work of a third and keep any slack. */
-  private static final double BUSY_LOAD = 0.6;
+  private static final double NO_SLACK_LOAD = 0.6;
 
   /** A loop that is late, and yet runs less than this, is not late because of its work. */
   private static final long STARVED_PERCENT = 30;
@@ -63,7 +63,7 @@ final class DelayMeter {
     long periods = Math.round((double) (loop.nowMillis() - recordedMillis) / periodMillis);
     // One pause is not slowness.
     if (periods > 0) record(Math.min(periods, TICKS / 4));
-    busyTicks = loop.load() > BUSY_LOAD ? TICKS : Math.max(0, busyTicks - 1);
+    busyTicks = loop.load() > NO_SLACK_LOAD ? TICKS : Math.max(0, busyTicks - 1);
     probeUnlessIdle();
     long loopLowMicros = quartile(loopMicros, 1);
     return new Delays(
