@@ -132,12 +132,13 @@ groups:
         annotations:
           summary: "The catalog is nearly out of memory for queues, tags and keys"
           runbook: docs/operations/alerts.md#tideqcatalogfillsup
+      # The largest tenant can be refused with a quarter left.
       - alert: TideqDiskFillsUp
-        expr: tideq_disk_room_bytes < 0.2 * (tideq_disk_room_bytes + tideq_disk_used_bytes)
+        expr: tideq_disk_room_bytes < 0.3 * (tideq_disk_room_bytes + tideq_disk_used_bytes)
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has under 20% of its disk left"
+          summary: "{{ $labels.instance }} has under 30% of its disk left"
           runbook: docs/operations/alerts.md#tideqdiskfillsup
       - alert: TideqDiskIsFull
         expr: tideq_disk_full == 1

@@ -175,6 +175,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [When one part is slow](one-slow-part.md)
 - [Quotas and keys without a shared counter](quotas-across-nodes.md)
 - [CloudWatch from the queues' histories](cloudwatch.md)
+- [Who is paged, and each remedy followed](following-the-remedies.md)
 - [A grace period that no clock can shorten](grace-period.md)
 - [Dividing the heap](dividing-the-heap.md)
 - [A budget for views](a-budget-for-views.md)

@@ -87,6 +87,21 @@ tests:
           - {labels: '{alertname="TideqZoneIsLost", severity="page", zone="north"}', value: 1}
           - {labels: '{alertname="TideqMessagesNearRetention", severity="tenant"}', value: 1}
 
+  - name: one tenant has filled a disk as far as it may
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - *shard
+      - {series: 'tideq_disk_used_bytes', values: 75x60}
+      - {series: 'tideq_disk_room_bytes', values: 25x60}
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqDiskFillsUp"}', value: 1}
+
   - name: the load balancer stops
     interval: 15s
     input_series:
