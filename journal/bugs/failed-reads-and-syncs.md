@@ -54,6 +54,8 @@ If so, the next start takes a failed read for damage. A bad tail then costs a ca
 
 Seed 46 cut all power while a node waited. Its peers then had no marks, and waited for it as for any node that is down. That is right, since its disk may read again and know better, and `nodes vouch` ends it.
 
+In seed 43250 the bad file came back as a spare, and stopped a later start while a peer was being rebuilt. So a run that begins with damage deletes its old segments once they are dead, and reuses none. A restart before then forgets that.
+
 A node of the last release gives no answer, so the question needs no version. A node that reaches its peers through proxies may get no link, and then waits as before.
 
 **On three real nodes,** with a library that fails `pread`, one run each:

@@ -240,6 +240,10 @@ public final class SimDisk {
     directory.get(file).failReadsOf(position);
   }
 
+  public void mendSectors() {
+    directory.files().values().forEach(file -> file.failReadsOf(-1));
+  }
+
   public void truncate(String file, int bytes) {
     directory.get(file).resize(bytes);
     directory.get(file).sync();

@@ -52,6 +52,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     buffer = new LogBuffer(disk, settings, housekeeper, recovered);
     ahead = new AheadCache(disk, settings);
     segments = new Segments(disk, settings, housekeeper);
+    if (condition == Condition.DAMAGED) segments.noteDamage();
     segments.stock();
     coldFiles = new ColdFiles(disk, settings, housekeeper, recovered.groups().values());
     setAside = new SetAside(disk);

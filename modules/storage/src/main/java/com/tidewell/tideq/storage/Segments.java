@@ -42,6 +42,7 @@ final class Segments {
   private final ArrayDeque<Spare> spares = new ArrayDeque<>();
   private long keptSpareBytes;
   private boolean shrinking;
+  private volatile long lastSuspect;
   private final AtomicLong lastNewSpare = new AtomicLong();
 
   /** The open segment if it was a spare, and so has all its room. */
@@ -82,6 +83,11 @@ final class Segments {
     for (long number : numbers(disk, "log")) highest = Math.max(highest, number);
     for (long number : numbers(disk, "spare")) highest = Math.max(highest, number);
     return highest;
+  }
+
+  /** A file with a bad sector would stop a later start again, so none that is in use is reused. */
+  void noteDamage() {
+    if (!inUse.isEmpty()) lastSuspect = inUse.lastKey();
   }
 
   /** Makes new spares until there are enough, if the device has ample room. */
@@ -138,7 +144,8 @@ final class Segments {
   void free(Segment segment) {
     inUse.remove(segment.number);
     String name = name(segment.number);
-    if (size(disk, name) != settings.segmentBytes()
+    if (segment.number <= lastSuspect
+        || size(disk, name) != settings.segmentBytes()
         || !tryToRename(name, spareName(segment.number))) {
       disk.delete(name);
       return;

@@ -123,6 +123,24 @@ class DamageTest {
   }
 
   @Test
+  void fileWithABadSectorDoesNotComeBackAsALaterSegment() {
+    var last = node.commit(1, "a");
+    node.disk.failReadsOf(TestNode.file(last), StorageSettings.tiny().segmentBytes() - 1);
+    node.storage = NodeStorage.open(node.mount(), StorageSettings.tiny(), FailedReads.ARE_DAMAGE);
+    node.replay(1);
+    node.acknowledge();
+
+    for (int start = 0; start < 10; start++) {
+      node.commit(1, "later");
+      node.checkpoint(1);
+      node.start();
+      node.replay(1);
+    }
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
+  }
+
+  @Test
   void batchWhoseSyncFailedIsNotTakenFromThePageCache() {
     node.commit(1, "a");
     node.disk.failNextSync();

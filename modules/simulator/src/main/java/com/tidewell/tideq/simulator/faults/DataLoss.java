@@ -69,6 +69,8 @@ final class DataLoss {
     if (victim.isPetitioning())
       world.demand(
           victim + " gets past its bad sector", PETITION_MILLIS, () -> !victim.isPetitioning());
+    // A sector that a later start meets would be a second loss, beside whatever has struck by then.
+    victim.disk().mendSectors();
   }
 
   void rotAndDrain() {
