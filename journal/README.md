@@ -192,6 +192,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Slack for pauses, and long turns for slow calls](slack-for-pauses.md)
 - [A steady cost](a-steady-cost.md)
 - [Working a batch at a stage gained nothing](batches-at-a-stage.md)
+- [Why the middle layers are slow](why-the-middle-is-slow.md)
+- [The limit on six cores](the-limit-on-six-cores.md)
 - [Staging the turn](staging-the-turn.md)
 - [Catch-up and cleanup as background work](background-work.md)
 - [Who gets the core](who-gets-the-core.md)

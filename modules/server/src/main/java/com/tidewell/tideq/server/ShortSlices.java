@@ -13,7 +13,7 @@ import java.lang.invoke.MethodHandle;
 /**
  * Asks Linux to run a thread in short slices. It gets no more of a core than before, but when it
  * wakes it need not wait up to 3 ms for a busy thread's slice to end. Kernels before 6.12 ignore
- * that.
+ * that. See journal/the-limit-on-six-cores.md.
  */
 final class ShortSlices {
   /** The shortest that the kernel gives. */
