@@ -105,3 +105,13 @@ The first form paused while new dials waited. By reading, workers that must dial
 ¹ X25519 alone. ² 20 a turn. ³ Handshakes keep their share while calls wait. ⁴ 5 a turn.
 
 The first stops gain least. We suppose that both ends are still compiling their paths for failed calls.
+
+## At the limit of connections
+
+On 27 machines, pools grew until nodes met their limit. They then closed connections that were about to be used, and 1,200 calls a second ended with an unknown outcome.
+Now a connection that was used in the last second, or has a call under way, **ends with its next answer,** and up to 64 on a loop may be leaving so.
+
+Turning the newcomer away instead would let whoever holds the connections lock all others out. Closing whichever is answered next would make busy tenants pay for one with many long polls.
+
+One node at a limit of about 4,200, under a closed loop that wanted 5,000, took both changes on and off in turn, four times for 5 s. With them it served 2,750 to 3,120 messages a second, and without 2,704 to 2,957.
+Unknown outcomes were 11 against 26, so **loopback hardly shows the fault, and the gain is not proved** outside the gateway's tests. By reading, two cases remain: a connection that has been idle for a second is still closed at once, and so is one whose request waits unread.
