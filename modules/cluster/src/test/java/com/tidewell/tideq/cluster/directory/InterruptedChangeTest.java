@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -114,10 +115,16 @@ class InterruptedChangeTest {
 
   @Test
   void aQueueWhoseDeletionTheCatalogHasLostGetsPublishesThoughNobodyCallsIt() {
-    var cluster = new TestCluster(1, 6, 2);
-    var scene = new LinkedQueues(cluster);
+    // Placement is random, so this takes the first seed that puts the queue where it is needed.
+    var scene =
+        IntStream.range(1, 100)
+            .mapToObj(seed -> new LinkedQueues(new TestCluster(seed, 6, 2)))
+            .filter(each ->
+                TestCluster.shardOf(each.cluster.lookUp(1, "spare")) == LostCatalog.SOUND_SHARD)
+            .findFirst()
+            .orElseThrow();
+    var cluster = scene.cluster;
     var queue = cluster.lookUp(1, "spare");
-    assertThat(TestCluster.shardOf(queue)).isEqualTo(LostCatalog.SOUND_SHARD);
     var topic = LinkedQueues.topicOf(List.of(queue));
     cluster.on(1, node -> node.directory().update(ACCOUNT, LinkedQueues.TOPIC, _ -> topic));
     new LostCatalog(
