@@ -51,7 +51,7 @@ With half of all calls forwarded, two nodes serve barely more than is offered. S
 | Change | By itself |
 |---|---|
 | A refused peer is dialled every 50 to 500 ms | From 2 s on, a tenth of the dials. So about 3% of the loop, which was not profiled again. |
-| The housekeeper and flushes get a tenth of a contested core | Not timed. That is less than a survivor can spare, and a checkpoint then takes up to 2 s. |
+| The housekeeper and flushes get a tenth of a contested core | Its gain was not timed. A tenth is less than a survivor can spare, and a checkpoint then takes up to 2 s. Nearly saturated with batches for 40 s, nodes served 30,700 a second with it and 32,600 without, at a p99 of 49 and 51 ms. That is one run each, whose seconds ranged from 21,000 to 41,000. |
 | A rehearsed node's compiler yields at once | Not timed. In a rolling restart that node is the next survivor. |
 | `-XX:SweeperThreshold=50` | None of six nodes had such a marking in two runs. Before, five of six had. |
 | A late heir refuses an equal log's pre-vote, and stands | Simulated, with a survivor paused for 60 ms: the busier one leads half of the shards, and not two thirds. |
