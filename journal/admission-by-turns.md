@@ -99,3 +99,5 @@ The slots' figures are those of their entries. "Its flood lasts" now allows 220 
 | Calls waited at 95% of capacity | One long turn cut the permits | The second of saturation |
 | A weak node was deposed as an overload began | That second also allowed bursts of 2,048 | Only turns are longer in it |
 | A flood of polls was never slowed | Polls did not count as company | Only those that wait in vain do not |
+| A node with a quarter of its core stayed buried, and a call took 1,349 ms for 150 | Cuts of 15% took seconds when turns took 400 ms. And its line was not shed, as its shards seemed silent, so it passed a thousand old calls to its busy peers. | A turn far over its limit cuts deeply, and a router's line for turns is always shed. The first alone left 757 ms. With both, one seed of six still has 320 ms. |
+| `/metrics` failed for good under load | Calls joined a router's line by one clock and left by another, so the time waited was negative. No test read that figure. | One clock, and a test |

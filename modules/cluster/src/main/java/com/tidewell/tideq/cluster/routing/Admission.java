@@ -26,6 +26,9 @@ final class Admission<T> {
   /** Deeper cuts make waves of calls, with idle time between them. */
   private static final double LEAST_KEPT = 0.85;
 
+  /** But a turn of so many times its length is no wave, and gentle cuts would take seconds. */
+  private static final double MOST_OVERRUN = 3;
+
   private static final long POLL_MILLIS = 1;
 
   final Line<T> line;
@@ -97,7 +100,11 @@ final class Admission<T> {
     length.noteTurn(millis, turnMicros >= loop.fullTurnMicros() || !line.isEmpty());
     double used = (double) turnMicros / length.micros();
     if (used < 1) permits += Math.min(millis * (1 - used) * PERMITS_PER_SPARE_MILLI, MOST_SAVED);
-    else permits = Math.max(permits * Math.max(1 / used, LEAST_KEPT), LEAST_PERMITS);
+    else permits = Math.max(permits * partKept(used), LEAST_PERMITS);
+  }
+
+  private static double partKept(double used) {
+    return Math.min(Math.max(1 / used, LEAST_KEPT), MOST_OVERRUN / used);
   }
 
   private void pollSoon() {

@@ -22,11 +22,11 @@ final class Overdue {
   }
 
   /** The cluster's own calls are never shed, nor those that may have taken effect. */
-  static boolean isDue(PendingCall call, Responsiveness shard, long now) {
+  static boolean isDue(PendingCall call, LineName line, Responsiveness shard, long now) {
     return call.account != 0
         && call.attempts == 0
         && shard.millisSinceResumed(now) > CATCH_UP_MILLIS
-        && shard.millisSinceServed(now) < QUIET_MILLIS;
+        && (line == LineName.TURN || shard.millisSinceServed(now) < QUIET_MILLIS);
   }
 
   static Refusal refusal(LineName line) {

@@ -167,7 +167,7 @@ final class Route {
    * Refuses a call that is in that line, if its wait is a sign of overload and not of an outage.
    */
   void shedIfOverdue(PendingCall call, Line<PendingCall> line, long now) {
-    if (!Overdue.isDue(call, responsiveness, now)) return;
+    if (!Overdue.isDue(call, line.name(), responsiveness, now)) return;
     line.countRefusal();
     shed(call, Overdue.refusal(line.name()));
   }
