@@ -80,6 +80,9 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Cold files](cold-files.md)
 - [Reading a draining queue ahead](reading-ahead.md)
 - [Voting before filling](voting-before-filling.md)
+- [Filling a replica quickly](filling-a-replica.md)
+- [The bytes beside a body](bytes-beside-a-body.md)
+- [A deep backlog, measured](a-deep-backlog.md)
 - [State records in pages](state-pages.md)
 - [State writes in place](state-writes-in-place.md)
 - [Paging retired keys](paging-retired-keys.md)

@@ -37,6 +37,6 @@ Each node divides its caches by the founders' number of replicas when it starts,
 
 The meter that finds a busy queue elects one with over half of its shard's sends. A stalled queue needs far less: 360 messages a second fill 500 GB in four days, where the average shard takes 1,400. So the catalog's leader counts the queues of a deep shard instead, 64 at a time, and only while there is such a shard.
 
-Widening by rate refuses a queue with a backlog, since new messages would overtake it. Here that is the price of taking sends at all. The thresholds are reasoned, and have been tried only in simulation.
+Widening by rate refuses a queue with a backlog, since new messages would overtake it. Here that is the price of taking sends at all. The thresholds are reasoned, and have been [tried once on real processes](a-deep-backlog.md#widening-by-depth-on-real-processes).
 
 Not built: moving a queue to another shard. Old queues stay where they are, so added shards fill only as queues are made or widened. Weights then move the old shards apart.

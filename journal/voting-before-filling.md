@@ -60,5 +60,5 @@ The simulator catches the planted bug `left-bodies-not-recorded` in 11 of 31 see
 
 ## Left
 
-- A fill is repair: one batch at a time for each shard, from one peer, with no window that yields to live traffic. Its effect on the live p99 has not been measured.
+- A fill took one batch at a time, from one peer. [That has changed since](filling-a-replica.md).
 - A replica that fills and must lead reads each old body from a peer, with no reading ahead.
