@@ -1,7 +1,7 @@
 # Turning back a surge of dials
 
 **Decision.** Once a surge of dials has passed, a node closes the connections that still wait for a handshake, and SDKs retry their calls on connections that stand idle. The key exchange stays post-quantum.
-That about halves the stall after a stop of 0.7 s, and **misses its target of 1.4 s.** It does nothing for a kill or a herd, where the cores have nothing to spare.
+A warm cluster's stall after a stop of 0.7 s falls from 4.7 s to 2.1, which **misses the target of 1.4.** A cluster's first stop gains nothing clear. **A kill gains nothing, and may have become worse.** The herd was not run.
 
 **The problem.** That stop stalled a client that dials for 5 s or more. [Shares, orders and threads](handshakes-off-the-loops.md) had not changed that.
 
@@ -89,7 +89,7 @@ The rules keep that price bounded:
 | Each address keeps its oldest | A host that needs one connection has no other to retry on. |
 | Ten a turn | Their calls lengthen the turns, so the pace follows the time to spare. |
 
-The first form paused while new dials waited. By reading, workers that must dial again after a kill would then have held up everyone. The second took its turns in spare time, where it queued behind new handshakes.
+[The switches of these trials](turning-back-a-surge.patch) apply to `2c2b04a2`. The first form paused while new dials waited. By reading, workers that must dial again after a kill would then have held up everyone. The second took its turns in spare time, where it queued behind new handshakes.
 
 ## Three nodes on a quiet machine
 
@@ -105,6 +105,23 @@ The first form paused while new dials waited. By reading, workers that must dial
 ¹ X25519 alone. ² 20 a turn. ³ Handshakes keep their share while calls wait. ⁴ 5 a turn.
 
 The first stops gain least. We suppose that both ends are still compiling their paths for failed calls.
+
+The final form, on `2c2b04a2`: six new clusters, three at a time, each with two stops and then a kill that was watched for 11 s. Every message was checked.
+
+| Slowest call, s | Without | With |
+|---|---|---|
+| The first stop | 6.4, 5.3, 5.2 | 5.0, 6.9, 3.3 |
+| The second | 4.9, 4.6, 4.6 | **2.0, 2.2, 2.0** |
+| The kill | 7.7, 4.2, 3.5 | **7.5, 6.1, 10.7** (not yet over) |
+| Dials in the kill's first 2 s | 5,900, 2,300, 2,100 | 5,600, 3,800, 5,400 |
+
+**Three runs cannot settle the kill.** In the two worst runs with the change, the dials had doubled before anything was turned back, so closing did not begin it. But those clusters had made far fewer handshakes in their stops, so their code for that was colder and their clients had fewer tickets.
+The next trial should be a kill with no stop before it.
+
+## What stands in the way
+
+- **The stop:** 3,200 calls at 120 µs and their closes at 55 are 0.56 s of a core, of which 45% is spare. That gives the model's 1.2 s, and we measure 2.0. The difference was not traced.
+- **The kill:** in the slow runs the survivors served 3,300 to 7,600 a second for the first 5 s, of 6,841 offered. With nothing to spare, no order of work helps. It needs cheaper messages, warm code, or a load further below the ceiling.
 
 ## At the limit of connections
 
