@@ -77,6 +77,13 @@ Admission only picks a point on that curve. To move it, a turn must cost less, o
 A tenant with nearly all of one node's calls pays most, since its neighbours get short turns. In alternated trials on the noisy machine it had 5,886 and 5,498 a second for 5,950 and 6,259, and earlier 3,800 to 5,200 for 5,200 to 8,000.
 The quiet p99 was then 39 to 90 ms for 139 to 197.
 
+**An overload of the network is not bounded.** On 27 machines, 32,000 batches of tiny messages under way starved single shards for up to 54 s, with 1,700 elections. Most loops in the logs were a few ms late, while round trips reached 600 ms.
+So we take the limit to have been the machines' shared tunnel, which no turn shows. Credit counts bytes, and let 25,000 entries wait for a commit. Three local nodes whose cores were the limit took 4,000 such batches at a time for a minute with no election.
+The next step is to bound a group's uncommitted entries by their age. That was not built.
+
+**Not measured with the final rules:** three nodes against the last release, twice and three times the ceiling, and 100,000 resends. The closed loops above are the nearest to an overload.
+`cleanup-race`, and `random` over HTTP/2, had met `NO_TURN` on a starved machine. Each passed once with all its processes on one core.
+
 ## In the model and the rig
 
 `LoadModel` charges nothing for a turn, so its loops say that 1 ms is a full one. With that, `AdmissionTest` has the last release's bounds again: a calm call of 3 ms, and twice that beside eight floods. It tests the rule, and says nothing of real nodes' times.
