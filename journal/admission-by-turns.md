@@ -69,6 +69,17 @@ An equal share is all that the largest of them gets at its node, and it fills th
 
 **The flood's start is not explained.** In both clusters the trial from its 10th to its 14th second had a quiet p99 of 0.9 and 1.5 s, with some very long turns, while the flood was still dialling. On two local nodes, watched each second, no turn took over 71 ms.
 
+## Against the last release
+
+There is one pair of runs, on one node of a machine with a load of 40, with no rehearsal. It used `flood --seconds 8 --connections 2000` and a fleet, at 55% of a ceiling of 3,400. Every message passed its checks.
+
+| | Quiet p99, ms | Its calm p99 | Steady p99 | The flood's part of what is spare |
+|---|--:|--:|--:|--:|
+| `641eee0c` | 459 | 26 | 311 | 86% |
+| Now | 188 | 43 | 213 | **43%** |
+
+The flood's loss is larger than in the trials above, and was not traced. The machine's speed swung twofold in that hour. An earlier run of this build, by mistake at 97% of the ceiling, served the steady tenants 87% of their rate.
+
 ## What stands in the way
 
 **Twice the calm p99 and 80% of the spare capacity cannot both be had on one core.** The quiet p50 was six to eight weighted turns in each of the rows with permits, as it is in calm. So a p99 of 36 ms needs turns of under 3 ms, and those cost more than the 9% of the ceiling that the target leaves.
