@@ -1,5 +1,7 @@
 package com.tidewell.tideq.storage;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -25,6 +27,7 @@ final class GroupPages {
   private final int group;
   private final PageDatabase database;
   private final Executor readers;
+  private final Executor loop;
   private final IntConsumer onChange;
   private final Encoder wholeKey = new Encoder(64);
   private final Decoder keyView = new Decoder();
@@ -36,8 +39,9 @@ final class GroupPages {
   private WeakReference<PackedRows> spare = new WeakReference<>(null);
 
   /** The listener is told how many bytes of memory each change takes. */
-  GroupPages(int group, PageDatabase database, Executor readers, IntConsumer onChange) {
+  GroupPages(int group, PageDatabase database, Executor readers, Executor loop, IntConsumer onChange) {
     this.readers = readers;
+    this.loop = loop;
     this.group = group;
     this.database = database;
     this.onChange = onChange;
@@ -188,6 +192,8 @@ final class GroupPages {
 
   private final class FrozenTable extends Reader implements Pages.Frozen {
     private final PageView view;
+    private int readsAside;
+    private boolean isClosed;
 
     FrozenTable(int table, PageView view) {
       super(table);
@@ -200,8 +206,22 @@ final class GroupPages {
     }
 
     @Override
+    public <T> void readAside(Function<PageReader, T> read, Consumer<T> done) {
+      readsAside++;
+      readers.execute(() -> {
+        var result = read.apply(this);
+        loop.execute(() -> {
+          readsAside--;
+          if (isClosed) close();
+          else done.accept(result);
+        });
+      });
+    }
+
+    @Override
     public void close() {
-      view.close();
+      isClosed = true;
+      if (readsAside == 0) view.close();
     }
   }
 }

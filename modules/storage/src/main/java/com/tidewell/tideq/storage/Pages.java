@@ -1,5 +1,7 @@
 package com.tidewell.tideq.storage;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -13,6 +15,12 @@ import com.tidewell.tideq.base.Encoder;
 public interface Pages extends PageReader {
   /** The table as it was at one moment. */
   interface Frozen extends PageReader, AutoCloseable {
+    /**
+     * Reads on another thread, since a scan can take seconds to pass over deleted pages. The answer
+     * comes on the group's loop, unless this has been closed by then.
+     */
+    <T> void readAside(Function<PageReader, T> read, Consumer<T> done);
+
     @Override
     void close();
   }

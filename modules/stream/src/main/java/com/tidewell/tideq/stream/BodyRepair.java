@@ -21,6 +21,9 @@ final class BodyRepair {
   private static final long MOST_PAUSE_MILLIS = 10_000;
   private static final long LEAST_TIMEOUT_MILLIS = 1_000;
 
+  /** A body counts as missing until a checkpoint has it, and a fill can take hours. */
+  private static final long SAVE_EVERY_MILLIS = 60_000;
+
   private final StreamContext context;
   private final BodyFetcher fetcher;
   private final BooleanSupplier isFilling;
@@ -28,6 +31,7 @@ final class BodyRepair {
 
   private List<Runnable> waiters = new ArrayList<>();
   private boolean passing;
+  private boolean isSaveDue;
   private long pauseMillis = LEAST_PAUSE_MILLIS;
 
   private Loop.@Nullable Timer nextPass;
@@ -134,6 +138,7 @@ final class BodyRepair {
   private void beginPass() {
     passing = true;
     nextPass = null;
+    saveWhilePassing();
     var ownWaiters = waiters;
     waiters = new ArrayList<>();
     long openedBefore = gaps.openedCount();
@@ -152,6 +157,17 @@ final class BodyRepair {
               };
           if (outcome.wasCutShort()) end.run();
           else save(end);
+        });
+  }
+
+  private void saveWhilePassing() {
+    if (isSaveDue || !passing) return;
+    isSaveDue = true;
+    context.later(
+        SAVE_EVERY_MILLIS,
+        () -> {
+          isSaveDue = false;
+          if (passing) save(this::saveWhilePassing);
         });
   }
 

@@ -30,10 +30,14 @@ final class RepairPass {
   /** A fill's pause after each batch, while other replicas of its node work towards a vote. */
   private static final long GIVE_WAY_MILLIS = 250;
 
+  /** A snapshot that never ends must not keep the other shards at two copies. */
+  private static final long MOST_GIVING_WAY_MILLIS = 30_000;
+
   private final StreamContext context;
   private final BodyFetcher fetcher;
   private final BooleanSupplier isFilling;
   private final long timeoutMillis;
+  private final long beganMillis;
   private final Consumer<Outcome> done;
   private final Gaps gaps;
   private final Donors donors;
@@ -58,6 +62,7 @@ final class RepairPass {
     this.isFilling = isFilling;
     this.timeoutMillis = timeoutMillis;
     this.done = done;
+    beganMillis = context.loop().nowMillis();
     gaps = context.bodies().gaps();
     donors = new Donors(context, fetcher, this::resume);
   }
@@ -150,9 +155,15 @@ final class RepairPass {
   private void fetch(List<BodyRef> wanted, long chargedBytes) {
     if (context.isClosed()) return;
     donors.fetch(wanted, timeoutMillis, result -> fetched(result, chargedBytes));
-    if (isFilling.getAsBoolean() && context.storage().areBulkPagesComing())
+    if (givesWay())
       context.later(GIVE_WAY_MILLIS, this::step);
     else context.catchUp(this::step);
+  }
+
+  private boolean givesWay() {
+    return isFilling.getAsBoolean()
+        && context.storage().areBulkPagesComing()
+        && context.loop().nowMillis() - beganMillis < MOST_GIVING_WAY_MILLIS;
   }
 
   private void fetched(BodyFetcher.Result result, long chargedBytes) {

@@ -57,6 +57,21 @@ class VoteFirstTest {
   }
 
   @Test
+  void fillGivesWayToOtherSnapshotsOnlyForAWhile() {
+    gather(20 * BACKLOG);
+    rebuildUpToItsVote();
+    var member = cluster.nodes.get(wiped);
+    cluster.faults(wiped).backedUpAfterCopies = Long.MAX_VALUE;
+
+    for (int tenth = 0; tenth < 600; tenth++) {
+      member.loop().execute(member.storage()::noteBulkPages);
+      cluster.simulation.runFor(100);
+    }
+
+    assertThat(health(wiped)).isEqualTo(BodyHealth.WHOLE);
+  }
+
+  @Test
   void streamServesOnWhenASecondNodeFailsDuringTheFill() {
     gather();
     rebuildUpToItsVote();
@@ -242,8 +257,12 @@ class VoteFirstTest {
   }
 
   private void gather() {
+    gather(BACKLOG);
+  }
+
+  private void gather(int messages) {
     cluster.hosts = List.copyOf(cluster.nodes.ids());
-    cluster.appendAll(ORDERS, 1, BACKLOG);
+    cluster.appendAll(ORDERS, 1, messages);
     cluster.nodes.ids().forEach(cluster::catchUp);
     leader = cluster.leader();
     wiped = cluster.nodes.followers(SimulatedStream.GROUP).getFirst();

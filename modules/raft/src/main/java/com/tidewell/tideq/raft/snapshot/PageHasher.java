@@ -38,12 +38,19 @@ final class PageHasher {
   }
 
   private void stepAfter(long delayMillis, Bytes fromKey) {
-    group.after(delayMillis, () -> group.loop.inBackground(group.whileOpen(() -> step(fromKey))));
+    group.after(delayMillis, () -> step(fromKey));
   }
 
   private void step(Bytes fromKey) {
     if (pages == null) return;
-    var batch = PageBatch.read(pages, fromKey, group.settings.batchBytes());
+    int batchBytes = group.settings.batchBytes();
+    pages.readAside(
+        frozen -> PageBatch.read(frozen, fromKey, batchBytes),
+        batch -> group.loop.inBackground(group.whileOpen(() -> add(batch))));
+  }
+
+  private void add(PageBatch batch) {
+    if (pages == null) return;
     for (var page : batch.pages()) hasher.putBytes(page.toBytes().asBuffer());
     var nextKey = batch.nextKey();
     if (nextKey != null) {

@@ -26,15 +26,17 @@ public final class SnapshotDonor {
     private final long id;
     private final SnapshotPoint point;
     private final Pages.Frozen pages;
-    private final long frozenMillis;
     private long pulledMillis;
+    private boolean isBeingRead;
+
+    /** Until then a first pull is taken for a repeated one. It starts with the first answer. */
+    private long freshUntilMillis = Long.MAX_VALUE;
 
     Snapshot(Core<?> core) {
       core.machine.save();
       id = Group.randomId(core.group.loop);
       point = core.log.appliedPoint();
       pages = core.tables.live().freeze();
-      frozenMillis = core.group.loop.nowMillis();
     }
   }
 
@@ -58,6 +60,8 @@ public final class SnapshotDonor {
   }
 
   private void serveWaiting(int node) {
+    var held = snapshots.get(node);
+    if (held != null && held.isBeingRead) return;
     var pull = waiting.remove(node);
     var follower = followers.find(node);
     if (pull != null && follower != null) serve(follower, pull);
@@ -66,17 +70,29 @@ public final class SnapshotDonor {
   private void serve(Progress follower, Pull pull) {
     if (follower.mode != Mode.SNAPSHOT || group.peers.isCongested(follower.node)) return;
     if (!Terms.sameEra(core.term(), core.log.appliedPoint().term())) return;
-    var snapshot = snapshots.get(follower.node);
-    var fromKey = pull.fromKey();
-    if (snapshot == null || snapshot.id != pull.snapshotId()) {
-      snapshot = fresh(follower);
-      fromKey = Bytes.EMPTY;
-    }
+    var held = snapshots.get(follower.node);
+    boolean goesOn = held != null && held.id == pull.snapshotId();
+    var snapshot = goesOn ? Invariant.present(held, "a snapshot") : fresh(follower);
+    var fromKey = goesOn ? pull.fromKey().compact() : Bytes.EMPTY;
+    int batchBytes = group.settings.batchBytes();
     snapshot.pulledMillis = group.loop.nowMillis();
-    var batch = PageBatch.read(snapshot.pages, fromKey, group.settings.batchBytes());
+    snapshot.isBeingRead = true;
+    snapshot.pages.readAside(
+        pages -> PageBatch.read(pages, fromKey, batchBytes),
+        batch -> group.whileOpen(() -> answer(follower.node, pull, snapshot, batch)).run());
+  }
+
+  private void answer(int node, Pull pull, Snapshot snapshot, PageBatch batch) {
+    long nowMillis = group.loop.nowMillis();
+    snapshot.isBeingRead = false;
+    snapshot.pulledMillis = nowMillis;
+    snapshot.freshUntilMillis =
+        Math.min(snapshot.freshUntilMillis, nowMillis + group.settings.requestMillis());
     // Only now does the lineage surely reach the snapshot, or the follower would forget its past.
-    core.divergence.tell(follower.node);
-    group.send(follower.node, new Chunk(core.term(), snapshot.id, snapshot.point, batch));
+    core.divergence.tell(node);
+    group.send(node, new Chunk(core.term(), snapshot.id, snapshot.point, batch));
+    waiting.remove(node, pull);
+    serveWaiting(node);
   }
 
   public void tick() {
@@ -100,7 +116,7 @@ public final class SnapshotDonor {
     var held = snapshots.get(follower.node);
     if (held != null
         && held.point.index() >= follower.neededIndex
-        && group.loop.nowMillis() - held.frozenMillis < group.settings.requestMillis()) {
+        && group.loop.nowMillis() < held.freshUntilMillis) {
       return held;
     }
     drop(follower.node);
@@ -112,6 +128,7 @@ public final class SnapshotDonor {
   }
 
   private void drop(int node) {
+    waiting.remove(node);
     var snapshot = snapshots.remove(node);
     if (snapshot != null) snapshot.pages.close();
   }
