@@ -125,7 +125,7 @@ final class Compactor {
     return reclaimableBytes;
   }
 
-  /** The live bytes in the log that are old enough for cold files. */
+  /** The live bytes in the log that are old enough for cold files, and for which there is room. */
   long overdueBytes() {
     return overdueBytes;
   }
@@ -146,7 +146,7 @@ final class Compactor {
         var source = new Source(file.number(), live, file.bytes(), file.sinceMillis());
         sources.add(source);
         if (source.liveShare() <= THIN_SHARE_WHEN_HALF_FULL) dead += source.deadBytes();
-        if (!Addresses.isCold(source.number) && isOld(source)) overdue += live;
+        if (!Addresses.isCold(source.number) && isOld(source) && isDue(source)) overdue += live;
       }
     }
     reclaimableBytes = dead;

@@ -63,7 +63,13 @@ final class Group implements GroupStorage {
     this.id = id;
     this.node = node;
     this.log = log;
-    this.pages = new GroupPages(id, node.database, node.coldReads::inBackground, task -> loop().execute(task), this::changed);
+    this.pages =
+        new GroupPages(
+            id,
+            node.database,
+            node.coldReads::inBackground,
+            task -> loop().execute(task),
+            this::changed);
     this.liveBytes = new LiveBytes(saved.liveBytes);
     this.unreplayed = saved.unreplayed;
     this.replayFrom = saved.replayFrom;

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.storage;
 
-import java.util.function.Consumer;
-import java.util.function.Function;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -11,6 +9,8 @@ import com.tidewell.tideq.base.disk.PageView;
 import java.lang.ref.WeakReference;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,8 @@ final class GroupPages {
   private WeakReference<PackedRows> spare = new WeakReference<>(null);
 
   /** The listener is told how many bytes of memory each change takes. */
-  GroupPages(int group, PageDatabase database, Executor readers, Executor loop, IntConsumer onChange) {
+  GroupPages(
+      int group, PageDatabase database, Executor readers, Executor loop, IntConsumer onChange) {
     this.readers = readers;
     this.loop = loop;
     this.group = group;

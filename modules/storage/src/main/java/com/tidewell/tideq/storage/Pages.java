@@ -1,10 +1,10 @@
 package com.tidewell.tideq.storage;
 
-import java.util.function.Consumer;
-import java.util.function.Function;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One group's table of pages. A change is visible at once. It becomes durable with the group's next

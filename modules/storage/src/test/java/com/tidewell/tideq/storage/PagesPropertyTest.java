@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 /** Pages behave like a sorted map, whichever of their layers holds each key. */
 class PagesPropertyTest {
@@ -26,6 +28,29 @@ class PagesPropertyTest {
   @Property(tries = 150, seed = "1")
   void soTheyDoWhileRoomComesAndGoes(@ForAll long seed) {
     check(seed, /* fillsDevice= */ true);
+  }
+
+  @Test
+  void aReadAsideOutlastsItsTablesClosingButIsThenNotAnswered() {
+    var node = TestNode.started(1);
+    var pages = node.group(0).pages(0);
+    pages.put(Bytes.utf8("order"), Bytes.utf8("open"));
+    var kept = pages.freeze();
+    var closed = pages.freeze();
+    pages.delete(Bytes.utf8("order"));
+    var read = new ArrayList<Bytes>();
+    var answered = new ArrayList<Pages.Frozen>();
+
+    for (var frozen : List.of(kept, closed))
+      frozen.readAside(
+          table -> read.add(requireNonNull(table.get(Bytes.utf8("order")))),
+          _ -> answered.add(frozen));
+    closed.close();
+    assertThat(read).isEmpty();
+    node.simulation.runFor(1_000);
+
+    assertThat(read).containsExactly(Bytes.utf8("open"), Bytes.utf8("open"));
+    assertThat(answered).containsExactly(kept);
   }
 
   private static void check(long seed, boolean fillsDevice) {

@@ -155,8 +155,7 @@ final class RepairPass {
   private void fetch(List<BodyRef> wanted, long chargedBytes) {
     if (context.isClosed()) return;
     donors.fetch(wanted, timeoutMillis, result -> fetched(result, chargedBytes));
-    if (givesWay())
-      context.later(GIVE_WAY_MILLIS, this::step);
+    if (givesWay()) context.later(GIVE_WAY_MILLIS, this::step);
     else context.catchUp(this::step);
   }
 
