@@ -21,10 +21,13 @@ public final class CatalogImage {
   private final List<CatalogEntry> entries = new ArrayList<>();
   private final long revision;
 
-  /** The backup's own setting is left out, since its chain is the lost site's. */
+  /**
+   * The backup's own setting is left out, since its chain is the lost site's. So are grace periods,
+   * since a removal may have been called off after the cut.
+   */
   public CatalogImage(SortedMap<Bytes, Bytes> saved) {
     pages = new TreeMap<>(saved);
-    pages.keySet().removeIf(tables.backup::holdsKey);
+    pages.keySet().removeIf(key -> tables.backup.holdsKey(key) || tables.graces.holdsKey(key));
     var position = pages.get(CatalogMachine.POSITION_KEY);
     revision = new Decoder(Invariant.present(position, "the catalog's revision")).number();
     pages.forEach((key, value) -> {
