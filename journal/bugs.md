@@ -66,6 +66,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A node stopped while it noted keys' last uses](bugs/view-changed-while-it-was-copied.md)
+- [A restored site went on with a tenant's removal](bugs/restored-site-destroyed-a-tenant.md)
 - [An added shard was moved before it was founded, and never had a leader](bugs/added-shard-was-moved-unfounded.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)

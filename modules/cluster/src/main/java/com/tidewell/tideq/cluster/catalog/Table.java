@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,10 @@ public final class Table<K extends Comparable<K>, V> {
     return Invariant.present(revisions, "the revisions of a table").getOrDefault(key, 0L);
   }
 
+  /**
+   * A view, which off the home loop can change between two reads. {@code TreeMap}'s constructor
+   * makes two, so copy it with {@code ImmutableSortedMap}.
+   */
   public NavigableMap<K, V> sorted() {
     return Collections.unmodifiableNavigableMap(sorted);
   }
@@ -88,8 +93,11 @@ public final class Table<K extends Comparable<K>, V> {
     return new Edit(encode(key), out.toBytes().compact());
   }
 
+  /** It walks them once and never asks their number, so they may be a view of what changes. */
   public List<Edit> putAll(SortedMap<K, V> entries) {
-    return entries.entrySet().stream().map(entry -> put(entry.getKey(), entry.getValue())).toList();
+    var edits = new ArrayList<Edit>();
+    entries.forEach((key, value) -> edits.add(put(key, value)));
+    return edits;
   }
 
   public Edit remove(K key) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.Tenant;
@@ -11,7 +12,6 @@ import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Cuts this node's copy of the catalog into the pages of a backup. */
@@ -55,7 +55,7 @@ final class BackupReader {
     var page = new BackupPage(catalog.copyRevision(), tenants, List.of());
     if (afterAccount == Backups.Cursor.START.account()
         && catalog.version().atLeast(ClusterVersion.V9))
-      page = page.withMasterKeys(new TreeMap<>(tables.masterKeys.sorted()));
+      page = page.withMasterKeys(ImmutableSortedMap.copyOfSorted(tables.masterKeys.sorted()));
     return new Backups.Saved(page, next, stale);
   }
 

@@ -131,10 +131,9 @@ final class LaneBackups implements Backups {
   private void restoreMasterKeys(Job<Boolean> job, BackupPage page) {
     long asOf = catalog.revision();
     var missing = Maps.filterKeys(page.masterKeys(), alias -> tables.masterKeys.get(alias) == null);
-    if (missing.isEmpty()) job.succeed(true);
-    else
-      catalog.write(
-          job, asOf, tables.masterKeys.putAll(missing), _ -> restoreMasterKeys(job, page));
+    var edits = tables.masterKeys.putAll(missing);
+    if (edits.isEmpty()) job.succeed(true);
+    else catalog.write(job, asOf, edits, _ -> restoreMasterKeys(job, page));
   }
 
   private record Verdict(Result result, String remark) {}

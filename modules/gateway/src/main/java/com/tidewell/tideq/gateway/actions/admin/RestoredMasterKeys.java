@@ -2,7 +2,6 @@ package com.tidewell.tideq.gateway.actions.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.encryption.Keyring;
@@ -30,8 +29,8 @@ record RestoredMasterKeys(SortedMap<String, Integer> restored, List<String> rema
   static CompletableFuture<RestoredMasterKeys> of(
       Exchange exchange, SortedMap<String, Integer> saved, boolean isForeign) {
     var tenants = exchange.backend().tenants();
-    var missing =
-        new TreeMap<>(Maps.filterKeys(saved, alias -> tenants.masterKeyInUse(alias) == null));
+    var missing = new TreeMap<>(saved);
+    missing.keySet().removeIf(alias -> tenants.masterKeyInUse(alias) != null);
     return isForeign && !missing.isEmpty()
         ? exchange
             .admin()
