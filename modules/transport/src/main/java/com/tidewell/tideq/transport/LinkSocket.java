@@ -165,21 +165,22 @@ final class LinkSocket implements EpollIoHandle {
     while (records.hasRemaining()) {
       var result = tls.unwrap(records, input);
       if (result.getStatus() == SSLEngineResult.Status.CLOSED) break;
-      check(result);
+      check(result, "a record from the peer cannot be decrypted");
     }
     return input.position();
   }
 
   private Buffer encrypt(SSLEngine tls, ByteBuffer piece) throws SSLException {
     var records = buffers.records.memory.clear();
-    while (piece.hasRemaining()) check(tls.wrap(piece, records));
+    while (piece.hasRemaining()) check(tls.wrap(piece, records), "the session has ended");
     records.flip();
     return buffers.records;
   }
 
-  private static void check(SSLEngineResult result) throws SSLException {
+  /** An engine that has an alert to send keeps its own exception back, and only stands still. */
+  private static void check(SSLEngineResult result, String trouble) throws SSLException {
     if (result.getStatus() != SSLEngineResult.Status.OK || result.bytesConsumed() == 0)
-      throw new SSLException(result.toString());
+      throw new SSLException(trouble);
   }
 
   /** What the socket has no room for has been encrypted already, so it goes in below TLS. */
