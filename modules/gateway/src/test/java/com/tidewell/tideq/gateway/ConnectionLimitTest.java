@@ -130,6 +130,20 @@ class ConnectionLimitTest {
     assertThat(countOpen(all)).isEqualTo(LARGE_MAX);
   }
 
+  @Test
+  void aConnectionThatIsLeavingIsNotCutInAShortCall() {
+    var large = largeNode();
+    large.call("CreateQueue", "{'QueueName':'jobs'}");
+    var inUse = many(LARGE_MAX + 4, () -> listOn(large));
+    var calling = inUse.stream().filter(socket -> socket.channel().isOpen()).limit(32).toList();
+    large.shards.holding = true;
+    calling.forEach(socket -> socket.write(large.request("ReceiveMessage", JOBS)));
+
+    many(LARGE_MAX / 8, () -> large.connect().write(large.request("ListQueues", "{}")));
+
+    assertThat(countOpen(calling)).isEqualTo(calling.size());
+  }
+
   private static TestNode largeNode() {
     return new TestNode(new GatewaySettings(TestNode.SECRET, null, 64 << 20, LARGE_MAX));
   }

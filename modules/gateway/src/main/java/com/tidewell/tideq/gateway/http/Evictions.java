@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * enough of them would lock all others out.
  *
  * <p>To close one that is in use would fail its call, or race with its next. So that one is told to
- * leave with its next answer. It no longer counts meanwhile, and only a few may be leaving.
+ * leave with its next answer. It no longer counts meanwhile, and only a few may be leaving. Past
+ * that one is closed, but never in a short call, which would take effect unanswered.
  */
 final class Evictions {
   /** How many connections of a kind are looked at. */
@@ -78,7 +79,11 @@ final class Evictions {
     leaving.add(connection);
     connection.retire();
     if (leaving.size() > Math.min(MOST_LEAVING, signed.size() / SIGNED_PER_LEAVING))
-      leaving.getFirst().close();
+      leaving.stream()
+          .filter(each -> each.isIdle() || each.isLingering(nowMillis))
+          .findFirst()
+          .orElse(connection)
+          .close();
   }
 
   /** Their next answers may never come. */
