@@ -1,6 +1,8 @@
 # Turning back a surge of dials
 
-**Decision.** Once a surge of dials has passed, a node closes the connections that still wait for a handshake, and SDKs retry their calls on connections that stand idle. The key exchange stays post-quantum.
+**Decision.** Surges are **not** turned back, and the key exchange stays post-quantum. Turning them back was built and [taken out again](#why-it-was-taken-out), since stock SDKs' calls failed for good.
+
+**The design.** Once a surge of dials has passed, a node closes the connections that still wait for a handshake, and SDKs retry their calls on connections that stand idle.
 A warm cluster's stall after a stop of 0.7 s falls from 4.7 s to 2.1, which **misses the target of 1.4.** A cluster's first stop gains nothing clear. **A kill gains nothing, and may have become worse.** The herd was not run.
 
 **The problem.** That stop stalled a client that dials for 5 s or more. [Shares, orders and threads](handshakes-off-the-loops.md) had not changed that.
@@ -117,6 +119,30 @@ The final form, on `2c2b04a2`: six new clusters, three at a time, each with two 
 
 **Three runs cannot settle the kill.** In the two worst runs with the change, the dials had doubled before anything was turned back, so closing did not begin it. But those clusters had made far fewer handshakes in their stops, so their code for that was colder and their clients had fewer tickets.
 The next trial should be a kill with no stop before it.
+
+## Why it was taken out
+
+The rules above bound a call's attempts, but SDKs also have **a quota of retries for each client.** In the JavaScript SDK 3.1205 it is 500, and a retry holds 14 until it succeeds: 35 at a time, for a pool of 50 connections.
+The trials above had warm pools, whose retries succeeded at once and gave their part back. A client with no idle connection must dial again, and meanwhile its further calls are not retried at all.
+
+An independent test stopped a node for 0.7 s while 3,000 dials came from 100 other addresses, and a new client with default settings sent 50 messages at once. The machine was loaded, so the times are rough.
+
+| Node | Sends that failed for good, of 50 | Slowest, s |
+|---|---|---|
+| `641eee0c`, one thread | 0, 0, 0 | 4.5, 2.7, 2.1 |
+| Turning back, one thread | **15, 11, 5** | 3.3, 2.4, 2.0 |
+| Turning back, six threads, 6,000 dials | **15, 15, 15** | 3.5, 3.2, 2.5 |
+
+Each got `ECONNRESET` after one attempt. None was stored or doubled. boto3's default retries have no such quota, and its 60 calls at once all succeeded. Every client of a node that has died is as cold at the survivors.
+
+| A narrower rule, none of them built | Why not |
+|---|---|
+| At most 35 for each address | A client's dials are spread over loops and nodes, and each would take its 35. A generator with one address would gain nothing. |
+| At most half of an address's | It fails with any pool of over 70, and gives up half of the gain. |
+| Only addresses that have idle connections | Behind NAT those are other clients'. |
+| Stop when an address dials again | Its retries come up to 50 ms later, and all of its 50 can be closed in 10. |
+
+Each loop also kept its own 4 s between surges, so by reading a call could lose an attempt at each. [The code](closing-a-surge.patch) applies to `fb0ca812`.
 
 ## What stands in the way
 

@@ -7,53 +7,31 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 
 /** A connection that has not been served yet. */
 final class Arrival extends ChannelInboundHandlerAdapter {
   private static final int UNREAD = -1;
   private static final int HANDSHAKE_RECORD = 22;
 
-  final InetAddress host;
-  final long sinceMillis;
-
   private final Channel channel;
   private final Runnable serve;
   private int firstByte = UNREAD;
   private boolean begun;
 
-  Arrival(Channel channel, Runnable serve, long sinceMillis) {
-    host =
-        channel.remoteAddress() instanceof InetSocketAddress address
-            ? address.getAddress()
-            : InetAddress.getLoopbackAddress();
-    this.sinceMillis = sinceMillis;
+  Arrival(Channel channel, Runnable serve) {
     this.channel = channel;
     this.serve = serve;
     channel.pipeline().addLast(this);
   }
 
-  /** False once it has begun, or its client has gone. */
-  boolean isWaiting() {
-    return !begun && channel.isOpen();
-  }
-
-  /** It must be waiting. */
   void begin() {
+    if (begun) return;
     begun = true;
+    if (!channel.isOpen()) return;
     channel.pipeline().remove(this);
     serve.run();
     if (firstByte != UNREAD)
       channel.pipeline().fireChannelRead(Unpooled.buffer(1).writeByte(firstByte));
-  }
-
-  /** Nothing has been sent on it, so every SDK may try its call again. */
-  void turnAway() {
-    beginIfPlain();
-    if (isWaiting()) {
-      var _ = channel.close();
-    }
   }
 
   /** Netty reads a connection that was reset even while reading is off. */
@@ -63,9 +41,9 @@ final class Arrival extends ChannelInboundHandlerAdapter {
     if (!(cause instanceof IOException)) context.fireExceptionCaught(cause);
   }
 
-  /** A {@link PlainHealthCheck} wants no handshake, and so need not wait for one. */
+  /** A {@link PlainHealthCheck} wants no handshake, and so need not wait for one. Call it once. */
   void beginIfPlain() {
-    if (!isWaiting() || firstByte != UNREAD || !(channel instanceof UnixChannel socket)) return;
+    if (begun || !channel.isOpen() || !(channel instanceof UnixChannel socket)) return;
     // Netty's own read would take the whole greeting out of the kernel, for thousands that wait.
     ByteBuf first = channel.alloc().directBuffer(1);
     try {

@@ -2,12 +2,12 @@ package com.tidewell.tideq.transport.tls;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.channel.Channel;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Queue;
 
 /**
  * Connections that wait to begin their handshakes. Their tenants are not known yet, so their
@@ -17,61 +17,46 @@ final class HandshakeLine {
   /** Once a host's oldest has waited this long, its newest go first: those clients still wait. */
   static final long IN_ORDER_MILLIS = 500;
 
-  private final LinkedHashSet<Arrival> oldestFirst = new LinkedHashSet<>();
+  private record Waiting(InetAddress host, Channel channel, Runnable begin, long sinceMillis) {}
+
+  private final LinkedHashSet<Waiting> oldestFirst = new LinkedHashSet<>();
 
   /** The same connections. The first host has the next turn, and none has an empty line. */
-  private final LinkedHashMap<InetAddress, ArrayDeque<Arrival>> byHost = new LinkedHashMap<>();
+  private final LinkedHashMap<InetAddress, ArrayDeque<Waiting>> byHost = new LinkedHashMap<>();
 
   boolean isEmpty() {
     return oldestFirst.isEmpty();
   }
 
-  int size() {
-    return oldestFirst.size();
+  void add(Channel channel, Runnable begin, long nowMillis) {
+    var host =
+        channel.remoteAddress() instanceof InetSocketAddress address
+            ? address.getAddress()
+            : InetAddress.getLoopbackAddress();
+    var waiting = new Waiting(host, channel, begin, nowMillis);
+    oldestFirst.add(waiting);
+    byHost.computeIfAbsent(host, _ -> new ArrayDeque<>()).add(waiting);
   }
 
-  void add(Arrival arrival) {
-    oldestFirst.add(arrival);
-    byHost.computeIfAbsent(arrival.host, _ -> new ArrayDeque<>()).add(arrival);
-  }
-
-  /** There must be one. */
-  Arrival takeNext(long nowMillis) {
+  /** There must be one. Returns false if it was dropped, since its client has gone. */
+  boolean beginNext(long nowMillis) {
     var line = byHost.pollFirstEntry().getValue();
     boolean isLong = nowMillis - line.element().sinceMillis > IN_ORDER_MILLIS;
     var next = isLong ? line.removeLast() : line.removeFirst();
     if (!line.isEmpty()) byHost.put(next.host, line);
     oldestFirst.remove(next);
-    return next;
+    if (!next.channel.isOpen()) return false;
+    next.begin.run();
+    return true;
   }
 
-  /** Takes out all but each host's oldest, in the order of their arrival. */
-  Queue<Arrival> takeSurplus() {
-    var surplus = new ArrayDeque<Arrival>();
-    for (var all = oldestFirst.iterator(); all.hasNext(); ) {
-      var arrival = all.next();
-      if (arrival.equals(lineOf(arrival).element())) continue;
-      surplus.add(arrival);
-      all.remove();
-    }
-    byHost.replaceAll((_, line) -> new ArrayDeque<>(List.of(line.element())));
-    return surplus;
-  }
-
-  /** Returns whether there were any. */
-  boolean closeOlderThan(long millis) {
-    int before = size();
+  void closeOlderThan(long millis) {
     while (!isEmpty() && oldestFirst.getFirst().sinceMillis < millis) {
       var late = oldestFirst.removeFirst();
-      var line = lineOf(late);
+      var line = requireNonNull(byHost.get(late.host));
       line.removeFirst();
       if (line.isEmpty()) byHost.remove(late.host);
-      late.turnAway();
+      var _ = late.channel.close();
     }
-    return size() < before;
-  }
-
-  private ArrayDeque<Arrival> lineOf(Arrival arrival) {
-    return requireNonNull(byHost.get(arrival.host));
   }
 }

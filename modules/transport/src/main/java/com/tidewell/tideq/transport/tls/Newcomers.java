@@ -2,7 +2,6 @@ package com.tidewell.tideq.transport.tls;
 
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
-import java.util.Queue;
 
 /**
  * Runs one loop's TLS handshakes {@linkplain Loop#inSpareTime in its spare time}. Clients dial for
@@ -11,13 +10,6 @@ import java.util.Queue;
  *
  * <p>A connection waits unread, then begins, and then waits for its key exchange. Beginnings queue
  * behind the key exchanges, so what is begun is soon finished.
- *
- * <p>A stall leaves a <i>surge</i>: thousands of calls that each wait for their own handshake,
- * while their clients' older connections stand idle again. A handshake costs three calls, so the
- * surge is <i>turned back</i>: its connections are closed, and their calls are retried on those
- * idle ones. journal/turning-back-a-surge.md has the figures.
- *
- * <p>Invariant: that costs a call at most one attempt here in {@link #MAX_WAIT_MILLIS}.
  */
 public final class Newcomers {
   /** A client that is turned away can try another node, well within the 10 s that a call has. */
@@ -29,33 +21,8 @@ public final class Newcomers {
   /** A client's first bytes have come by then. */
   private static final long LOOK_AFTER_MILLIS = 300;
 
-  private static final long REVIEW_MILLIS = 100;
-
-  /** A line that the node will work off within this time is no surge. */
-  private static final long SURGE_MILLIS = 1_000;
-
-  /** Nor is a shorter one, which would only keep a real surge from being turned back. */
-  private static final int LEAST_SURGE = 400;
-
-  /**
-   * Each comes back as a call, which lengthens a later turn. So they fill only the time to spare.
-   */
-  static final int TURNED_BACK_PER_TURN = 10;
-
-  private static final long SHORTEST_TURN_MILLIS = 2;
-
   private final Loop loop;
   private final HandshakeLine line = new HandshakeLine();
-  private boolean isBeginning;
-  private boolean isReviewing;
-
-  /** Since the last review. */
-  private int begun;
-
-  private int reviewedSize;
-
-  /** Until then a connection in the line may be the retry of one that was closed. */
-  private long noSurgeUntilMillis = Long.MIN_VALUE;
 
   public Newcomers(Loop loop) {
     this.loop = loop;
@@ -64,12 +31,10 @@ public final class Newcomers {
   /** Call it before anything is read. {@code serve} must switch reading on again. */
   public void add(Channel channel, Runnable serve) {
     channel.config().setAutoRead(false);
-    if (!isBeginning) loop.inSpareTime(this::beginSome);
-    isBeginning = true;
-    var arrival = new Arrival(channel, serve, loop.nowMillis());
-    line.add(arrival);
+    if (line.isEmpty()) loop.inSpareTime(this::beginSome);
+    var arrival = new Arrival(channel, serve);
+    line.add(channel, arrival::begin, loop.nowMillis());
     loop.schedule(LOOK_AFTER_MILLIS, arrival::beginIfPlain);
-    if (!isReviewing) reviewLaterIfLong();
   }
 
   /** Runs a handshake's arithmetic. Safe for any thread, since a connection may have moved. */
@@ -78,44 +43,10 @@ public final class Newcomers {
   }
 
   private void beginSome() {
-    if (line.closeOlderThan(loop.nowMillis() - MAX_WAIT_MILLIS)) noteClosing();
-    for (int count = 0; count < BEGUN_PER_TURN && !line.isEmpty(); ) {
-      var next = line.takeNext(loop.nowMillis());
-      if (!next.isWaiting()) continue;
-      next.begin();
-      count++;
-      begun++;
+    line.closeOlderThan(loop.nowMillis() - MAX_WAIT_MILLIS);
+    for (int begun = 0; begun < BEGUN_PER_TURN && !line.isEmpty(); ) {
+      if (line.beginNext(loop.nowMillis())) begun++;
     }
-    isBeginning = !line.isEmpty();
-    if (isBeginning) loop.schedule(0, () -> loop.inSpareTime(this::beginSome));
-  }
-
-  private void reviewLaterIfLong() {
-    isReviewing = line.size() >= LEAST_SURGE;
-    begun = 0;
-    reviewedSize = line.size();
-    if (isReviewing) loop.schedule(REVIEW_MILLIS, this::review);
-  }
-
-  /**
-   * While the line grows, the clients' pools are still empty, and a retry would only dial again.
-   */
-  private void review() {
-    boolean hasPassed = line.size() <= reviewedSize;
-    boolean isSurge = line.size() >= Math.max(LEAST_SURGE, begun * SURGE_MILLIS / REVIEW_MILLIS);
-    if (hasPassed && isSurge && loop.nowMillis() >= noSurgeUntilMillis)
-      turnBack(line.takeSurplus());
-    reviewLaterIfLong();
-  }
-
-  private void turnBack(Queue<Arrival> surplus) {
-    noteClosing();
-    for (int count = 0; count < TURNED_BACK_PER_TURN && !surplus.isEmpty(); count++)
-      surplus.remove().turnAway();
-    if (!surplus.isEmpty()) loop.schedule(SHORTEST_TURN_MILLIS, () -> turnBack(surplus));
-  }
-
-  private void noteClosing() {
-    noSurgeUntilMillis = loop.nowMillis() + MAX_WAIT_MILLIS;
+    if (!line.isEmpty()) loop.schedule(0, () -> loop.inSpareTime(this::beginSome));
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.transport.Acceptor;
@@ -26,7 +25,6 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.interfaces.ECPrivateKey;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -229,39 +227,6 @@ class ClientTlsTest {
   void aBalancersCheckPassesTheHandshakesThatWait() throws Exception {
     // The first handshake of a process is slow to begin.
     connect().close();
-    var spareTime = listenWithNoSpareTime();
-    var newcomer = new FutureTask<>(this::connect);
-    Thread.startVirtualThread(newcomer);
-    assertThat(newcomer).failsWithin(Duration.ofMillis(500));
-
-    try (var plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      plain.getOutputStream().write((CHECK + "0\r\n\r\n").getBytes(UTF_8));
-      assertEchoesCheck(plain);
-    }
-
-    assertThat(newcomer).isNotDone();
-    spareTime.complete(true);
-    newcomer.get().close();
-  }
-
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void aBalancersCheckIsNotTurnedBackWithASurge() throws Exception {
-    var _ = listenWithNoSpareTime();
-    try (var closer = Closer.create()) {
-      var surge = new ArrayList<Socket>();
-      while (surge.size() < 400)
-        surge.add(closer.register(new Socket(InetAddress.getLoopbackAddress(), port)));
-      var plain = surge.get(50);
-      plain.getOutputStream().write((CHECK + "0\r\n\r\n").getBytes(UTF_8));
-
-      assertThat(surge.get(200).getInputStream().read()).isEqualTo(-1);
-      assertEchoesCheck(plain);
-    }
-  }
-
-  /** Handshakes wait in line until the result is completed. */
-  private CompletableFuture<Boolean> listenWithNoSpareTime() throws IOException {
     var loop = group.loops().getFirst();
     var spareTime = new CompletableFuture<Boolean>();
     InvocationHandler withheld =
@@ -290,7 +255,18 @@ class ClientTlsTest {
               else TestLoops.moveClient(group, channel, index, 0, inLine);
             });
     port = ((InetSocketAddress) listener.localAddress()).getPort();
-    return spareTime;
+    var newcomer = new FutureTask<>(this::connect);
+    Thread.startVirtualThread(newcomer);
+    assertThat(newcomer).failsWithin(Duration.ofMillis(500));
+
+    try (var plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      plain.getOutputStream().write((CHECK + "0\r\n\r\n").getBytes(UTF_8));
+      assertEchoesCheck(plain);
+    }
+
+    assertThat(newcomer).isNotDone();
+    spareTime.complete(true);
+    newcomer.get().close();
   }
 
   private static void assertEchoesCheck(Socket plain) throws IOException {

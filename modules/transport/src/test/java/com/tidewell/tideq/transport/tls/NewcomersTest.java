@@ -14,7 +14,6 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -55,7 +54,13 @@ class NewcomersTest {
   @Test
   void oneHostsCrowdKeepsNoOtherHostOut() {
     dial(1_000);
-    var other = from(1);
+    var other =
+        new EmbeddedChannel() {
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 1);
+          }
+        };
     loop.execute(() -> newcomers.add(other, () -> serve(other)));
     dial(1_000);
     workInEveryTurn(1);
@@ -63,6 +68,18 @@ class NewcomersTest {
     simulation.runFor(100);
 
     assertThat(served.subList(0, Newcomers.BEGUN_PER_TURN)).contains(other);
+  }
+
+  /** An SDK's client has a quota of 35 retries under way, and more connections than that. */
+  @Test
+  void nobodyIsTurnedAwayWhoCanBeServedInTime() {
+    workInEveryTurn(1);
+    var crowd = dial(2_500);
+
+    simulation.runFor(Newcomers.MAX_WAIT_MILLIS);
+
+    assertThat(crowd.stream().filter(each -> !each.isOpen()).count()).isZero();
+    assertThat(served).hasSameSizeAs(crowd);
   }
 
   @Test
@@ -89,9 +106,8 @@ class NewcomersTest {
 
   @Test
   void behindALongLineTheNewestGoFirstAndTheOldestAreTurnedAway() {
-    workInEveryTurn(1);
-    turnBackASurge();
     var early = dial(5_000);
+    workInEveryTurn(1);
     simulation.runFor(2 * HandshakeLine.IN_ORDER_MILLIS);
 
     var late = dial(10);
@@ -108,70 +124,6 @@ class NewcomersTest {
 
     simulation.runFor(2_000);
     assertThat(served).containsAll(last).allMatch(Channel::isOpen);
-  }
-
-  @Test
-  void aSurgeIsTurnedBackInTheOrderOfItsArrivalAndALittleInEachTurn() {
-    workInEveryTurn(2);
-    var surge = dial(3_000);
-    var closed = new ArrayList<Channel>();
-    surge.forEach(each -> each.closeFuture().addListener(_ -> closed.add(each)));
-
-    simulation.runUntil(() -> !closed.isEmpty());
-    assertThat(closed).hasSize(Newcomers.TURNED_BACK_PER_TURN);
-
-    simulation.runFor(1_500);
-    assertThat(served).hasSizeLessThan(300).allMatch(Channel::isOpen);
-    assertThat(closed).isEqualTo(surge.subList(served.size(), surge.size()));
-  }
-
-  @Test
-  void thoseWhoComeBackAreNotTurnedBackAgain() {
-    workInEveryTurn(1);
-    turnBackASurge();
-
-    var again = dial(3_000);
-    simulation.runFor(Newcomers.MAX_WAIT_MILLIS - 1);
-
-    assertThat(again).allMatch(Channel::isOpen);
-  }
-
-  @Test
-  void aLineThatStillGrowsIsNotTurnedBack() {
-    workInEveryTurn(1);
-    var all = new ArrayList<Channel>();
-    for (int millis = 0; millis < 1_000; millis += 10) {
-      all.addAll(dial(100));
-      simulation.runFor(10);
-    }
-
-    assertThat(all).allMatch(Channel::isOpen);
-  }
-
-  @Test
-  void hostsThatWaitForOneConnectionEachAreNotTurnedBack() {
-    workInEveryTurn(1);
-    var lone = IntStream.range(0, 2_500).mapToObj(NewcomersTest::from).toList();
-    loop.execute(() -> lone.forEach(each -> newcomers.add(each, () -> serve(each))));
-
-    simulation.runFor(Newcomers.MAX_WAIT_MILLIS);
-
-    assertThat(served).isEqualTo(lone).allMatch(Channel::isOpen);
-  }
-
-  private void turnBackASurge() {
-    var last = dial(3_000).getLast();
-    simulation.runUntil(() -> !last.isOpen());
-  }
-
-  private static Channel from(int host) {
-    var address = InetAddress.ofLiteral("127.1.%d.%d".formatted(host / 256, host % 256));
-    return new EmbeddedChannel() {
-      @Override
-      protected SocketAddress remoteAddress0() {
-        return new InetSocketAddress(address, 1);
-      }
-    };
   }
 
   private void workInEveryTurn(long millis) {
