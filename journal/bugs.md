@@ -81,6 +81,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A round of copies took the reserve of a full device](bugs/round-of-copies-took-the-reserve.md)
 - [Rotating a role's key made a lasting key, and ended the role](bugs/rotated-role.md)
 - [A mistyped handler's URL failed every message](bugs/forward-to-no-port.md)
+- [Two checks passed over damage in cold files](bugs/cold-damage-went-unseen.md)
 - [A fill outlived the copies that it rested on](bugs/fill-outlives-its-copies.md)
 - [A shard's leads kept returning to a node whose entries did not leave](bugs/leads-returned-to-a-stuck-node.md)
 - [A deposed leader spoke in its successor's term](bugs/deposed-leader-spoke-in-the-next-term.md)

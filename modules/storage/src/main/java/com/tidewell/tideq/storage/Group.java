@@ -183,7 +183,7 @@ final class Group implements GroupStorage {
 
   @Override
   public void readFromDisk(Location location, Consumer<@Nullable LogRecord> done) {
-    if (location.end() > node.buffer.syncedAddress()) read(location, done);
+    if (!location.isCold() && location.end() > node.buffer.syncedAddress()) read(location, done);
     else readCold(location, done);
   }
 

@@ -138,7 +138,9 @@ final class SegmentReader implements AutoCloseable {
       int length = ColdFrame.claimedLength(bytes(address, ColdFrame.MAX_HEADER_BYTES, SCAN_BYTES));
       if (coldRecord(new Location(address, length), SCAN_BYTES) == null) {
         length = BatchHeader.ALIGNMENT - (int) (address % BatchHeader.ALIGNMENT);
-        if (!bytes(address, length, SCAN_BYTES).equals(Bytes.wrap(new byte[length])))
+        // Padding only completes a block.
+        if (address % SECTOR_BYTES == 0
+            || !bytes(address, length, SCAN_BYTES).equals(Bytes.wrap(new byte[length])))
           return OptionalLong.of(address);
       }
       address += length;

@@ -199,6 +199,30 @@ class ColdFilesTest {
     assertThat(scan(place)).containsExactly(new LogScan.BadBatch(place.address(), true));
   }
 
+  @Test
+  void scanDoesNotTakeAFileOfZerosForPadding() {
+    var place = copy(BODY);
+    node.checkpoint(1);
+
+    node.disk.truncate(TestNode.file(place), 0);
+    node.disk.truncate(TestNode.file(place), 2 * place.length());
+
+    assertThat(scan(place)).containsExactly(new LogScan.BadBatch(place.address(), true));
+  }
+
+  @Test
+  void copyThatWasReadAheadDoesNotHideDamageOnTheDisk() {
+    var group = node.group(1);
+    var place = copy(BODY);
+    node.checkpoint(1);
+    node.await(done -> group.readAhead(place.address(), place.end(), done));
+
+    node.flipBitIn(place);
+
+    assertThat(node.read(1, place)).isNotNull();
+    assertThat(node.simulation.<LogRecord>await(done -> group.readFromDisk(place, done))).isNull();
+  }
+
   private List<LogScan.BadBatch> scan(Location place) {
     var inspector = new Inspector(node.mount());
     return inspector.scan(inspector.report()).badBatches(Addresses.segment(place.address()));
