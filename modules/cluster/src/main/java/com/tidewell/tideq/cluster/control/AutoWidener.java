@@ -123,10 +123,12 @@ public final class AutoWidener {
           var queue = settled(name);
           // Only a doubling is worth its look-ups, and so a queue is widened a few times at most.
           if (queue == null || busy.advisedWidth() < 2 * busy.width()) return;
-          boolean saturates =
-              queue.parts().stream().anyMatch(part -> survey.isSaturated(part.shard()));
           int width = Math.min(busy.advisedWidth(), widest);
-          if (hasLasted(name, queue, saturates, now) && width > busy.width()) {
+          // Survivors may be saturated only for the fault that keeps the queue from being widened.
+          boolean saturates =
+              width > busy.width()
+                  && queue.parts().stream().anyMatch(part -> survey.isSaturated(part.shard()));
+          if (hasLasted(name, queue, saturates, now)) {
             streaks.remove(name);
             directory.widen(queue, width, MOST_BACKLOG_SECONDS * busy.sendsPerSecond());
           }
@@ -148,7 +150,7 @@ public final class AutoWidener {
     }
     long saturatedMillis = saturates ? now : earlier.saturatedMillis;
     streaks.put(name, new Streak(earlier.version, earlier.sinceMillis, saturatedMillis, now));
-    return saturatedMillis - earlier.sinceMillis >= LASTING_MILLIS;
+    return saturates && now - earlier.sinceMillis >= LASTING_MILLIS;
   }
 
   /**

@@ -202,6 +202,20 @@ class AutoWideningTest {
   }
 
   @Test
+  void aLeaderThatIsSaturatedOnlyWhileANodeIsAwayLeavesItNarrow() {
+    var queue = start(6);
+    var hosts = cluster.hosts(TestCluster.shardOf(queue));
+    int away = IntStream.rangeClosed(2, 6).filter(id -> !hosts.contains(id)).max().orElseThrow();
+    cluster.process(away).pause();
+    load(queue, HOT, 45);
+
+    capacity = 10 * HOT;
+    cluster.process(away).resume();
+
+    assertThat(load(queue, HOT, 20).parts()).hasSize(1);
+  }
+
+  @Test
   void aLeaderWithSlowLinksOfItsOwnLeavesItNarrow() {
     capacity = 10 * HOT;
     var queue = load(start(6), HOT, 5);
