@@ -495,6 +495,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Metrics took long-delayed messages for old](bugs/long-delays-counted-as-old.md)
 - [`shard verify` failed on a sound shard](bugs/verify-failed-at-a-handover.md)
 - [A purge did not end a move task that waited for a dead shard](bugs/purge-did-not-end-a-waiting-task.md)
+- [A queue was widened for a fault that had passed](bugs/widened-for-a-fault.md)
+- [Questions to a dead node waited for the next dial](bugs/questions-waited-for-a-dial.md)
 
 ## Not bugs
 

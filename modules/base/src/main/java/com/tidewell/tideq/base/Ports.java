@@ -51,6 +51,11 @@ public final class Ports {
     return isOfShard(port) || (port & 7) == replies(0);
   }
 
+  /** Whether the port takes rare questions, whose askers wait for an answer or a lost link. */
+  public static boolean isForQuestions(int port) {
+    return port == CATALOG || port == CONTROL;
+  }
+
   public static boolean isOfShard(int port) {
     return (port & 7) == shard(0);
   }

@@ -73,7 +73,7 @@ final class OutboundLink {
   }
 
   void send(int port, Encodable message) {
-    if (channel == null) dial();
+    if (channel == null) dial(/* isAwaited= */ Ports.isForQuestions(port));
     if (channel == null || fullWhileOpening || mesh.unsent().isFull(unsentBytes())) return;
     if (batch.size() == 0) batch.reserve(usualBytes);
     Batch.add(batch, port, message);
@@ -104,7 +104,7 @@ final class OutboundLink {
   void connectSoon() {
     if (connectDue.get() || connectDue.getAndSet(true)) return;
     thread.execute(() -> {
-      if (channel == null) dial();
+      if (channel == null) dial(/* isAwaited= */ false);
       thread.schedule(RedialPace.LEAST_MILLIS, () -> connectDue.set(false));
     });
   }
@@ -166,9 +166,11 @@ final class OutboundLink {
     if (backedUp != isBackedUp) backedUp = isBackedUp;
   }
 
-  private void dial() {
+  /** Only a refused dial tells whoever awaits an answer that none will come. */
+  private void dial(boolean isAwaited) {
     long nowMillis = MovableLoop.uptimeMillis();
-    if (nowMillis - dialledMillis < redialPace().pauseMillis(nowMillis)) return;
+    long pauseMillis = isAwaited ? RedialPace.LEAST_MILLIS : redialPace().pauseMillis(nowMillis);
+    if (nowMillis - dialledMillis < pauseMillis) return;
     dialledMillis = nowMillis;
     var address = addressChoice().among(mesh.addresses(peer));
     if (address == null) return;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.Ports;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -329,6 +330,22 @@ class MeshTest {
 
     assertThat(two.lost).hasSizeLessThan(30);
     two.assertReaches(network.start(1));
+  }
+
+  @Test
+  void aQuestionToAPeerThatHasLongBeenDeadStillFailsAtOnce() throws Exception {
+    var one = network.start(1);
+    var two = network.start(2);
+    two.assertReaches(one);
+    one.group.close();
+    assertThat(two.lost.take()).isEqualTo(1);
+
+    for (int question = 0; question < 8; question++) {
+      Thread.sleep(4 * RedialPace.LEAST_MILLIS);
+      two.lost.clear();
+      two.sendUrgent(1, Ports.CONTROL, Bytes.EMPTY);
+      assertThat(two.lost.poll(10, TimeUnit.SECONDS)).isEqualTo(1);
+    }
   }
 
   @Test
