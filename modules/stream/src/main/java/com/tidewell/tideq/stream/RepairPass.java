@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One walk of {@link BodyRepair} over the gaps. It keeps as many batches under way as its {@link
- * Donors} take, and each step waits for the loop's budget for catching up.
+ * Donors} take, and waits for the loop's budget for catching up.
  */
 final class RepairPass {
   /**
@@ -48,6 +48,7 @@ final class RepairPass {
   private @Nullable BodyRef example;
   private long underWayBytes;
   private long endedBytes;
+  private long unpaidBytes;
   private boolean isStepDue;
   private boolean wasCutShort;
 
@@ -79,7 +80,17 @@ final class RepairPass {
   private void resume() {
     if (isStepDue || context.isClosed()) return;
     isStepDue = true;
-    context.catchUp(this::step);
+    stepInTurn();
+  }
+
+  /** The budget counts steps, so small requests share one, or a late loop would all but stop. */
+  private void stepInTurn() {
+    if (unpaidBytes < context.settings().batchBytes()) {
+      context.loop().inBackground(this::step);
+    } else {
+      unpaidBytes = 0;
+      context.catchUp(this::step);
+    }
   }
 
   /** A step is due from its start until it has nothing to do but wait for a batch. */
@@ -135,6 +146,7 @@ final class RepairPass {
   private void mend(List<BodyRef> batch) {
     long bytes = context.settings().chargeFor(batch);
     underWayBytes += bytes;
+    unpaidBytes += bytes;
     Gather.<BodyRef, @Nullable Bytes>all(
         batch,
         context.bodies()::read,
@@ -156,7 +168,7 @@ final class RepairPass {
     if (context.isClosed()) return;
     donors.fetch(wanted, timeoutMillis, result -> fetched(result, chargedBytes));
     if (givesWay()) context.later(GIVE_WAY_MILLIS, this::step);
-    else context.catchUp(this::step);
+    else stepInTurn();
   }
 
   private boolean givesWay() {
