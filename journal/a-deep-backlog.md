@@ -20,13 +20,13 @@ Messages of 4 KB went singly to 3,000 Zipf queues, and cold files were dropped f
 | Disk freed when a fourth node joins | 90% | 110% | Busy |
 | Restart and heap, at 0.9 and 9.2 GB | Flat | 4.2 and 5.4 s; 31 and 53 MB | Idle |
 
-The pages were measured within four minutes of the fill, and so hold each message's dedup key of 28 bytes. By its format the index takes about 13, which would make 89. That has not been measured: at 20 million, RocksDB still had 27 some minutes later.
+The pages were measured within four minutes of the fill, and so hold each message's dedup key of 28 bytes. With 222 million tiny messages on a node, and the keys expired, they took 23, which would make 99. That node restarted in 20 s, with a heap of 311 MB.
 The drain's calm p99 was taken on nodes that had run for under a minute. Why it rose was not found out.
 
 ## The cold copy lost a race with the fill
 
 On 27 machines, 350,000 tiny bodies a second came to each node, whose loops were 85% busy. The copy ran at 100,000: it had the fifth of one loop that background work gets, for one shard at a time.
-After six minutes a node had 12.5 GB of log and 0.7 of cold files. The disks would have filled with data that needs half the room, and copying stopped once a node was short of room.
+After six minutes a node had 12.5 GB of log and 0.7 of cold files. The disks would have filled with data that needs half the room, and copying stopped once a node was short of room. One node stayed so for good, with 13 GB to go, while `status` promised 19 minutes. It now counts only what has room to be copied.
 
 | Old bodies in the log | The copy now |
 |---|---|
@@ -54,8 +54,8 @@ But one new part shared a node with the first, which then ran full. New parts no
 |---|--:|--:|---|
 | Bodies | 0.93 TB | 9.3 TB | A disk of 15 TB |
 | Cold files, and their heap | 14,000; 6 MB | 140,000; 60 MB | A start asks each for its size. |
-| Pages, at 13 to 27 bytes | 3 to 6 GB | 29 to 60 GB | Their indexes and filters, about 1%, must stay in a cache of at most 2 GB. |
-| Votes after a wipe | Under a minute | 5 minutes | 0.4 µs a message on three loops, and 32 MiB/s for each of four snapshots |
+| Pages, at 23 bytes | 5 GB | 51 GB | Their indexes and filters, about 1%, must stay in a cache of at most 2 GB. |
+| Votes after a wipe | 2 minutes | 20 minutes | Three waves of four snapshots, which took 40 s each at 2 billion when nothing went wrong |
 | All bodies after a wipe, at 500 MB/s | 31 minutes | 5 hours | The link. A dead node's twelve shards fill side by side, in a twelfth of that if they are even. |
 | The daily scrub | 11 MB/s | 112 MB/s | As much as the peak's writes |
 | A drain at 100,000 a second in all | 5.6 hours | 56 hours | Retention |

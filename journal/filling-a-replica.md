@@ -35,6 +35,22 @@ At these sizes the compilers took half of the new node's CPU. So the comparison 
 
 The builds differ in more than the fill: among other things in admission, and in how leads return.
 
+## At 2 billion it failed
+
+On 27 machines that held 2 billion tiny messages, 18.5 million a shard, a node was wiped under the peak. Its votes came after 45 to 260 s, one never, and its fill all but stood still.
+
+| Finding | Cause | Change |
+|---|---|---|
+| Donors' loops stood still for 1 to 7 s, from the first pull on. They were deposed, and each successor began the snapshot anew: over 1,000 accusations, and sends of 134 s. | The pages were scanned on the loop. The first scan must pass every expired dedup row that RocksDB has not compacted, which can be 500 MB a shard. That is inferred, and was not profiled. | Snapshots and comparisons read their frozen pages on a reader's thread. |
+| The fill needed 2 h 39 min by its own estimate. | **Giving way, from this very change.** One snapshot never ended, so twelve fills stayed at four requests a second. | A fill gives way for 30 s at most. |
+| `tideq_bodies_missing` never fell. | It fell only with the checkpoint at a pass's end. | A pass has one taken each minute. |
+| Found by reading | Requests shrank from 1 MB to 192 KB, and the budget counts steps. So a late loop left a fill a fifth of its former least rate. | Five requests share a step. |
+
+With 14 million in one shard on this machine, the old build's leader was found silent in the second of the first pull. The new one's was not, in two rebuilds. The machine was too busy to time them, and none of this has run on the 27 again.
+
+Left: a new leader still begins a snapshot anew, and a node that falls behind in a saturating fill can outlast its leaders' logs. An index of 160 MB took 30 s, a sixth of its pace, since one chunk is under way at a time.
+RocksDB can compact files that are mostly deletions, which would shorten that scan and free the rows. Its cost to the main job has not been tried.
+
 ## What stands in the way
 
 - **The start.** The process and the votes take 7 s whatever the depth, up to here. After them the fill ran at about 660 MB/s alone, and 520 beside traffic. A disk that both reads and writes could give 1,060.
