@@ -94,6 +94,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [The catalog's loss could be accepted without a node that nobody remembered](bugs/node-that-nobody-remembers.md)
 - [After a loss, a resend doubled a message that had moved](bugs/resend-after-a-loss.md)
 - [A short sleep of all machines passed for jitter, and dropped a send](bugs/short-sleep-passed-for-jitter.md)
+- [Clocks that were set back beside a restart of all nodes made a dedup ID look younger](bugs/clocks-set-back-beside-a-restart.md)
 - [A leader that slept while its peers restarted misjudged the age of dedup IDs](bugs/sleeper-trusted-its-count.md)
 - [After a loss, expired dedup IDs are live again and drop new sends](bugs/loss-revives-dedup-ids.md)
 - [A send that reused a dedup ID just after five minutes was dropped](bugs/dedup-id-outlasted-its-window.md)

@@ -113,6 +113,31 @@ class ReusedDedupIdTest {
     assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10000, 78000", "200000, 150000"})
+  void clocksThatAreSetBackAfterARestartDoNotShortenIt(long outageMillis, long backMillis) {
+    long first = sendFirst();
+    suffer("restart", outageMillis);
+    send("other", new DedupKey(9, 9, tag));
+    setMostClocksBack(backMillis);
+    send("another", new DedupKey(8, 8, tag));
+
+    assertIdLastsFiveMinutes(first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 78000", "200000, 150000"})
+  void norDoThoseThatWereSetBackBeforeIt(long outageMillis, long backMillis) {
+    long first = sendFirst();
+    setMostClocksBack(backMillis);
+    send("other", new DedupKey(9, 9, tag));
+    suffer("restart", outageMillis);
+    // A simulated start sets a wall clock right.
+    setMostClocksBack(backMillis);
+
+    assertIdLastsFiveMinutes(first);
+  }
+
   @Test
   @KnownBug("A resend to an idle shard can get 503 if one clock jumps soon after all nodes restart")
   void oneWrongClockOfTwoDoesNotLengthenTheRestartOfAnIdleShard() {
@@ -426,6 +451,20 @@ class ReusedDedupIdTest {
     cluster.simulation.runFor(5_000);
     cluster.kill(wrong == 2 ? 3 : 2);
     cluster.simulation.runFor(20_000);
+  }
+
+  private void setMostClocksBack(long millis) {
+    for (int id = 1; id <= 2; id++) {
+      cluster.process(id).jumpWallClock(-millis);
+      cluster.simulation.runFor(3_000);
+    }
+  }
+
+  private void assertIdLastsFiveMinutes(long first) {
+    waitUntil(299_000);
+    assertThat(send("resend")).isEqualTo(first);
+    waitUntil(301_000);
+    assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
   }
 
   private void restartWithAWallClockBehind(IntConsumer stop) {

@@ -9,6 +9,7 @@ import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.RowKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +71,8 @@ public final class KeyClock {
 
     private long mostMillisSince(ClusterClock clock, List<Logged> readings) {
       var now = of(clock);
-      if (!sharesCountWith(now)) return now.latestWallMillis(readings) - earlierWallMillis;
+      if (!sharesCountWith(now))
+        return now.latestWallMillis(readings) - earlierWallMillis + setBackMillis(readings, now);
       long counted = now.sharedMillis - sharedMillis;
       if (sharedMillis - clock.steadySinceMillis() > 0) return counted;
       // Each against itself, or the skew between the two would hide as much of a sleep.
@@ -80,15 +82,38 @@ public final class KeyClock {
       return Math.max(counted, byWalls);
     }
 
-    /** Where the two middle clocks differ, a former reading of this count says which has jumped. */
+    /**
+     * Former readings of this count say which of two middle clocks has jumped forward, and whether
+     * both were set back.
+     */
     private long latestWallMillis(List<Logged> readings) {
       long latest = laterWallMillis;
+      long least = earlierWallMillis;
       for (var logged : readings) {
         var then = logged.reading;
-        if (sharesCountWith(then))
-          latest = Math.min(latest, then.laterWallMillis + (sharedMillis - then.sharedMillis));
+        if (!sharesCountWith(then)) continue;
+        long counted = sharedMillis - then.sharedMillis;
+        latest = Math.min(latest, then.laterWallMillis + counted);
+        least = Math.max(least, then.earlierWallMillis + counted);
       }
-      return Math.max(latest, earlierWallMillis);
+      return Math.max(latest, least);
+    }
+
+    /** By how much both middle clocks were set back since, within the counts that have ended. */
+    private long setBackMillis(List<Logged> readings, Reading now) {
+      var since = readings.stream().map(Logged::reading).dropWhile(each -> !equals(each));
+      long millis = 0;
+      var first = this;
+      var last = this;
+      for (var next : Stream.concat(since, Stream.of(now)).toList()) {
+        if (!last.sharesCountWith(next)) {
+          long counted = last.sharedMillis - first.sharedMillis;
+          millis += Math.max(0, first.earlierWallMillis + counted - last.laterWallMillis);
+          first = next;
+        }
+        last = next;
+      }
+      return millis;
     }
 
     private boolean sharesCountWith(Reading other) {
