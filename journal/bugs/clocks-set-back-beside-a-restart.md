@@ -7,6 +7,7 @@ From that second on, resends of IDs from before the restart got 503.
 
 **Cause.** Across a restart of all nodes, a key's greatest age was the middle wall clock now, less the one in its reading. That took every set-back since for a shorter outage, also one that running nodes had watched.
 If it exceeded the outage, the age was "unknown", and so came the 503s. **If it did not, the key looked younger, and a new send under an expired ID got 200 and the old message's ID.** The manual allowed that only for clocks that are set back while all nodes are down.
+On three real nodes, a stop of 200 s and two clocks that went back 150 s, before it or after it, each dropped a send 320 s after the first. With no clock set, that send got 503.
 
 **Fix.** The shard's later readings already tell of it, so nothing new is stored. The time of day now is at least what any reading of this count makes it. And what both middle clocks lost between the first and last reading of an ended count is added.
 Both only raise the greatest age, so neither can drop a send.

@@ -53,6 +53,7 @@ If so, the next start takes a failed read for damage. A bad tail then costs a ca
 | Judge the device alone, by reading other files | The tester's failure under `log/` alone passes that. |
 
 Seed 46 cut all power while a node waited. Its peers then had no marks, and waited for it as for any node that is down. That is right, since its disk may read again and know better, and `nodes vouch` ends it.
+Seeds 4042110 and 7042312 met the same wait by restarting one peer before finalizing, when a restart counts as a reboot. Its disk and the frames are the same whether it is current, or lacks a send that only the unreadable disk has.
 
 In seed 43250 the bad file came back as a spare, and stopped a later start while a peer was being rebuilt. So a run that begins with damage deletes its old segments once they are dead, and reuses none. A restart before then forgets that.
 

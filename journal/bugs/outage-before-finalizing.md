@@ -58,7 +58,13 @@ A peer may know better, but has no frame to say so in. A sleep of all machines i
 
 ## Seeds 7061138 and 7041711
 
-Both failed `KEEPS_SERVING`, on `bc739198` and `7adf03b6`: a resend got 503 before finalizing, after several clocks had jumped. We traced the first. Two of three wall clocks were 7 and 8 days behind when the leader noted the time for its keys.
+Both failed `KEEPS_SERVING`, on `bc739198` and `7adf03b6`: a resend got 503 before finalizing, after several clocks had jumped. In the first, two of three wall clocks were 7 and 8 days behind when the leader noted the time for its keys.
 It then restarted, which set its clock right, and the middle clock was suddenly 7 days later. A restarted node has not watched the clocks, so it cannot tell that from a sleep of all machines. One node's restart is therefore enough.
+
+In the second, the clocks of nodes 1 and 2 had jumped forward, 2 s apart, and node 3 restarted 3 s later and came to lead. Its disk and every frame that it has had since are the same in both of these:
+
+| The ID has expired | It has not |
+|---|---|
+| All machines slept for days while node 3 was down. One clock was set right as they woke, one too far, and node 3's not yet. | Two clocks jumped, and the restart took 22 ms. |
 
 Ignoring backward steps in the note would end the refusal. But a clock that stays a minute behind would then make a later outage look a minute shorter, and a new send would be dropped. So the 503 stays. Reasoned only: a peer that has watched throughout could vouch.
