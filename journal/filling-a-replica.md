@@ -46,7 +46,7 @@ On 27 machines that held 2 billion tiny messages, 18.5 million a shard, a node w
 | `tideq_bodies_missing` never fell. | It fell only with the checkpoint at a pass's end. | A pass has one taken each minute. |
 | Found by reading | Requests shrank from 1 MB to 192 KB, and the budget counts steps. So a late loop left a fill a fifth of its former least rate. | Five requests share a step. |
 
-With 14 million in one shard on this machine, the old build's leader was found silent in the second of the first pull. The new one's was not, in two rebuilds. The machine was too busy to time them, and none of this has run on the 27 again.
+With 14 million in one shard on this machine, the old build's leader was found silent in the second of the first pull. The new one's was not, in four rebuilds. One of those ended after 153 s beside 1,000 messages a second, but the machine had six times as much work as cores. None of this has run on the 27 again.
 
 Left: a new leader still begins a snapshot anew, and a node that falls behind in a saturating fill can outlast its leaders' logs. An index of 160 MB took 30 s, a sixth of its pace, since one chunk is under way at a time.
 RocksDB can compact files that are mostly deletions, which would shorten that scan and free the rows. Its cost to the main job has not been tried.
