@@ -67,6 +67,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 ## Fixed
 
 - [A node stopped while it noted keys' last uses](bugs/view-changed-while-it-was-copied.md)
+- [CloudWatch counted sends that were never made](bugs/wide-counts-were-scaled.md)
 - [A restored site went on with a tenant's removal](bugs/restored-site-destroyed-a-tenant.md)
 - [Turning back a surge of dials made an SDK's calls fail for good](bugs/surge-spent-the-retry-quota.md)
 - [At the limit of connections, one that was leaving was cut in a short call](bugs/leaver-cut-in-a-call.md)

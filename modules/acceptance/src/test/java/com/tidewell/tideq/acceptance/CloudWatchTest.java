@@ -56,6 +56,7 @@ class CloudWatchTest {
     assertThat(latest("ApproximateNumberOfMessagesVisible", "jobs")).isEqualTo(4);
     assertThat(latest("ApproximateNumberOfMessagesNotVisible", "jobs")).isEqualTo(1);
     assertThat(latest("ApproximateNumberOfMessagesDelayed", "jobs")).isEqualTo(1);
+    assertThat(sums(metrics, request(query("a", SENT, "jobs")))).containsExactly(7.0);
 
     String plain = tenant.createQueue("plain");
     for (int i = 0; i < 3; i++) tenant.send(plain, "job");

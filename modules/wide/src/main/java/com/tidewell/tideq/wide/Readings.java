@@ -65,7 +65,7 @@ public final class Readings {
    * One history from those of a queue's parts. It has the periods of the first, but for those of
    * which another part knows nothing.
    */
-  public static List<Sample> combine(List<Reply.Samples> parts) {
+  static List<Sample> combine(List<Reply.Samples> parts) {
     var sums = parts.getFirst().samples();
     for (var part : parts.subList(1, parts.size())) {
       sums =

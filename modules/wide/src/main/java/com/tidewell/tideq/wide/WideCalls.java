@@ -12,7 +12,6 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Purged.Standing;
-import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Invariant;
@@ -137,8 +136,8 @@ public final class WideCalls {
   }
 
   /** The queue's last day. It needs every part, and the current version. */
-  public static CompletableFuture<List<Sample>> history(Queues via, Queue queue) {
-    return onEveryPart(via, queue, new Call.ReadHistory()).thenApply(Readings::combine);
+  public static CompletableFuture<History> history(Queues via, Queue queue) {
+    return onEveryPart(via, queue, new Call.ReadHistory()).thenApply(History::of);
   }
 
   /** Purges every part, for a call that leaves no record by name. */

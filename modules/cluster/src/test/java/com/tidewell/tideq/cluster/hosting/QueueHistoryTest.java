@@ -98,7 +98,7 @@ class QueueHistoryTest {
   }
 
   private List<Sample> history(int node, Queue queue) {
-    return cluster.on(node, backend -> WideCalls.history(backend.queues(), queue));
+    return cluster.on(node, backend -> WideCalls.history(backend.queues(), queue)).whole();
   }
 
   private static Map<Long, Figures> read(TestCluster from, int node, List<Queue> queues) {

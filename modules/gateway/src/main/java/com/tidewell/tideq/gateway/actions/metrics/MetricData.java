@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.RefusedException;
-import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.gateway.wire.Output;
@@ -12,6 +11,7 @@ import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.wide.History;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,7 +100,7 @@ final class MetricData {
         || pointsLeft == 0
         || (!results.isEmpty() && exchange.elapsedMillis() > PAGE_MILLIS))
       return completedFuture(this::write);
-    var histories = new LinkedHashMap<String, CompletableFuture<Optional<List<Sample>>>>();
+    var histories = new LinkedHashMap<String, CompletableFuture<Optional<History>>>();
     int end = next;
     for (int parts = 0; end < Math.min(queries.size(), next + QUERIES_AT_ONCE); end++) {
       var series = queries.get(end).series();
@@ -119,7 +119,7 @@ final class MetricData {
   }
 
   /** Gives nothing if the cluster cannot serve it just now. */
-  private CompletableFuture<Optional<List<Sample>>> read(String queue) {
+  private CompletableFuture<Optional<History>> read(String queue) {
     return Series.historyOf(exchange, queue)
         .thenApply(Optional::of)
         .exceptionallyCompose(failure ->
@@ -130,7 +130,7 @@ final class MetricData {
   }
 
   private void add(
-      DataQuery query, Map<String, CompletableFuture<Optional<List<Sample>>>> histories) {
+      DataQuery query, Map<String, CompletableFuture<Optional<History>>> histories) {
     var series = query.series();
     var all =
         series == null

@@ -1,13 +1,12 @@
 package com.tidewell.tideq.gateway.actions.metrics;
 
-import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.gateway.actions.Routes;
 import com.tidewell.tideq.gateway.actions.queue.QueueHistory;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Params;
-import java.util.List;
+import com.tidewell.tideq.wide.History;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +38,14 @@ record Series(Metric metric, String queue) {
   }
 
   /** Empty if there is no such queue. As in AWS, its policy has no say. */
-  static CompletableFuture<List<Sample>> historyOf(Exchange exchange, String queue) {
+  static CompletableFuture<History> historyOf(Exchange exchange, String queue) {
     return Routes.unchecked(
             exchange,
             new QueueName(exchange.account(), queue),
-            route -> QueueHistory.samples(exchange, route))
+            route -> QueueHistory.read(exchange, route))
         .exceptionallyCompose(failure ->
             Refusals.isNotFound(failure)
-                ? CompletableFuture.completedFuture(List.of())
+                ? CompletableFuture.completedFuture(History.NONE)
                 : CompletableFuture.failedFuture(failure));
   }
 }

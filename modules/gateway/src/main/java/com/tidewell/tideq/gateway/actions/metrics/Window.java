@@ -1,8 +1,8 @@
 package com.tidewell.tideq.gateway.actions.metrics;
 
 import com.google.common.primitives.ImmutableDoubleArray;
-import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.wide.History;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.List;
@@ -45,9 +45,9 @@ record Window(long startSeconds, long endSeconds) {
    * The oldest first. A sample of several minutes gives each an equal part of a count, and the
    * whole of a level.
    */
-  List<Point> points(List<Sample> history, Metric metric, int period) {
+  List<Point> points(History history, Metric metric, int period) {
     var bySeconds = new TreeMap<Long, Double>();
-    for (var sample : history) {
+    for (var sample : metric.addsUp() ? history.ofParts() : history.whole()) {
       long first = minuteOf(sample.period().startMillis());
       long end = Math.max(first + MINUTE, minuteOf(sample.period().endMillis()));
       double value = metric.in(sample) * (metric.addsUp() ? (double) MINUTE / (end - first) : 1);

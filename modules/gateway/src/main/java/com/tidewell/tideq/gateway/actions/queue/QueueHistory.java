@@ -5,8 +5,8 @@ import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.OnRoute;
 import com.tidewell.tideq.gateway.wire.Result;
+import com.tidewell.tideq.wide.History;
 import com.tidewell.tideq.wide.WideCalls;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code GetQueueHistory}: a queue's depth, age and traffic over the last day. */
@@ -15,20 +15,17 @@ public final class QueueHistory {
 
   static OnRoute<Result> get(Exchange exchange) {
     return queue ->
-        samples(exchange, queue)
-            .thenApply(samples -> {
-              var described = samples.stream().map(QueueHistory::describe).toList();
+        read(exchange, queue)
+            .thenApply(history -> {
+              var described = history.whole().stream().map(QueueHistory::describe).toList();
               return out -> out.structures("Samples", "Sample", described);
             });
   }
 
-  /** The oldest first, from the queue's creation on. */
-  public static CompletableFuture<List<Sample>> samples(Exchange exchange, Queue queue) {
+  /** From the queue's creation on. */
+  public static CompletableFuture<History> read(Exchange exchange, Queue queue) {
     return WideCalls.history(exchange.shards(), queue)
-        .thenApply(all ->
-            all.stream()
-                .filter(sample -> sample.period().endMillis() >= queue.createdSeconds() * 1000)
-                .toList());
+        .thenApply(all -> all.since(queue.createdSeconds() * 1000));
   }
 
   private static Result describe(Sample sample) {

@@ -2,8 +2,10 @@ package com.tidewell.tideq.gateway.actions.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.metrics.Period;
 import com.tidewell.tideq.api.metrics.Sample;
+import com.tidewell.tideq.wide.History;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,8 +45,25 @@ class WindowTest {
             "0: 10.0");
   }
 
+  @Test
+  void aWideQueuesCountIsThatOfItsPartsThoughOneHasJustFailedOver() {
+    var steady = new Reply.Samples(List.of(sample(0, 60, 100)));
+    var newlyLed = new Reply.Samples(List.of(sample(50, 60, 20)));
+
+    for (var parts : List.of(List.of(steady, newlyLed), List.of(newlyLed, steady))) {
+      for (var metric : List.of(Metric.SENT, Metric.VISIBLE))
+        assertThat(read(History.of(parts), new Window(0, 600), metric, 60, "Sum"))
+            .containsExactly("0: 120.0");
+    }
+  }
+
   private static List<String> read(Window window, Metric metric, int period, String statistic) {
-    return window.points(HISTORY, metric, period).stream()
+    return read(History.of(List.of(new Reply.Samples(HISTORY))), window, metric, period, statistic);
+  }
+
+  private static List<String> read(
+      History history, Window window, Metric metric, int period, String statistic) {
+    return window.points(history, metric, period).stream()
         .map(point -> point.seconds() + ": " + Statistic.named(statistic, "Stat").of(point))
         .toList();
   }
