@@ -17,22 +17,23 @@ listed = cloudwatch.list_metrics(
     Namespace="AWS/SQS", Dimensions=[{"Name": "QueueName", "Value": "measured"}]
 )["Metrics"]
 assert len(listed) == 7, listed
-sent = next(metric for metric in listed if metric["MetricName"] == "NumberOfMessagesSent")
+# Unlike a count, a level outlasts a change of leader.
+visible = next(metric for metric in listed if metric["MetricName"] == "ApproximateNumberOfMessagesVisible")
 
 now = datetime.datetime.now(datetime.timezone.utc)
 hour = {"StartTime": now - datetime.timedelta(minutes=30), "EndTime": now + datetime.timedelta(minutes=30)}
 [point] = cloudwatch.get_metric_statistics(
-    **sent, **hour, Period=3600, Statistics=["Sum"], ExtendedStatistics=["p100"]
+    **visible, **hour, Period=3600, Statistics=["Maximum"], ExtendedStatistics=["p100"]
 )["Datapoints"]
-assert point["Sum"] == 3 and point["ExtendedStatistics"]["p100"] in (2, 3), point
+assert point["Maximum"] == 3 and point["ExtendedStatistics"]["p100"] == 3, point
 assert point["Timestamp"] == hour["StartTime"].replace(second=0, microsecond=0), point
 
 queries = [
-    {"Id": f"q{n}", "Label": "<&>", "ReturnData": True, "MetricStat": {"Metric": sent, "Period": 60, "Stat": "Sum", "Unit": "Count"}}
+    {"Id": f"q{n}", "Label": "<&>", "ReturnData": True, "MetricStat": {"Metric": visible, "Period": 60, "Stat": "Sum", "Unit": "Count"}}
     for n in range(500)
 ]
 results = cloudwatch.get_metric_data(MetricDataQueries=queries, **hour)["MetricDataResults"]
-assert [(r["Label"], sum(r["Values"]), r["StatusCode"]) for r in results] == [("<&>", 3, "Complete")] * 500, results[0]
+assert [(r["Label"], r["Values"][0], r["StatusCode"]) for r in results] == [("<&>", 3, "Complete")] * 500, results[0]
 assert abs(results[0]["Timestamps"][0] - now) < datetime.timedelta(minutes=2), results[0]
 
 try:

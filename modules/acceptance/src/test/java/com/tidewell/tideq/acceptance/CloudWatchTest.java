@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.cloudwatch.CloudWatchClient;
 import software.amazon.awssdk.services.cloudwatch.model.CloudWatchException;
+import software.amazon.awssdk.services.cloudwatch.model.Datapoint;
 import software.amazon.awssdk.services.cloudwatch.model.Dimension;
 import software.amazon.awssdk.services.cloudwatch.model.DimensionFilter;
 import software.amazon.awssdk.services.cloudwatch.model.GetMetricDataRequest;
@@ -27,6 +29,9 @@ import software.amazon.awssdk.services.cloudwatch.model.MetricDataResult;
 @ExtendWith(SharedCluster.class)
 class CloudWatchTest {
   private static final String SENT = "NumberOfMessagesSent";
+
+  /** Unlike a count, it outlasts a change of leader. */
+  private static final String VISIBLE = "ApproximateNumberOfMessagesVisible";
 
   private final Instant start = Instant.now().minusSeconds(600);
   private final DevCluster cluster;
@@ -45,33 +50,54 @@ class CloudWatchTest {
     tenant.close();
   }
 
+  /** A change of leader loses the minute's counts, so the run that is judged must have had none. */
   @Test
   void aQueuesMetricsAgreeWithWhatItsClientsDid() {
-    String url = tenant.createQueue("jobs", "Width", "2");
-    for (int i = 0; i < 6; i++) tenant.send(url, "job");
-    tenant.sqs().sendMessage(r -> r.queueUrl(url).messageBody("later").delaySeconds(900));
-    tenant.delete(url, tenant.take(url));
-    tenant.take(url);
+    for (int run = 0; ; run++) {
+      assertThat(run).as("runs with a change of leader").isLessThan(20);
+      var terms = terms();
+      assertThat(terms).isNotEmpty();
+      var read = workAndRead("jobs" + run, "plain" + run);
+      if (!terms().equals(terms)) continue;
 
-    assertThat(latest("ApproximateNumberOfMessagesVisible", "jobs")).isEqualTo(4);
-    assertThat(latest("ApproximateNumberOfMessagesNotVisible", "jobs")).isEqualTo(1);
-    assertThat(latest("ApproximateNumberOfMessagesDelayed", "jobs")).isEqualTo(1);
-    assertThat(sums(metrics, request(query("a", SENT, "jobs")))).containsExactly(7.0);
+      assertThat(read.levels).containsExactly(4.0, 1.0, 1.0);
+      assertThat(read.counts).containsExactly(7.0, 3.0, 2.0, 1.0, 0.0, 0.0);
+      return;
+    }
+  }
 
-    String plain = tenant.createQueue("plain");
-    for (int i = 0; i < 3; i++) tenant.send(plain, "job");
-    tenant.delete(plain, tenant.take(plain));
-    tenant.take(plain);
-    assertThat(
-            sums(
-                metrics,
-                request(
-                    query("a", SENT, "plain"),
-                    query("b", "NumberOfMessagesReceived", "plain"),
-                    query("c", "NumberOfMessagesDeleted", "plain"),
-                    query("d", "SentMessageSize", "plain"),
-                    query("e", SENT, "none"))))
-        .containsExactly(3.0, 2.0, 1.0, 0.0, 0.0);
+  private record Read(List<Double> levels, List<Double> counts) {}
+
+  private Read workAndRead(String wide, String plain) {
+    String wideUrl = tenant.createQueue(wide, "Width", "2");
+    for (int i = 0; i < 6; i++) tenant.send(wideUrl, "job");
+    tenant.sqs().sendMessage(r -> r.queueUrl(wideUrl).messageBody("later").delaySeconds(900));
+    tenant.delete(wideUrl, tenant.take(wideUrl));
+    tenant.take(wideUrl);
+    var levels =
+        Stream.of("Visible", "NotVisible", "Delayed")
+            .map(kind -> latest("ApproximateNumberOfMessages" + kind, wide))
+            .toList();
+
+    String plainUrl = tenant.createQueue(plain);
+    for (int i = 0; i < 3; i++) tenant.send(plainUrl, "job");
+    tenant.delete(plainUrl, tenant.take(plainUrl));
+    tenant.take(plainUrl);
+    return new Read(
+        levels,
+        sums(
+            metrics,
+            request(
+                query("w", SENT, wide),
+                query("a", SENT, plain),
+                query("b", "NumberOfMessagesReceived", plain),
+                query("c", "NumberOfMessagesDeleted", plain),
+                query("d", "SentMessageSize", plain),
+                query("e", SENT, "none"))));
+  }
+
+  private List<String> terms() {
+    return cluster.admin("Status", Map.of()).path("shards").findValuesAsString("term");
   }
 
   @Test
@@ -79,20 +105,26 @@ class CloudWatchTest {
     for (int i = 0; i < 75; i++) tenant.send(tenant.createQueue("q" + i), "job");
     var queries =
         IntStream.range(0, 75)
-            .mapToObj(i -> query("q" + i, SENT, "q" + i))
+            .mapToObj(i -> query("q" + i, VISIBLE, "q" + i))
             .toArray(MetricDataQuery[]::new);
 
     var listed = metrics.listMetricsPaginator().stream().toList();
-    var read = metrics.getMetricDataPaginator(request(queries).copy(r -> r.maxDatapoints(7)));
+    var read =
+        metrics.getMetricDataPaginator(request(queries).copy(r -> r.maxDatapoints(7))).stream()
+            .toList();
 
     assertThat(listed)
         .hasSize(2)
         .flatMap(page -> page.metrics())
         .hasSize(75 * 7)
         .doesNotHaveDuplicates();
-    assertThat(read.stream()).hasSizeGreaterThan(10);
-    assertThat(read.metricDataResults().stream().mapToDouble(CloudWatchTest::sum).sum())
-        .isEqualTo(75);
+    assertThat(read).hasSizeGreaterThan(10);
+    var results = read.stream().flatMap(page -> page.metricDataResults().stream()).toList();
+    assertThat(results)
+        .flatMap(result -> result.timestamps().stream().map(time -> result.id() + time).toList())
+        .doesNotHaveDuplicates();
+    assertThat(results.stream().filter(result -> peak(result) == 1).map(MetricDataResult::id))
+        .hasSameElementsAs(Stream.of(queries).map(MetricDataQuery::id).toList());
   }
 
   @Test
@@ -105,8 +137,8 @@ class CloudWatchTest {
             Map.of("tenant", tenant.name(), "rights", List.of("watch"), "prefix", "pings-"));
     var both =
         request(
-            query("a", SENT, "pings-eu"),
-            query("b", SENT, "invoices").copy(q -> q.accountId(tenant.accountId())));
+            query("a", VISIBLE, "pings-eu"),
+            query("b", VISIBLE, "invoices").copy(q -> q.accountId(tenant.accountId())));
 
     try (var stranger = new Tenant(cluster);
         var strangers = sdk(stranger.credentials());
@@ -114,9 +146,9 @@ class CloudWatchTest {
             sdk(
                 new Credentials(
                     made.get("accessKey").asString(), made.get("secretKey").asString()))) {
-      assertThat(sums(metrics, both)).containsExactly(1.0, 1.0);
-      assertThat(sums(limited, both)).containsExactly(1.0, 0.0);
-      assertThat(sums(strangers, both)).containsExactly(0.0, 0.0);
+      assertThat(peaks(metrics, both)).containsExactly(1.0, 1.0);
+      assertThat(peaks(limited, both)).containsExactly(1.0, 0.0);
+      assertThat(peaks(strangers, both)).containsExactly(0.0, 0.0);
       assertThat(limited.listMetrics(r -> r.metricName(SENT)).metrics())
           .containsExactly(metric(SENT, "pings-eu"));
       assertThat(
@@ -174,6 +206,7 @@ class CloudWatchTest {
             e -> assertThat(e.awsErrorDetails().errorCode()).isEqualTo(code));
   }
 
+  /** NaN if there is no reading. */
   private double latest(String name, String queue) {
     return metrics
         .getMetricStatistics(r ->
@@ -185,14 +218,25 @@ class CloudWatchTest {
                 .period(60)
                 .statisticsWithStrings("Maximum"))
         .datapoints()
-        .getLast()
-        .maximum();
+        .stream()
+        .mapToDouble(Datapoint::maximum)
+        .reduce(Double.NaN, (_, later) -> later);
   }
 
   private static List<Double> sums(CloudWatchClient client, GetMetricDataRequest request) {
     return client.getMetricData(request).metricDataResults().stream()
         .map(CloudWatchTest::sum)
         .toList();
+  }
+
+  private static List<Double> peaks(CloudWatchClient client, GetMetricDataRequest request) {
+    return client.getMetricData(request).metricDataResults().stream()
+        .map(CloudWatchTest::peak)
+        .toList();
+  }
+
+  private static double peak(MetricDataResult result) {
+    return result.values().stream().mapToDouble(value -> value).max().orElse(0);
   }
 
   private static double sum(MetricDataResult result) {

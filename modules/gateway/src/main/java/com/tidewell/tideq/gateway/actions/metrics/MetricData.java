@@ -129,8 +129,7 @@ final class MetricData {
                 : failedFuture(failure));
   }
 
-  private void add(
-      DataQuery query, Map<String, CompletableFuture<Optional<History>>> histories) {
+  private void add(DataQuery query, Map<String, CompletableFuture<Optional<History>>> histories) {
     var series = query.series();
     var all =
         series == null
