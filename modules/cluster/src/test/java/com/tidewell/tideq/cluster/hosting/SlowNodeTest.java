@@ -359,6 +359,20 @@ class SlowNodeTest {
   }
 
   @Test
+  void onceFullLinksHaveClearedASilentLeaderIsReplacedAsSoonAsEver() {
+    for (int id = 1; id <= 3; id++) cluster.network.delayBulkFrom(id, 100);
+    cluster.simulation.runFor(20_000);
+    for (int id = 1; id <= 3; id++) cluster.network.delayBulkFrom(id, 0);
+    cluster.simulation.runFor(15_000);
+
+    cluster.process(1).pause();
+    cluster.simulation.runFor(450);
+
+    assertThat(shardsLedBy(2) + shardsLedBy(3)).isEqualTo(SHARDS);
+    cluster.process(1).resume();
+  }
+
+  @Test
   void nodeWithTheQueueKeepsItsLeadsUntilItsPeersHaveTimeToSpare() {
     var terms = terms();
     for (int id = 1; id <= 3; id++) cluster.process(id).setLoad(0.9);
