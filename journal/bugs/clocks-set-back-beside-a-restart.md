@@ -29,3 +29,5 @@ Both only raise the greatest age, so neither can drop a send.
 Nodes that have run since could tell the second apart, by the wall clocks that they saw at their start. We did not build that.
 
 **Tests.** In `ReusedDedupIdTest`, `clocksThatAreSetBackAfterARestartDoNotShortenIt` and `norDoThoseThatWereSetBackBeforeIt` failed before: one case of each by a 503, and one by a dropped send.
+With the fix, both real runs kept the resend's ID and gave the new send 503, and simulated seeds 1 to 500 passed.
+Seed 783557 passed when run for 260 s, so as to reach the second jump on a busy machine. Its faults then lay further apart, so that shows less.

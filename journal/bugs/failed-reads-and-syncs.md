@@ -67,4 +67,7 @@ A node of the last release gives no answer, so the question needs no version. A 
 | The last segment of node 3, likewise | The same |
 | All of `log/` on every node, for 55 s | Nothing was set aside, all came back sound, and all 301 were there. |
 
+An independent tester (a model) lost nothing in one real run of each: two nodes asking beside a third that lagged, kills just as a node gave up its pages or its log, a lone node, and peers of the last release with a return to that.
+Nor was an `EIO` from open, stat or read taken for damage, on any of eight kinds of file.
+
 **Tests.** `PetitionTest` has who may and who may not, and `BadSectorTest` a real node. One kind of the simulator's damage is now a bad last sector. The two known bugs' tests demanded that a start give the data up unasked, which was the first fix. They now demand a refusal without the leave, and the same result with it.
