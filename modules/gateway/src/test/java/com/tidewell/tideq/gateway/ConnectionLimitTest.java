@@ -130,14 +130,19 @@ class ConnectionLimitTest {
     assertThat(countOpen(all)).isEqualTo(LARGE_MAX);
   }
 
-  @Test
-  void aConnectionThatIsLeavingIsNotCutInAShortCall() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_500})
+  void aConnectionThatIsLeavingIsNotCutInItsCallWhileOthersAreIdle(int callMillis) {
     var large = largeNode();
     large.call("CreateQueue", "{'QueueName':'jobs'}");
     var inUse = many(LARGE_MAX + 4, () -> listOn(large));
     var calling = inUse.stream().filter(socket -> socket.channel().isOpen()).limit(32).toList();
     large.shards.holding = true;
     calling.forEach(socket -> socket.write(large.request("ReceiveMessage", JOBS)));
+    large.loop.runFor(callMillis);
+    inUse.stream()
+        .filter(socket -> socket.channel().isOpen() && !calling.contains(socket))
+        .forEach(socket -> socket.write(large.request("ListQueues", "{}")));
 
     many(LARGE_MAX / 8, () -> large.connect().write(large.request("ListQueues", "{}")));
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>To close one that is in use would fail its call, or race with its next. So that one is told to
  * leave with its next answer. It no longer counts meanwhile, and only a few may be leaving. Past
- * that one is closed, but never in a short call, which would take effect unanswered.
+ * that an idle one is closed, or else the newest: an earlier one may have begun a call since.
  */
 final class Evictions {
   /** How many connections of a kind are looked at. */
@@ -79,11 +79,7 @@ final class Evictions {
     leaving.add(connection);
     connection.retire();
     if (leaving.size() > Math.min(MOST_LEAVING, signed.size() / SIGNED_PER_LEAVING))
-      leaving.stream()
-          .filter(each -> each.isIdle() || each.isLingering(nowMillis))
-          .findFirst()
-          .orElse(connection)
-          .close();
+      leaving.stream().filter(Connection::isIdle).findFirst().orElse(connection).close();
   }
 
   /** Their next answers may never come. */
