@@ -3,7 +3,9 @@ package com.tidewell.tideq.server;
 import com.tidewell.tideq.cluster.Founder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -25,6 +27,9 @@ final class MoveWatch {
   private NodeConfig inUse;
   private @Nullable String lastProblem;
 
+  /** To parse the list of 1,000 founders at every look takes 2% of a core. */
+  private byte @Nullable [] followed;
+
   MoveWatch(Path file, NodeConfig config, NodeServer server) {
     this.file = file;
     this.server = server;
@@ -40,7 +45,9 @@ final class MoveWatch {
 
   private void look() {
     try {
-      follow(NodeConfig.readFile(file));
+      byte[] text = Files.readAllBytes(file);
+      if (!Arrays.equals(text, followed)) follow(NodeConfig.readFile(file));
+      followed = text;
       lastProblem = null;
     } catch (IOException | UncheckedIOException | UserException e) {
       if (!Objects.equals(e.getMessage(), lastProblem))
