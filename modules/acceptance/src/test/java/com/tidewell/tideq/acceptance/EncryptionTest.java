@@ -42,11 +42,14 @@ class EncryptionTest {
     try (var tenant = new Tenant(cluster)) {
       var secret = tenant.createQueue("secret.fifo");
       var plain = tenant.createQueue("plain.fifo", "SqsManagedSseEnabled", "false");
-      var hidden = traces(tenant, secret, "hidden");
-      var shown = traces(tenant, plain, "shown");
+      var hidden = traces(tenant, secret, "hidden", "");
+      // Only a long body's digest is stored.
+      var hiddenLong = traces(tenant, secret, "veiled", ".".repeat(300));
+      var shown = traces(tenant, plain, "shown", ".".repeat(300));
 
       assertThat(shown).allMatch(EncryptionTest::isOnDisk);
       assertThat(hidden).noneMatch(EncryptionTest::isOnDisk);
+      assertThat(hiddenLong).noneMatch(EncryptionTest::isOnDisk);
       assertThat(tenant.take(secret).messageAttributes().get("iban").stringValue())
           .isEqualTo("hidden attribute");
     }
@@ -175,7 +178,7 @@ class EncryptionTest {
   }
 
   /** Sends a message, and gives what of it might be found on a disk. */
-  private static List<String> traces(Tenant tenant, String url, String word) {
+  private static List<String> traces(Tenant tenant, String url, String word, String padding) {
     var attribute =
         MessageAttributeValue.builder().dataType("String").stringValue(word + " attribute").build();
     var sent =
@@ -183,7 +186,7 @@ class EncryptionTest {
             .sqs()
             .sendMessage(r ->
                 r.queueUrl(url)
-                    .messageBody(word + " body")
+                    .messageBody(word + " body" + padding)
                     .messageGroupId(word + "-group")
                     .messageDeduplicationId(word + "-order")
                     .messageAttributes(Map.of("iban", attribute)));
