@@ -71,6 +71,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A restored site went on with a tenant's removal](bugs/restored-site-destroyed-a-tenant.md)
 - [Turning back a surge of dials made an SDK's calls fail for good](bugs/surge-spent-the-retry-quota.md)
 - [At the limit of connections, one that was leaving was cut in its call](bugs/leaver-cut-in-a-call.md)
+- [At the limit of connections, one that was leaving was cut in a short call](bugs/leaver-cut-in-a-call.md)
+- [A tenant read the backup of the one whose account ID it had taken](bugs/heir-read-the-backup.md)
+- [A restore took an earlier purge for the last](bugs/earlier-purge-taken-for-the-last.md)
 - [An added shard was moved before it was founded, and never had a leader](bugs/added-shard-was-moved-unfounded.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)

@@ -121,6 +121,29 @@ class RestoreQueueTest {
     }
   }
 
+  @Test
+  void aTenantThatTakesADestroyedOnesAccountReadsNothingOfIt(@TempDir Path store) throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1");
+        var former = new Tenant(cluster)) {
+      String url = former.createQueue("jobs");
+      former.send(url, "secret");
+      cluster.run("backup", "start", "--to", store, "--every=1").succeeds();
+      String at = awaitCutAfter(cluster, Instant.EPOCH);
+      former.sqs().purgeQueue(purge -> purge.queueUrl(url));
+      cluster.run("tenant", "remove", former.name(), "--now", "--yes").succeeds();
+      cluster.run("tenant", "create", "heir", "--account-id", former.accountId()).succeeds();
+
+      assertThat(
+              cluster.run("backup", "restore-queue", "heir/jobs", "--into=x", "--at", at).fails())
+          .contains("has no queue jobs");
+      assertThat(
+              cluster
+                  .run("backup", "restore-queue", "heir/jobs", "--into=x", "--before-purge")
+                  .fails())
+          .contains("no purge or deletion");
+    }
+  }
+
   private static Program restoreBeforePurge(Tenant tenant, String name) throws Exception {
     return Program.run(
         tenant.commandEnvironment(),

@@ -127,10 +127,12 @@ class SiteBackupTest {
     var store = Files.createDirectory(dir.resolve("store"));
     Credentials revoked;
     Credentials later;
+    JsonNode heir;
     String name;
     try (var old = DevCluster.start(1, "--shards", "1");
         var tenant = new Tenant(old);
-        var barred = new Tenant(old)) {
+        var barred = new Tenant(old);
+        var former = new Tenant(old)) {
       name = tenant.name();
       revoked = tenant.credentials();
       tenant.send(tenant.createQueue("jobs"), "job");
@@ -156,6 +158,8 @@ class SiteBackupTest {
       later = new Credentials(made.path("accessKey").asString(), made.path("secretKey").asString());
       old.admin("RevokeKey", Map.of("accessKey", revoked.accessKey()));
       old.admin("SuspendTenant", Map.of("name", barred.name()));
+      old.run("tenant", "remove", former.name(), "--now", "--yes").succeeds();
+      heir = old.tideq("tenant", "create", "heir", "--account-id", former.accountId());
       old.run("admin-key", "rotate", "--grace-seconds=0").succeeds();
       var _ = bytesOfNextCut(old);
       Program.run(restoring(old, store.toString(), 1, "--at", chosen.toString()).toArray())
@@ -164,9 +168,13 @@ class SiteBackupTest {
 
     try (var site = startRestored(1);
         var sqs = site.sdk(1, later.accessKey(), later.secretKey()).build();
-        var thief = site.sdk(1, revoked.accessKey(), revoked.secretKey()).build()) {
+        var thief = site.sdk(1, revoked.accessKey(), revoked.secretKey()).build();
+        var stranger =
+            site.sdk(1, heir.path("accessKey").asString(), heir.path("secretKey").asString())
+                .build()) {
       assertThat(drain(sqs, "jobs")).extracting(Message::body).containsExactly("job");
       Tenant.assertRefused("InvalidClientTokenId", thief::listQueues);
+      Tenant.assertRefused("InvalidClientTokenId", stranger::listQueues);
       assertThat(site.admin("DescribeTenant", Map.of("name", name)).path("roles")).hasSize(1);
       assertThat(sentBy(site, name)).isOne();
       assertThat(site.run("tenant", "resume", "--all").succeeds()).contains("Resumed 1 tenant.");

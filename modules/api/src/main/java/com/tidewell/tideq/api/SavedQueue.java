@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A queue as the backup of messages has it.
  *
+ * @param tenant its name, since a destroyed tenant's account may go to another
  * @param isBeforePurge whether it is wanted as it was just before its last purge or deletion that
  *     took a message, and not as the last cut has it
  * @param untilMillis the time of day after which neither is looked for
  */
-public record SavedQueue(long account, String name, boolean isBeforePurge, long untilMillis) {
+public record SavedQueue(
+    String tenant, long account, String name, boolean isBeforePurge, long untilMillis) {
   /**
    * What was found.
    *

@@ -46,8 +46,14 @@ public final class SimulatedShards {
   public final Set<Long> awaitingCopy = new HashSet<>();
 
   public final Set<Long> suspendedQueues = new HashSet<>();
+  public boolean isBackedUp;
   private final Engine.Names noNames =
       new Engine.Names() {
+        @Override
+        public boolean isBackedUp() {
+          return isBackedUp;
+        }
+
         @Override
         public Hold holdOn(long topic, long queue) {
           return suspendedQueues.contains(queue) ? Hold.SUSPENDED : Hold.NONE;

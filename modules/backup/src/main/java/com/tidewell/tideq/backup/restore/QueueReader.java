@@ -100,7 +100,8 @@ public final class QueueReader {
 
   private Plan search(long untilMillis) throws IOException {
     var until =
-        new SavedQueue(wanted.account(), wanted.name(), wanted.isBeforePurge(), untilMillis);
+        new SavedQueue(
+            wanted.tenant(), wanted.account(), wanted.name(), wanted.isBeforePurge(), untilMillis);
     plan = new QueueSearch(Shelf.in(current.store(), current.envelope()), until).find();
     return plan;
   }

@@ -52,7 +52,7 @@ public final class CatalogImage {
         .sorted()
         .forEach((id, key) -> {
           var tenant = tables.accounts.get(key.account());
-          if (tenant != null && tenant.state() != Tenant.State.REMOVED)
+          if (tenant != null && tenant.state() != Tenant.State.REMOVED && later.has(tenant))
             edits.add(tables.keys.put(id, key));
         });
     tables
@@ -62,6 +62,7 @@ public final class CatalogImage {
           var next = later.tables.accounts.get(account);
           if (tenant.state() == Tenant.State.ACTIVE
               && next != null
+              && later.has(tenant)
               && next.state() == Tenant.State.SUSPENDED)
             edits.add(tables.accounts.put(account, tenant.with(Tenant.State.SUSPENDED)));
         });
@@ -86,6 +87,24 @@ public final class CatalogImage {
     var tables = new Tables();
     tables.show(CatalogEntry.decode(new Decoder(page)));
     return Iterables.getFirst(tables.queues.sorted().values(), null);
+  }
+
+  /** The key of that account's page. */
+  public static Bytes keyOf(long account) {
+    return new Tables().accounts.remove(account).key();
+  }
+
+  /** Null if the page is that of a removal. */
+  public static @Nullable Tenant tenantIn(Bytes page) {
+    var tables = new Tables();
+    tables.show(CatalogEntry.decode(new Decoder(page)));
+    return Iterables.getFirst(tables.accounts.sorted().values(), null);
+  }
+
+  /** A destroyed tenant's account may have gone to one of another name. */
+  private boolean has(Tenant earlier) {
+    var tenant = tables.accounts.get(earlier.account());
+    return tenant != null && tenant.name().equals(earlier.name());
   }
 
   /** For a replica of the catalog. */

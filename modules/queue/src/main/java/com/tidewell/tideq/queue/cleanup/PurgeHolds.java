@@ -26,10 +26,13 @@ import java.util.function.Consumer;
  * <p>Invariant: <b>while a note is held, nothing of its subject is released or retired.</b> A
  * leader that cannot wait any longer first writes that into the note, so no cut takes a part for
  * the whole.
+ *
+ * <p><b>A cut lists every purge, or an overflow that stands for it.</b> Otherwise a restore would
+ * take an earlier one for the last.
  */
 public final class PurgeHolds {
   /**
-   * The notes of the purges that have taken effect.
+   * The notes of the purges that have taken effect, and any overflow.
    *
    * @param throughKey for {@link #saved}
    */
@@ -41,8 +44,9 @@ public final class PurgeHolds {
   private static final long LONGEST_MILLIS = 120_000;
 
   private static final long REVIEW_MILLIS = 1_000;
-  private static final int MOST_NOTES = 1_024;
-  private static final int MOST_LISTED = 256;
+
+  /** Those of all the shards that a node leads must fit in one message. */
+  private static final int MOST_NOTES = 512;
 
   private final int shard;
   private final Stores stores;
@@ -75,12 +79,13 @@ public final class PurgeHolds {
     var profile = stores.profile(subject);
     var owner = profile.owner();
     long floor = stores.state().floor(Spaces.messages(subject)).key();
+    boolean isFull = notes.size() >= MOST_NOTES;
     if (!isBackedUp.getAsBoolean()
         || owner == null
         || profile.isTopic()
         || floor >= lastSequence
         || isEmpty(subject, lastSequence)
-        || notes.size() >= MOST_NOTES) {
+        || (isFull && notes.values().stream().anyMatch(each -> each.note.isOverflow()))) {
       done.accept(true);
       return;
     }
@@ -90,7 +95,15 @@ public final class PurgeHolds {
         ++lastKey,
         0,
         new PurgeNote(
-            owner, part, call, floor, lastSequence, wallMillis, stores.stateMillis(), true),
+            owner,
+            part,
+            call,
+            floor,
+            lastSequence,
+            wallMillis,
+            stores.stateMillis(),
+            /* isHeld= */ !isFull,
+            /* isOverflow= */ isFull),
         done);
   }
 
@@ -106,9 +119,8 @@ public final class PurgeHolds {
     boolean hasPassedOne = false;
     for (var each : notes.entrySet()) {
       var note = each.getValue().note;
-      if (listed.size() == MOST_LISTED) break;
-      if (stores.state().floor(Spaces.messages(note.part().subject())).key() >= note.lastSequence())
-        listed.add(note);
+      long floor = stores.state().floor(Spaces.messages(note.part().subject())).key();
+      if (note.isOverflow() || floor >= note.lastSequence()) listed.add(note);
       else hasPassedOne |= note.isHeld();
       if (!hasPassedOne) throughKey = each.getKey();
     }

@@ -13,6 +13,8 @@ import com.tidewell.tideq.base.Encoder;
  * @param call the same in each part that one purge meets, and 0 for a deletion
  * @param afterSequence the floor before it
  * @param isHeld whether the range's bodies and records are all still there
+ * @param isOverflow whether it also stands for the purges that its shard has had no room to note,
+ *     from its time until a cut no longer lists it
  */
 public record PurgeNote(
     Owner queue,
@@ -22,18 +24,19 @@ public record PurgeNote(
     long lastSequence,
     long wallMillis,
     long stateMillis,
-    boolean isHeld)
+    boolean isHeld,
+    boolean isOverflow)
     implements Encodable {
 
   PurgeNote letGo() {
     return new PurgeNote(
-        queue, part, call, afterSequence, lastSequence, wallMillis, stateMillis, false);
+        queue, part, call, afterSequence, lastSequence, wallMillis, stateMillis, false, isOverflow);
   }
 
   @Override
   public void encode(Encoder out) {
     out.value(queue).value(part).fixed64(call).number(afterSequence).number(lastSequence);
-    out.signed(wallMillis).number(stateMillis).bool(isHeld);
+    out.signed(wallMillis).number(stateMillis).bool(isHeld).bool(isOverflow);
   }
 
   public static PurgeNote decode(Decoder in) {
@@ -45,6 +48,7 @@ public record PurgeNote(
         in.number(),
         in.signed(),
         in.number(),
+        in.bool(),
         in.bool());
   }
 }

@@ -86,7 +86,7 @@ record SavedQueues(World site, Archive archive, List<Event> events) {
 
   /** Some pages come from a node that has not read the one before. */
   private List<Long> read(TestQueue queue, boolean isBeforePurge) {
-    var wanted = new SavedQueue(Wire.ACCOUNT, queue.name(), isBeforePurge, Long.MAX_VALUE);
+    var wanted = new SavedQueue("", Wire.ACCOUNT, queue.name(), isBeforePurge, Long.MAX_VALUE);
     var keys = new ArrayList<Long>();
     QueueReader reader = null;
     for (var token = SavedQueue.firstToken(-1); token.length() > 0; ) {

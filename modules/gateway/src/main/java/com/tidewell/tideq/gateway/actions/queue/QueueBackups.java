@@ -42,6 +42,7 @@ final class QueueBackups {
     boolean isBeforePurge = isBeforePurge(params);
     var queue =
         new SavedQueue(
+            exchange.caller().tenantName(),
             name.account(),
             name.name(),
             isBeforePurge,
