@@ -42,6 +42,7 @@ So this was a test of three faults, and one shard had no majority for two minute
 
 4.7 million attempts got 503, three quarters of them for want of disk. All 95 million messages of the load passed their checks, and each of the 60,000 deep queues had the same count afterwards, through the API.
 The history checker gave no verdict, since it waits for a healthy cluster.
+Afterwards seven generators drained their parts, at about 150,000 a second each, while the fills went on. Those 359 million bodies were all right. An eighth had not finished when we gave the machines back.
 
 | What went wrong | Evidence |
 |---|---|

@@ -15,7 +15,7 @@ The smallest cluster that answers them is that of [the last run](where-the-other
 
 Virtual, with AMD EPYC cores whose hosts took from nothing to nearly three of the eight. Packets pass through a tunnel that runs on **one thread** of the same machine, and pays by the packet. An idle round trip took 3.5 ms.
 A process could open 20,000 files, so a node took 14,063 connections. Nodes had TLS, `memoryMb: 10240` and 108 shards. The load was that of [the manual](../docs/internals/benchmarking.md#the-runs-on-27-machines), routed to leaders.
-Each figure is one run, and every message of every run passed the generator's checks. `benchmarks/hosts/sample.py` watched each machine, and `report.py` joined the results.
+Each figure is one run, and every message passed the generator's checks unless we say otherwise. `benchmarks/hosts/sample.py` watched each machine, and `report.py` joined the results.
 
 ## The table
 
@@ -115,3 +115,32 @@ So their cost is below these machines' noise. The last cuts came every 10.0 s. T
 
 Each generator was to call through an HAProxy on its own machine, with the shipped file and two threads. Only eight of the 39 were set up in time, so the cluster had a sixth of the load.
 Even so five of the eight fell behind: HAProxy took 1.3 to 1.7 cores for 3,200 to 4,300 messages a second, and its machine had half a core idle. That is about 400 µs a message, or 60 cores for the peak, which is more than the nodes take.
+
+## Again, beside the last release
+
+Other machines of the same kind, whose bare network carried 403,000. `641eee0c` ran first and then `c4cbfbe6`, once each, with the same generator and with widths set by hand. By then the new build had [another admission](admission-by-turns.md) and quieter leads.
+
+| | `641eee0c` | `c4cbfbe6` |
+|---|--:|--:|
+| Ceiling over HTTP/1.1, with 39,000 under way | 158,000 | 165,000 |
+| Ceiling over HTTP/2, with 78,000 under way | | **294,000,** at 248 µs. The tunnel was 74 to 88% busy, and the fullest loop 75 to 83%. |
+| At 110,000 over HTTP/1.1, from dialling pools: send p50, and the p99 of each calm 5 s | 24 ms, and 94 to 254 | 25 ms, and 111 to 164 |
+| A zone is cut off for 25 s: the worst 5 s, and the slowest send | 88%, 15 s | 85%, 15 s |
+| It returns: the slowest send, and the greatest backlog | 14 s, 127,000 | **21 s, 278,000** |
+| Three nodes of a zone restart: the slowest send | 15 s | 6 s |
+| They are ready after | 29 to 33 s | 32 to 44 s |
+
+**Over HTTP/1.1 the new build is no better, and at a zone's return it was worse.** Two zones of these machines cannot quite carry 110,000 that way, so both runs were overloads: clients dialled 70,000 to 85,000 times in the cut's first six seconds.
+Over HTTP/2 the same cut, at 150,000, had cost 1.3 s. What decides a stall here is whether waiting makes connections.
+
+**The last release's runs were not wholly checked.** Seven generators began its first run 30 s early, with another seed, so the parts of the two shared queues took each other's messages for changed ones. Its ceiling is of the 30 s in which all were warm.
+Three of the 39 had not finished counting its second run when we stopped it. The new build's runs passed.
+
+## What stands in the way
+
+| Goal | What is full | The measurement |
+|---|---|---|
+| 300,000 over HTTP/1.1 | The tunnel, by packets | A bare program gets 373,000 to 403,000 with six packets a message. We need ten, and get 41 to 46% of that. |
+| 300,000 over HTTP/2 | The tunnel and the fullest loop, together | 294,000 over 40 s, and 301,000 in the last ten |
+| A p99 of 44 ms at 150,000 | The machines | One bare round trip between loaded nodes has a p99 of 51 ms, and a send needs two. Ours was 123. |
+| No send over 1 s in a fault | Dials, and cold code that takes leads | The tables above |
