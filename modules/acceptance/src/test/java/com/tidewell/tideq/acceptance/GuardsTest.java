@@ -185,7 +185,9 @@ class GuardsTest {
     check(
         app.partner,
         DENIED_OR_HIDDEN,
-        action -> action.reaches("self") || action.policyAction().equals(permission));
+        action ->
+            action.reaches("self")
+                || (!action.reaches("nobody") && action.policyAction().equals(permission)));
   }
 
   static Stream<String> denials() {
