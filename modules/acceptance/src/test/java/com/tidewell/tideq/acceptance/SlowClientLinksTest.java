@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class SlowClientLinksTest {
   @Test
   @KnownBug(
-      "A slow node goes on leading if only its links to clients are slow, or its peers are overloaded too")
+      "A slow node keeps its shards if only its links to clients are slow, or the others cannot take over")
   void leadsLeaveANodeThatEveryRequestTakesHalfASecondToReach() {
     var service = new SimulatedService(1);
     checkState(service.gatewayLeads());

@@ -49,7 +49,7 @@ class OldWorkTest {
   }
 
   @Test
-  @KnownBug("A list can show a change that got 503 before format 8")
+  @KnownBug("A list can show a change that got 503 before an upgrade")
   void aListWaitsForAChangeThatIsPending() {
     var old = OldDisks.start("pending-change");
     var cluster = old.cluster();

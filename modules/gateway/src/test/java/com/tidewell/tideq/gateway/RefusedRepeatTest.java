@@ -328,7 +328,7 @@ class RefusedRepeatTest {
   }
 
   @Test
-  @KnownBug("A proxy's repeat can get a 4xx though its first copy took effect")
+  @KnownBug("A call that a proxy repeats can get a 4xx though it took effect")
   void aRepeatIsInDoubtThoughItIsAsLateAsItsClockIsAhead() {
     node.clientAheadMillis = 5_000;
     String send = node.request("SendMessage", SEND, attempt(BOTO, 1));

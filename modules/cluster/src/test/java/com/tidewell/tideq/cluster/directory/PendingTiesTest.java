@@ -105,7 +105,7 @@ class PendingTiesTest {
   }
 
   @Test
-  @KnownBug("Many failed changes of one `RedrivePolicy` hold up its tenant's lists of sources")
+  @KnownBug("Many failed changes of a `RedrivePolicy` block `ListDeadLetterSourceQueues`")
   void norItsOwnTenantsOtherQueues() {
     nameManyDeadLetterQueues();
 

@@ -189,8 +189,7 @@ class TopicLinkTest {
   }
 
   @Test
-  @KnownBug(
-      "A queue's creation or deletion hangs while its topic's shard is down, if that fails amid it")
+  @KnownBug("Creating or deleting a subscribed queue hangs if its topic's shard fails just then")
   void aQueueWhoseTopicFailsAmidItsDeletionIsGoneOrServes() {
     loseTheTopicAmidADeletion();
     cluster.simulation.runFor(30_000);

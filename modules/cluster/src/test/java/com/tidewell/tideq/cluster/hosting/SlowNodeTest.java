@@ -310,7 +310,7 @@ class SlowNodeTest {
 
   @Test
   @KnownBug(
-      "A slow node goes on leading if only its links to clients are slow, or its peers are overloaded too")
+      "A slow node keeps its shards if only its links to clients are slow, or the others cannot take over")
   void leadsLeaveANodeWithSlowLinksThoughItsPeersAreOverloaded() {
     cluster.process(2).setLoad(0.9);
     cluster.process(3).setLoad(0.9);

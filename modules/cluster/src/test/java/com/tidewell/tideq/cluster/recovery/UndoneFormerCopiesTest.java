@@ -30,7 +30,8 @@ class UndoneFormerCopiesTest extends LostShardScenario {
   }
 
   @Test
-  @KnownBug("A loss can double, revive or miss a topic's copies from before format 8")
+  @KnownBug(
+      "Accepting a data loss just after an upgrade can double, revive or miss a topic's older messages")
   void andInNoOther() {
     assertThat(List.of(lost, healthy)).flatMap(this::drain).containsExactly("event");
   }

@@ -44,7 +44,7 @@ class UndoneFormerMovesTest extends LostShardScenario {
 
   @Test
   @KnownBug(
-      "A loss can lose or double messages that moved before format 7, if its survivor has lagged since then")
+      "Accepting a data loss just after an upgrade can lose or double messages that had moved between queues")
   void messagesWhoseSourceHasFreedTheirBodiesAreInOneQueue() {
     recoverOn("bodies-freed");
 
@@ -53,7 +53,7 @@ class UndoneFormerMovesTest extends LostShardScenario {
 
   @Test
   @KnownBug(
-      "A loss can lose or double messages that moved before format 7, if its survivor has lagged since then")
+      "Accepting a data loss just after an upgrade can lose or double messages that had moved between queues")
   void messagesWhoseSourceHasLostTheirMovesAreInOneQueue() {
     recoverOn("moves-lost");
 

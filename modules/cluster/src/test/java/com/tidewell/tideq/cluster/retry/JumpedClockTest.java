@@ -89,7 +89,7 @@ class JumpedClockTest {
   }
 
   @Test
-  @KnownBug("A node that missed a queue's deletion starts its purges' lock-out anew")
+  @KnownBug("A node that missed a queue's deletion briefly refuses purges of its successor")
   void aNodeThatWasAwayKnowsThatADeletionIsOld() {
     cluster.create(1, "jobs");
     cluster.kill(3);

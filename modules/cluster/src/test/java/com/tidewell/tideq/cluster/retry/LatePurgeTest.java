@@ -175,7 +175,8 @@ class LatePurgeTest {
   }
 
   @Test
-  @KnownBug("A purge needs the shard of its name's former queue for 35 minutes")
+  @KnownBug(
+      "A queue that was deleted and created again may refuse purges while its old shard is down")
   void aQueueThatWasMadeAgainWhileItsOldShardWasDownCanBePurged() {
     cluster = new TestCluster(1, 5, 5);
     var queue = create(1);

@@ -411,7 +411,7 @@ class ReusedDedupIdTest {
   }
 
   @Test
-  @KnownBug("Before finalizing, a replica that was emptied can miss an outage of a dedup ID")
+  @KnownBug("Until an upgrade is finalized, a dedup ID can outlive an outage")
   void beforeFinalizingAnEmptiedReplicaDoesNotHideAnOutage() {
     useUnfinalizedCluster();
     sendFirst();

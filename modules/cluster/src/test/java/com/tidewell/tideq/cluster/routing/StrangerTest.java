@@ -9,8 +9,7 @@ import org.junit.jupiter.api.Test;
 /** A node has the cluster's secret and founders, but is not one of its own. */
 class StrangerTest {
   @Test
-  @KnownBug(
-      "A copy's node that starts at its stopped original's address can join the original cluster")
+  @KnownBug("A node of a copied cluster can join the original if it starts at its old address")
   void copyOfAStoppedNodeWithItsSettingsGetsNoMessage() {
     var cluster = new TestCluster(1, 3, 1);
     var queue = cluster.create(1, "jobs");

@@ -44,7 +44,7 @@ class EndedDelayOrderTest {
   }
 
   @Test
-  @KnownBug("A FIFO message whose delay ends behind a longer one can come after some newer ones")
+  @KnownBug("A delayed FIFO message can come after newer messages of other groups")
   void itComesFirstInADeepBacklogToo() {
     endADelayBehindALongerOne(5_000, 5_000);
 

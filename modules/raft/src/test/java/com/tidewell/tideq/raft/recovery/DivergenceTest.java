@@ -31,7 +31,7 @@ class DivergenceTest {
   }
 
   @Test
-  @KnownBug("Sends that an old disk lost go unreported if all came just before their witness died")
+  @KnownBug("Sends can be lost unreported if an old disk passes for current")
   void witnessKeepsAnEntryThatWasCommittedAsItDied() {
     var trio = new Trio(1);
     int witness =
