@@ -34,7 +34,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "faults",
     description = "Runs scenarios on real processes, and checks what their clients saw.",
-    sortOptions = false)
+    sortOptions = false,
+    subcommands = StormCommand.class)
 @SuppressWarnings({"NullAway.Init", "FieldCanBeFinal"}) // picocli sets the fields
 public final class Faults implements Callable<Integer> {
   @Spec private CommandSpec spec;
