@@ -47,7 +47,7 @@ final class BackupCommand extends Subcommand {
   @Command(
       description = {
         "Begin to store a cut of the whole cluster every 10 s, or change the keys or these options.",
-        "An S3 store's keys are taken from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."
+        "An S3 store's keys are taken from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. They must list, read, write and delete under the prefix."
       })
   void start(
       @Option(
@@ -127,7 +127,7 @@ final class BackupCommand extends Subcommand {
     }
   }
 
-  @Command(description = "Take no more cuts. Those in the store stay.")
+  @Command(description = "Take no more cuts. Those in the store stay: a later start begins a new folder, and the old one is yours to delete.")
   void stop(@Mixin Output output) {
     replace(Current.rowOf(tideq()), "");
     output.print(JsonMapper.shared().createObjectNode(), _ -> "Messages are not backed up.");

@@ -40,7 +40,7 @@ final class ClusterOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "How many shards, for ever (default: 4 a planned node, at least 32).")
+      description = "How many shards to begin with (default: 4 a planned node, at least 32).")
   private @Nullable Integer shards;
 
   @Option(

@@ -28,6 +28,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** What {@code import} and {@code export} share: the crew, progress, Ctrl-C and the last word. */
 abstract class TransferCommand extends Subcommand implements Callable<Integer> {
+  static final String OTHER_ENDPOINT_HELP =
+      "%nThe other endpoint must speak the JSON protocol of SQS. The command reads AWS_SESSION_TOKEN, AWS_REGION, AWS_CA_BUNDLE, HTTPS_PROXY, HTTP_PROXY and NO_PROXY, but no profiles. A proxy's URL begins with http://, and it must allow CONNECT. A distant endpoint needs more --workers. In a container, put --progress-file on a volume.";
+
   /** Longer than a node holds a call, and short enough to retry before a message comes again. */
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(12);
 
