@@ -3,7 +3,7 @@
 **Today** [admission](admission.md) has replaced the pacing of this entry.
 
 **Decision.** A shard's leader states a window of bytes on every answer. Calls without credit wait at their router, in turns by tenant, and calls that find no room wait at the leader.
-Heavy tenants are paced by the load that leaders report. [The manual](../docs/operations/flow-control.md) has the rules. It replaces the limiter, the shield and the search for bystanders of [fair-sharing.md](fair-sharing.md),
+Heavy tenants are paced by the load that leaders report. [The manual](../docs/operations/monitoring.md#overload) has the rules. It replaces the limiter, the shield and the search for bystanders of [fair-sharing.md](fair-sharing.md),
 the lines for links, and resends to a busy shard.
 
 All figures are from three nodes and the generator on one 8-core EPYC virtual machine, whose speed drifts by a fifth within minutes. "Before" is the parent of `b8996b62`.

@@ -25,7 +25,7 @@ The hosts, with 8 cores each, drifted by half within minutes, so two runs in a r
 | Heads, slots and answers | 11.7, 13.8 | 5.7 | 9.6 | Parsing is about 1.3. The rest is slots and bodies that have left the cache. Batched sockets gave part of the gain. |
 | Actions | 5.3, 6.2 | 3.6 | 6.1 | About half is such slots too. |
 | Signatures, but for the hashing | 2.4, 2.5 | 2.6 | 3.2 | The JDK's wrappers are 1, for 21 hashes. |
-| Keys, quotas and routes | 5.3, 6.3 | 1.9 | 2.7 | Much of this gain came with [credit](../docs/operations/flow-control.md), which shortened the gate. |
+| Keys, quotas and routes | 5.3, 6.3 | 1.9 | 2.7 | Much of this gain came with [credit](../docs/operations/monitoring.md#overload), which shortened the gate. |
 | Parameters, IDs, frames and the rest | 4.5, 5.2 | 4.4 | 6.8 | No method is over 0.7. |
 
 The skeleton's whole user time on such a host is 53. It has the first four rows too, but one row of numbers for a waiting call, where we have a dozen objects.

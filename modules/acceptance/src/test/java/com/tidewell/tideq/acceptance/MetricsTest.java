@@ -108,7 +108,7 @@ class MetricsTest {
             "deploy/alerts.yaml",
             "deploy/dashboard.json",
             "docs/operations/alerts.md",
-            "docs/operations/flow-control.md",
+            "docs/operations/monitoring.md",
             "docs/reference/metrics.md")) {
       // This cluster has no TLS. CertificateExpiryTest looks for those.
       var named =

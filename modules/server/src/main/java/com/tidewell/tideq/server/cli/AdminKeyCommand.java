@@ -70,7 +70,11 @@ final class AdminKeyCommand extends Subcommand {
         tideq(), "RevokeAdminKey", Map.of("accessKey", accessKey), output, AdminKeyCommand::table);
   }
 
-  @Command(description = "Put a new admin key in the cluster file, and let all others expire.", footer = {"%nIf it is interrupted, run it again. The file keeps the last four keys, in case the survivor of a loss has missed a rotation."})
+  @Command(
+      description = "Put a new admin key in the cluster file, and let all others expire.",
+      footer = {
+        "%nIf it is interrupted, run it again. The file keeps the last four keys, in case the survivor of a loss has missed a rotation."
+      })
   void rotate(
       @Option(
               names = "--grace-seconds",

@@ -127,7 +127,9 @@ final class BackupCommand extends Subcommand {
     }
   }
 
-  @Command(description = "Take no more cuts. Those in the store stay: a later start begins a new folder, and the old one is yours to delete.")
+  @Command(
+      description =
+          "Take no more cuts. Those in the store stay: a later start begins a new folder, and the old one is yours to delete.")
   void stop(@Mixin Output output) {
     replace(Current.rowOf(tideq()), "");
     output.print(JsonMapper.shared().createObjectNode(), _ -> "Messages are not backed up.");

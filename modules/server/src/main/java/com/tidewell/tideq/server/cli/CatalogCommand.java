@@ -87,7 +87,12 @@ final class CatalogCommand extends Subcommand {
 
   @Command(
       description =
-          "Create the backup's tenants and queues that are missing. Exit with 1 if some could not be.", footer = {"%n--keep-grants leaves out an account that the backup lacks, or that another tenant has taken. It also works in a repeat, on queues and topics that nobody has changed since their restore.", "%nWith --founding, grants to partners that are still suspended here are kept, and so are wildcards that match no active tenant. Resume the owners first, and have them repeat their withdrawals.", "%nThe backup's master keys are put in use again, unless an alias has had one chosen since. Nodes that lack one refuse sends. Another cluster's key is left out unless every node has it."})
+          "Create the backup's tenants and queues that are missing. Exit with 1 if some could not be.",
+      footer = {
+        "%n--keep-grants leaves out an account that the backup lacks, or that another tenant has taken. It also works in a repeat, on queues and topics that nobody has changed since their restore.",
+        "%nWith --founding, grants to partners that are still suspended here are kept, and so are wildcards that match no active tenant. Resume the owners first, and have them repeat their withdrawals.",
+        "%nThe backup's master keys are put in use again, unless an alias has had one chosen since. Nodes that lack one refuse sends. Another cluster's key is left out unless every node has it."
+      })
   int restore(
       @Parameters(paramLabel = "FILE") Path file,
       @Option(names = "--tenant", paramLabel = "NAME", description = "Only this tenant.")

@@ -15,7 +15,11 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "export",
-    description = "Move a queue's messages out, to any SQS endpoint or a file. It can be resumed.", footer = {"%nIt changes nothing in a file that has a line which is no message, except for a half-written last one of its own. It stops if the file is moved, replaced or emptied.", TransferCommand.OTHER_ENDPOINT_HELP})
+    description = "Move a queue's messages out, to any SQS endpoint or a file. It can be resumed.",
+    footer = {
+      "%nIt changes nothing in a file that has a line which is no message, except for a half-written last one of its own. It stops if the file is moved, replaced or emptied.",
+      TransferCommand.OTHER_ENDPOINT_HELP
+    })
 final class ExportCommand extends TransferCommand {
   /** An ARN, a mistyped URL, HOST:PORT/PATH or DOMAIN/ACCOUNT/NAME. */
   private static final Pattern QUEUE_WITHOUT_SCHEME =

@@ -19,7 +19,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "forward",
-    description = "Post a queue's messages to a handler, as Lambda's SQS events, until stopped.", footer = {"%nA handler may still be working on a batch that has timed out. The command waits out an outage of the cluster, and exits if its key or its queue is gone."})
+    description = "Post a queue's messages to a handler, as Lambda's SQS events, until stopped.",
+    footer = {
+      "%nA handler may still be working on a batch that has timed out. The command waits out an outage of the cluster, and exits if its key or its queue is gone."
+    })
 final class ForwardCommand extends Subcommand implements Callable<Integer> {
   @Parameters(paramLabel = "QUEUE")
   private String queue = "";

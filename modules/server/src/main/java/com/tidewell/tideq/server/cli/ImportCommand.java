@@ -14,7 +14,12 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "import",
-    description = "Move messages into a queue, from any SQS endpoint or a file. It can be resumed.", footer = {"%nA FIFO queue needs a group on every message.", "%nIn a file, a MessageId that is a decimal needs quotes. Between runs you may append lines, and mend, remove or split one that was not sent (into up to 100,000 lines and 16 MB). Any other change is refused until you delete the progress file, and then every line is imported again.", TransferCommand.OTHER_ENDPOINT_HELP})
+    description = "Move messages into a queue, from any SQS endpoint or a file. It can be resumed.",
+    footer = {
+      "%nA FIFO queue needs a group on every message.",
+      "%nIn a file, a MessageId that is a decimal needs quotes. Between runs you may append lines, and mend, remove or split one that was not sent (into up to 100,000 lines and 16 MB). Any other change is refused until you delete the progress file, and then every line is imported again.",
+      TransferCommand.OTHER_ENDPOINT_HELP
+    })
 final class ImportCommand extends TransferCommand {
   @Option(
       names = "--from",

@@ -29,7 +29,11 @@ final class OrphanCommand extends Subcommand {
             .formatted(Table.joined(answer.path("silentShards"))));
   }
 
-  @Command(description = "Give one back to its tenant as a queue, with its messages.", footer = {"%nIf only a backup has its tenant, restore that first. The list shows no tenant that is newer than the orphan, since the account ID may have been another's."})
+  @Command(
+      description = "Give one back to its tenant as a queue, with its messages.",
+      footer = {
+        "%nIf only a backup has its tenant, restore that first. The list shows no tenant that is newer than the orphan, since the account ID may have been another's."
+      })
   void restore(
       @Parameters(paramLabel = "ID", description = ID) String id,
       @Option(names = "--name", paramLabel = "NAME", description = "If not the one that it had.")

@@ -30,7 +30,11 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "restore-queue",
     description =
-        "Copy the messages that a queue had at some time into a new queue, under new IDs.", footer = {"%nThe backup must be on, and knows of no purge from while it was off. Of over 512 purges and deletions on one shard between two cuts, the rest need --at.", "%nThe new queue has the old one's timeout, retention and master key. Each node serves two restores at a time, and one for each tenant."})
+        "Copy the messages that a queue had at some time into a new queue, under new IDs.",
+    footer = {
+      "%nThe backup must be on, and knows of no purge from while it was off. Of over 512 purges and deletions on one shard between two cuts, the rest need --at.",
+      "%nThe new queue has the old one's timeout, retention and master key. Each node serves two restores at a time, and one for each tenant."
+    })
 final class RestoreQueueCommand implements Callable<Integer> {
   private static final int WORKERS = 32;
   private static final Duration POLL = Duration.ofMillis(500);

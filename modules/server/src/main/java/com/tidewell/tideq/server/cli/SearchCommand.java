@@ -17,7 +17,10 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "search",
-    description = "Find a queue's messages by text or attribute, without receiving them.", footer = {"%nA topic's notification also matches as it was published. Give a binary attribute in Base64. If some bodies cannot be read, it says how many and exits with 1."})
+    description = "Find a queue's messages by text or attribute, without receiving them.",
+    footer = {
+      "%nA topic's notification also matches as it was published. Give a binary attribute in Base64. If some bodies cannot be read, it says how many and exits with 1."
+    })
 final class SearchCommand extends Subcommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "QUEUE")
   private String queue = "";

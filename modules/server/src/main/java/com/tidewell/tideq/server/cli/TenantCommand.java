@@ -145,7 +145,10 @@ final class TenantCommand extends Subcommand {
 
   @Command(
       description =
-          "Suspend a tenant, and after a grace period destroy it with its keys, queues and messages.", footer = {"%nThe grace period may be up to 90 days. Outages do not count, a restart can add an hour, and no wrong clock shortens it. Repeat the command if it gets 503."})
+          "Suspend a tenant, and after a grace period destroy it with its keys, queues and messages.",
+      footer = {
+        "%nThe grace period may be up to 90 days. Outages do not count, a restart can add an hour, and no wrong clock shortens it. Repeat the command if it gets 503."
+      })
   void remove(
       @Parameters(paramLabel = "NAME") String name,
       @Option(
