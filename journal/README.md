@@ -246,6 +246,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [A check on busy cores](a-check-on-busy-cores.md)
 - [Toward 100,000 seeds](toward-100000-seeds.md)
 - [The fault scenarios at full size](scenarios-at-full-size.md)
+- [Replaying other systems' failures](failures-of-other-systems.md)
 - [A bound on stalls in the simulator](bounding-stalls.md)
 - [Past stalls, as cases that outlive their rules](stalls-as-cases.md)
 - [One model for all features of a queue](one-model-of-queues.md)

@@ -1,6 +1,6 @@
 # Admission by turns: permits at each loop
 
-**Decision.** Each loop begins no more calls than keep its own turns short, once as a router and once as a leader. The rest wait in a fair line. [The reference](../docs/internals/credit.md#permits) has the rules.
+**Decision.** Each loop begins no more calls than keep its own turns short, once as a router and once as a leader. The rest wait in a fair line. [The reference](../docs/internals/routing.md#permits) has the rules.
 [Slots steered by latency](one-admission.md) are gone, and with them the limit for each tenant, the two largest tenants' share, the calm time, the lapse of slots, and two flags on the wire.
 
 ## Where the time went

@@ -1,6 +1,6 @@
 # Admission by the length of a turn, in place of pacing
 
-**Decision.** A saturated loop starts a ration of calls in each turn, by fair queueing, and steers the ration by how long its turns take. [The reference](../docs/internals/credit.md) has the rules.
+**Decision.** A saturated loop starts a ration of calls in each turn, by fair queueing, and steers the ration by how long its turns take. [The reference](../docs/internals/routing.md#admission) has the rules.
 `Pacer`, `BaselineRate`, `Reprieve`, `Contention` and `TenantRates` are gone.
 
 Figures are from three nodes of one core each, with TLS and 1 KB bodies, on a 32-core EPYC virtual machine whose disk and caches other work shared. They are single runs, and the same step varied by a fifth.

@@ -43,3 +43,7 @@ A new node in a cluster whose founders were all gone would have been lost in the
 
 Every question now carries its sender's address, an empty copy is filled from any node's, and the test cluster drops a message to a node
 whose address the sender does not know.
+
+## What an idle node sends
+
+In simulation (`ScaleTest`, three zones, four shards a node), an idle node exchanged messages with at most four others, and sent 320 a second, nearly all of them heartbeats, at 60 nodes and at 999 alike. The busiest catalog replica sent 373 and 490.

@@ -1,7 +1,7 @@
 # Any number of moves across a loss
 
 **Decision.** A message keeps one identity for life and counts its moves. After a loss, a copy moves on to the nearest later stay that any shard remembers.
-[The manual](../docs/internals/moves.md#any-number-of-lost-moves) has the steps.
+[The manual](../docs/internals/lost-data.md#moves-after-a-loss) has the steps.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Finding a shard's leader
 
-**Decision.** A router probes a shard's replicas, which tell it when one wins, and sends a payload only to a node that says that it leads. The waits have [since been shortened](../docs/internals/placement.md#routing), and [credit](credit.md) has replaced resends to a busy shard.
+**Decision.** A router probes a shard's replicas, which tell it when one wins, and sends a payload only to a node that says that it leads. The waits have [since been shortened](../docs/internals/routing.md#finding-the-leader), and [credit](credit.md) has replaced resends to a busy shard.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Frames for calls and replies
 
 **Decision.** A call has one wire form: a fixed head, and then fields that only the gateway and the engine understand.
-Sends, receives, deletes and visibility changes are written and read in place by [frame classes](../docs/internals/queue-engine.md#wire-form).
+Sends, receives, deletes and visibility changes are written and read in place by [frame classes](../docs/internals/record-formats.md#calls).
 The `Call` and `Reply` records remain for rare calls, tests and the simulator, and are encoded through those same classes.
 
 ## The problem

@@ -7,7 +7,7 @@
 Through the shipped HAProxy, a zone's cut took the rate to **zero** for seconds, again and again, while the nodes stood idle. Its log showed all of them marked down with "Layer6 timeout".
 
 A stall makes HAProxy dial the nodes for thousands of calls at once. A check's handshake waits behind those, and three misses of 2 s mark the node down. Its calls are then cut, so all their clients dial again.
-The nodes used half their cores, so that line was in HAProxy. Since [handshakes yield to calls](../docs/internals/credit.md#new-connections), a full node has such a line too.
+The nodes used half their cores, so that line was in HAProxy. Since [handshakes yield to calls](../docs/internals/routing.md#other-floods), a full node has such a line too.
 
 ## Options
 

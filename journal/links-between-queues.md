@@ -1,7 +1,7 @@
 # Links between queues
 
 **Decision.** Mending a topic's link is a step of the queue's pending change, so no client learns of the change before it. A source's link to its dead-letter queue is only a cache: its shard asks the catalog when the target has gone.
-[The mechanism](../docs/internals/links.md).
+[The mechanism](../docs/internals/moves.md#links).
 
 ## The problem
 

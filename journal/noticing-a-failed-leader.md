@@ -56,3 +56,15 @@ Heartbeats have their own link and came at once, while entries waited in the fol
 | **Add 64 times the lower quartile of its own lateness** | Chosen. That is nothing on a calm node, and 3 s at 50 ms. The factor is fitted to that one run. |
 
 `overloadedFollowersDoNotBlameTheLeaderUntilTheyAreCalm` failed for five seeds before. The collapse itself was not run again. On nine nodes, twice the ceiling and a zone's cut had accused no healthy leader even before this.
+
+## The protocol's own waits
+
+These are simulated times for one group after 15 s of calm, with a proposal every 5 ms (`Trio` in the tests, seeds 0 to 999, 0.1 to 0.4 ms a hop, 0.03 to 0.3 ms a disk step). They were taken before 0.4.0's final build, and show no real machine's waits.
+
+| The leader is | Time to the next commit: median | Worst of 1,000 |
+|---|--:|--:|
+| Asked to transfer | 3 ms | 4 ms |
+| Killed | 5 ms | 5 ms |
+| Silent | 300 ms | 304 ms |
+| Heard, but hears nobody | 353 ms | 499 ms |
+| Heard, but its entries do not leave | 904 ms | 955 ms |

@@ -1,7 +1,7 @@
 # One record for a move task
 
 **Decision.** Only a queue's first part knows of its move tasks. It drives every part, itself included, by numbered steps, and records each start's request in log time.
-[The manual](../docs/internals/move-tasks.md) has the protocol.
+[The manual](../docs/internals/moves.md#move-tasks) has the protocol.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Operations from pools
 
-**Decision.** A send, receive, delete or visibility change is [one pooled object](../docs/internals/queue-engine.md#operations), which is its own
+**Decision.** A send, receive, delete or visibility change is [one pooled object](../docs/internals/architecture.md#the-data-path-allocates-nothing), which is its own
 listener and its own reply. It counts its holds, and goes back to its pool at zero. The pools belong to a loop, not to a shard.
 Waiting polls are linked into a list that hangs on their queue's view, behind one heap and one timer a shard.
 

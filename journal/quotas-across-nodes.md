@@ -90,3 +90,8 @@ If that ever matters, small uses can be sampled: keeping each with a chance in p
 On three real nodes with the main job at 2,000 messages a second, the purses and buckets had 9 of 33,976 samples: [the profile](usage-to-bill.md#what-the-main-job-pays).
 
 **Connections** were first left to each node, on the ground that they guard its own memory. But budgets do that, and a quota of 100 that allows 2,700 is no quota. What is open at the end of a round counts as spent for that round, and the same arbiter steers it. A long poll does not end when the share falls, so a swing was feared. With three times too many workers, the model's mean was 0.90 of the quota for calls of 20 s, and 0.99 to 1.00 for those of 2 s or less. On three real nodes, 90 workers with boto3 had 28.1 polls under way for a quota of 30.
+
+## How soon a flood is held
+
+`RateArbiterTest` runs the real buckets and arbiter under random arrivals. On 3 or 27 nodes a flood is held after 1 to 2 s, and meanwhile can get two seconds' quota from each node that it calls. On 1,000 nodes it is held after 4 to 16 s, and meanwhile can get the whole quota from each.
+A tenant that is only a third over is held after 7 s on 27 nodes. One that then moves all its calls to a few nodes gets less than its quota for about 15 rounds.

@@ -110,7 +110,7 @@ No change excuses a loss, a duplicate or a second worker. Three are wider than t
 
 Two changes were missing from the table above:
 
-- A 503 for a change with no ID is now also excused if it returns to the timeout of the receive itself. That fits [the stated rule](../docs/internals/retries.md#changes-of-visibility).
+- A 503 for a change with no ID is now also excused if it returns to the timeout of the receive itself. That fits [the stated rule](../docs/internals/retries.md#receives-and-changes-of-visibility).
 - The rule that SIGTERM gives exit status 143 no longer covers an upgrade's stops, which are now of one node at a time. It guards no promise about messages.
 
 So the script's last line, "Every promise held", means: but for the excused cases that it counts beside each promise.

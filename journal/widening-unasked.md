@@ -39,3 +39,6 @@ some shard was changing hands. A cluster under strain has most of both. The fail
 The wait now runs while the queue stays busy, and needs a saturated leader at its start, at its end and at least every 30 s. A sound cluster is needed only at the moment of widening.
 `aQueueThatTakesSomeTimeToSaturateEachLeaderIsWidened` failed before, and the tests that leave a queue narrow are unchanged.
 In that run the queue was widened 30 s after it first saturated a leader.
+
+**Changed since.** It was wrong to need a sound cluster only at the moment of widening. A leader that was saturated only while another node was away then had its queue [widened for good at that node's return](bugs/widened-for-a-fault.md).
+Saturation now counts only in surveys that find every node up and every shard led, and the survey that widens the queue must see some. A survey that finds the cluster unsound still does not restart the wait.

@@ -4,7 +4,7 @@
 
 **Found by** reading. In a simulated shard, 40,000 groups were delayed when a task began, and their delays ended while it ran. Its own letters stood behind them. The queue then took 7.7 MB of a budget of 4 MiB, and nothing bounded that.
 
-**Cause.** A search remembers each group that it meets, and stops once it has found enough. A task [leaves what was hidden at its start](../../docs/internals/move-tasks.md#starting), so those groups never counted as found.
+**Cause.** A search remembers each group that it meets, and stops once it has found enough. A task [leaves what was hidden at its start](../../docs/internals/moves.md#move-tasks), so those groups never counted as found.
 
 **Fix.** Past 128 waiting groups, a task's search passes such a message only while its tenant has plenty (`GroupOrder.mayPass`). The same queue takes 1.6 MB, and its workers get whole batches.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The dead-letter queue was considered only at the publish. The topic's shard knew of none.
 
-**Fix.** A publication names each addressee's fallback, and copies that the deleted queue refuses take [a detour](../../docs/internals/links.md#copies-that-wait).
+**Fix.** A publication names each addressee's fallback, and copies that the deleted queue refuses take [a detour](../../docs/internals/moves.md#topics).
 
 **Rejected.** Looking the dead-letter queue up at delivery needs no new form. But a shard cannot judge policies, and two leaders could choose two queues for one copy.
 Sending by the fallback's own lane fails too: its inbox keeps one highest number, and would take the older copies for repeats.

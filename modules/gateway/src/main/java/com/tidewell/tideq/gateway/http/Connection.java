@@ -27,7 +27,11 @@ abstract sealed class Connection extends ChannelInboundHandlerAdapter
   /** Past this, requests that wait behind others would have too little of their life left. */
   static final long MAX_BACKLOG_MILLIS = CallLimits.PATIENCE_MILLIS / 2;
 
-  /** How many bytes a connection is counted as, with and without the state of TLS. */
+  /**
+   * How many bytes a connection is counted as, with and without the state of TLS. An idle plain one
+   * took 2.1 KB of live heap, by a class histogram before and after 10,000 had each made one
+   * request. The figure for TLS is an estimate.
+   */
   private static final int PLAIN_BYTES = 2_560;
 
   private static final int ENCRYPTED_BYTES = 8 << 10;

@@ -8,7 +8,10 @@ import com.tidewell.tideq.harness.support.Wait;
 import java.io.IOException;
 import java.util.List;
 
-/** Bodies that nobody reads are damaged under a running node, and then the replicas move. */
+/**
+ * Bodies that nobody reads are damaged under a running node, and then the replicas move. After each
+ * move, every replica must be able to read every body.
+ */
 final class DamagedMoves {
   private static final int REPLICAS = 3;
 

@@ -5,7 +5,10 @@ import com.tidewell.tideq.harness.load.Recording;
 import com.tidewell.tideq.harness.rig.NodeProcess;
 import java.io.IOException;
 
-/** One cold backup of all nodes, put back again and again. */
+/**
+ * One cold backup of all nodes, put back again and again. No message ID, sequence number or receipt
+ * may be given out twice.
+ */
 final class RestoredCluster {
   private RestoredCluster() {}
 

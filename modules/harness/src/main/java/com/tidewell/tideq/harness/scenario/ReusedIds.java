@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** An app that sends under a few dedup IDs all the time. No size of it is under five minutes. */
+/**
+ * An app that sends under a few dedup IDs all the time. Each must name one message for five
+ * minutes, and then a new one. No size of it is under five minutes.
+ */
 final class ReusedIds {
   private static final int IDS = 10;
 
