@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Locale;
 
-/** Every scenario that runs on real processes. docs/internals/fault-tests.md describes them. */
+/**
+ * Every scenario that runs on real processes. docs/internals/fault-tests.md describes the main
+ * ones.
+ */
 public enum Scenario {
   RANDOM(RandomFaults::run),
   TOPICS(RandomFaults::runOnTopics),
