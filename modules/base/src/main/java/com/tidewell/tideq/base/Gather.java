@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,20 @@ public final class Gather<T extends @Nullable Object> {
     var gather = new Gather<T>(items.size(), done);
     int index = 0;
     for (I item : items) step.accept(item, gather.slot(index++));
+  }
+
+  /** As {@link #all}, with at most so many steps under way. None may give its result at once. */
+  public static <I, T extends @Nullable Object> void inTurns(
+      Collection<I> items, int atOnce, BiConsumer<I, Consumer<T>> step, Consumer<List<T>> done) {
+    var gather = new Gather<T>(items.size(), done);
+    var waiting = new ArrayList<>(items).listIterator();
+    for (int i = 0; i < atOnce; i++) gather.beginNext(waiting, step);
+  }
+
+  private <I> void beginNext(ListIterator<I> waiting, BiConsumer<I, Consumer<T>> step) {
+    if (!waiting.hasNext()) return;
+    var slot = slot(waiting.nextIndex());
+    step.accept(waiting.next(), slot.andThen(_ -> beginNext(waiting, step)));
   }
 
   public Consumer<T> slot(int index) {

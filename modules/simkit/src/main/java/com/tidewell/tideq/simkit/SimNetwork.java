@@ -52,6 +52,10 @@ public final class SimNetwork {
   /** When the last batch of each ordered channel arrives. */
   private final Map<Link, long[]> lastArrivalMicros = new HashMap<>();
 
+  /** By node, when it will have opened all the links that it has dialled. */
+  private final Map<Integer, Long> dialledByMicros = new HashMap<>();
+
+  private long handshakeMicros;
   private Consumer<Parcel> urgentListener = _ -> {};
   private Weather weather = Weather.FAIR;
   private IntUnaryOperator maxMessageBytes = _ -> Peers.MAX_MESSAGE_BYTES;
@@ -81,6 +85,11 @@ public final class SimNetwork {
 
   public void setWeather(Weather weather) {
     this.weather = weather;
+  }
+
+  /** From now on, two nodes' first message waits for its sender to open each earlier link too. */
+  public void chargeForHandshakes(long millis) {
+    handshakeMicros = 1000 * millis;
   }
 
   /** Loses what {@code from} sends to {@code to}, and leaves the other direction alone. */
@@ -200,7 +209,7 @@ public final class SimNetwork {
   private void transmit(
       SimHost from, SimHost to, boolean urgent, SimHost.Stamp stamp, List<Parcel> parcels) {
     var link = new Link(from.node(), to.node());
-    var arrivals = lastArrivalMicros.computeIfAbsent(link, _ -> new long[2]);
+    var arrivals = lastArrivalMicros.computeIfAbsent(link, this::open);
     int channel = urgent ? 0 : 1;
     long now = simulation.nowMicros();
     long queuedMicros = urgent ? 0 : 1000 * bulkMillis.getOrDefault(from.node(), 0L);
@@ -209,6 +218,15 @@ public final class SimNetwork {
       simulation.afterMicros(
           arrivals[channel] - now + straggleMicros(), () -> to.arrive(from, stamp, parcels));
     }
+  }
+
+  private long[] open(Link link) {
+    if (handshakeMicros == 0 || lastArrivalMicros.containsKey(new Link(link.to, link.from)))
+      return new long[2];
+    long begun = Math.max(simulation.nowMicros(), dialledByMicros.getOrDefault(link.from, 0L));
+    long opened = begun + handshakeMicros;
+    dialledByMicros.put(link.from, opened);
+    return new long[] {opened, opened};
   }
 
   private void reportLost(int node, SimHost listener) {

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Refusal;
@@ -80,10 +79,15 @@ public final class Revocations {
     return works ? null : Refusal.TENANT_SUSPENDED;
   }
 
-  /** As {@link Admin#awaitEveryNode}. The answer comes on the home loop. */
-  public void awaitEveryNode(Set<Integer> goneNodes, Consumer<List<Integer>> silent) {
+  /** A whole copy of this revision lacks no change that this node has shown. */
+  public long newestShown() {
+    return Invariant.present(sources, "the copy").copy.newestShown();
+  }
+
+  /** As {@link Gossip#confirm}. The answer comes on the home loop. */
+  public void confirm(long revision, Set<Integer> excused, Consumer<List<Integer>> silent) {
     var known = Invariant.present(sources, "the copy");
-    home.execute(() -> known.gossip.confirm(known.copy.newestShown(), goneNodes, silent));
+    home.execute(() -> known.gossip.confirm(revision, excused, silent));
   }
 
   /** Has this node and that one compare their copies, since one has proved to be behind. */

@@ -63,8 +63,9 @@ final class Finalizer {
 
   /** To ask a node is to greet it. The first question may be lost with the link that it ends. */
   private void spread(Job<List<Integer>> job) {
-    control.surveyAll(
+    control.surveyAroundCuts(
         job,
+        members(),
         _ ->
             control.surveyAroundCuts(
                 job,

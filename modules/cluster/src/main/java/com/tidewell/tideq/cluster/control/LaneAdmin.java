@@ -98,6 +98,7 @@ public final class LaneAdmin implements Admin {
   public CompletableFuture<ClusterStatus> status() {
     return Job.start(
         loop,
+        Census.PATIENCE_MILLIS,
         job ->
             control.surveyAroundCuts(
                 job,
@@ -108,11 +109,7 @@ public final class LaneAdmin implements Admin {
   @Override
   public CompletableFuture<List<Integer>> awaitEveryNode(Set<Integer> goneNodes) {
     return Job.start(
-        loop,
-        job ->
-            catalog
-                .revocations()
-                .awaitEveryNode(goneNodes, silent -> job.resume(() -> job.succeed(silent))));
+        loop, Census.PATIENCE_MILLIS, job -> new Confirmation(catalog, control, job).run(goneNodes));
   }
 
   @Override
@@ -260,6 +257,7 @@ public final class LaneAdmin implements Admin {
   public CompletableFuture<List<String>> obstaclesToStop(int node) {
     return Job.start(
         loop,
+        Census.PATIENCE_MILLIS,
         job -> {
           if (topology.member(node) == null) {
             job.reject("There is no node %d.", node);
@@ -293,7 +291,7 @@ public final class LaneAdmin implements Admin {
 
   @Override
   public CompletableFuture<List<Integer>> finalizeUpgrade(Set<Integer> goneNodes) {
-    return Job.start(loop, job -> new Finalizer(catalog, control).run(job, goneNodes));
+    return Job.start(loop, Census.PATIENCE_MILLIS, job -> new Finalizer(catalog, control).run(job, goneNodes));
   }
 
   @Override

@@ -91,6 +91,14 @@ public final class Survey {
     return byNode.values().stream().mapToLong(Report::catalogLossNumber).max().orElse(0);
   }
 
+  /** The nodes whose copies of the catalog are whole, and at least that new. */
+  List<Integer> withCopyOf(long revision) {
+    return byNode.values().stream()
+        .filter(report -> report.restorableRevision() >= revision)
+        .map(Report::node)
+        .toList();
+  }
+
   /** Whether each of the shard's groups has a leader. */
   boolean isLed(int shard) {
     return Groups.of(shard).stream().allMatch(group -> leader(group) != null);
