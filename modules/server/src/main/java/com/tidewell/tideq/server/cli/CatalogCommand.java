@@ -53,13 +53,27 @@ final class CatalogCommand extends Subcommand {
 
   @Command(description = "Write every tenant, key and queue's settings to a new, encrypted file.")
   void backup(@Parameters(paramLabel = "FILE") Path file, @Mixin Output output) throws IOException {
+    var backup = save(tideq(), file, output);
+    if (backup.stale)
+      output.note(
+          "The catalog has no majority. This is one node's copy, which may lack recent changes.");
+    output.print(
+        JsonMapper.shared()
+            .valueToTree(
+                Map.of("tenants", backup.tenants, "queues", backup.queues, "stale", backup.stale)),
+        _ ->
+            "Saved %s in %s. To restore it to another cluster, keep founding.yaml too."
+                .formatted(RestoreReport.counted(backup.tenants, backup.queues), file));
+  }
+
+  static Backup save(Tideq tideq, Path file, Output output) throws IOException {
     UserException.require(!Files.exists(file), file + " exists. Choose another name.");
     var answers = new ArrayList<JsonNode>();
-    try (var client = connect()) {
-      answers.add(tideq().admin(client, "BackUpCatalog", Map.of()));
+    try (var client = connect(tideq)) {
+      answers.add(tideq.admin(client, "BackUpCatalog", Map.of()));
       while (answers.getLast().has("next")) {
         String next = answers.getLast().path("next").asString();
-        answers.add(tideq().admin(client, "BackUpCatalog", Map.of("after", next)));
+        answers.add(tideq.admin(client, "BackUpCatalog", Map.of("after", next)));
         if (answers.size() % PAGES_A_NOTE == 0) output.note("Read " + answers.size() + " pages.");
       }
     }
@@ -72,17 +86,7 @@ final class CatalogCommand extends Subcommand {
             answers.getFirst().path("stale").asBoolean(),
             answers.stream().map(answer -> answer.path("page").asString()).toList());
     PrivateFiles.create(file, JsonMapper.shared().writeValueAsString(backup));
-
-    if (backup.stale)
-      output.note(
-          "The catalog has no majority. This is one node's copy, which may lack recent changes.");
-    output.print(
-        JsonMapper.shared()
-            .valueToTree(
-                Map.of("tenants", backup.tenants, "queues", backup.queues, "stale", backup.stale)),
-        _ ->
-            "Saved %s in %s. To restore it to another cluster, keep founding.yaml too."
-                .formatted(RestoreReport.counted(backup.tenants, backup.queues), file));
+    return backup;
   }
 
   @Command(
@@ -139,7 +143,7 @@ final class CatalogCommand extends Subcommand {
   /** Whose each account was. The tenants' pages come first. */
   private String holders(Backup backup, Map<String, Object> options) {
     var holders = new LinkedHashSet<String>();
-    try (var client = connect()) {
+    try (var client = connect(tideq())) {
       for (String page : backup.pages) {
         var request = new HashMap<>(options);
         request.putAll(Map.of("rehearse", 1, PAGE, page));
@@ -158,7 +162,7 @@ final class CatalogCommand extends Subcommand {
     int pages = backup.pages.size();
     // A topic that came back before a later page's queue would take publishes for nobody.
     int[] nextStages = new int[pages];
-    try (var client = connect()) {
+    try (var client = connect(tideq())) {
       for (int stage = 0; stage <= BackupPage.LAST_STAGE; stage++) {
         for (int page = 0; page < pages; page++) {
           if (nextStages[page] != stage) continue;
@@ -243,8 +247,8 @@ final class CatalogCommand extends Subcommand {
     return Base64.getEncoder().encodeToString(Vault.keyFrom(Bytes.wrap(secret)).toArray());
   }
 
-  private BlockingClient connect() {
-    var cluster = tideq().cluster();
+  private static BlockingClient connect(Tideq tideq) {
+    var cluster = tideq.cluster();
     return new BlockingClient(cluster.endpoints(), cluster.trust(), PAGE_TIMEOUT);
   }
 

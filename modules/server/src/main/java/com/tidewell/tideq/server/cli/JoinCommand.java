@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.server.NodeChildren;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.server.MasterKeyFile;

@@ -79,6 +79,7 @@ import tools.jackson.databind.JsonNode;
       UpgradeCommand.class,
       MigrateCommand.class,
       InspectCommand.class,
+      SalvageCommand.class,
       AdoptCommand.class,
       MetricsTokenCommand.class,
       BenchCommand.class,
@@ -121,6 +122,13 @@ public final class Tideq implements ClusterSource {
     return commandLine(subcommand)
         .setCommandName("tideq " + args[0])
         .execute(Arrays.copyOfRange(args, 1, args.length));
+  }
+
+  /** As under {@code --cluster}. */
+  static Tideq on(Path clusterFile) {
+    var tideq = new Tideq();
+    tideq.clusterOption = clusterFile;
+    return tideq;
   }
 
   static CommandLine commandLine() {

@@ -112,7 +112,7 @@ final class FileTarget implements Target, Closeable {
       Channels.newOutputStream(channel).write('\n');
   }
 
-  private static byte[] lineOf(Parcel parcel) {
+  static byte[] lineOf(Parcel parcel) {
     var line = parcel.message().objectNode();
     for (String member : List.of("MessageId", "Body", "Attributes", "MessageAttributes")) {
       if (parcel.message().has(member)) line.set(member, parcel.message().get(member));

@@ -1,6 +1,5 @@
-package com.tidewell.tideq.server.cli;
+package com.tidewell.tideq.server;
 
-import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,8 +8,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** The node processes that {@code tideq dev} has started. */
-final class NodeChildren {
+/** The node processes that a command has started. */
+public final class NodeChildren {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final int LOG_LINES_SHOWN = 5;
 
@@ -18,7 +17,7 @@ final class NodeChildren {
   private volatile boolean stopping;
 
   /** Returns the node's process ID. */
-  long start(Path nodeDir) throws IOException {
+  public long start(Path nodeDir) throws IOException {
     var process =
         new ProcessBuilder(
                 System.getProperty("tideq.launcher"), "node", "--dir", nodeDir.toString())
@@ -39,7 +38,7 @@ final class NodeChildren {
   }
 
   /** Fails with the last words of a node that has exited. */
-  void requireAlive() throws IOException {
+  public void requireAlive() throws IOException {
     for (var child : processes.entrySet()) {
       if (child.getValue().isAlive()) continue;
       var lines = Files.readAllLines(log(child.getKey()));
@@ -48,7 +47,13 @@ final class NodeChildren {
     }
   }
 
-  void stop() {
+  /** For nodes whose data is thrown away. */
+  public void kill() {
+    stopping = true;
+    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  public void stop() {
     stopping = true;
     processes.values().forEach(Process::destroy);
     for (var process : processes.values()) {
