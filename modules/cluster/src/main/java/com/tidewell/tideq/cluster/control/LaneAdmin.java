@@ -109,7 +109,9 @@ public final class LaneAdmin implements Admin {
   @Override
   public CompletableFuture<List<Integer>> awaitEveryNode(Set<Integer> goneNodes) {
     return Job.start(
-        loop, Census.PATIENCE_MILLIS, job -> new Confirmation(catalog, control, job).run(goneNodes));
+        loop,
+        Census.PATIENCE_MILLIS,
+        job -> new Confirmation(catalog, control, job).run(goneNodes));
   }
 
   @Override
@@ -291,7 +293,8 @@ public final class LaneAdmin implements Admin {
 
   @Override
   public CompletableFuture<List<Integer>> finalizeUpgrade(Set<Integer> goneNodes) {
-    return Job.start(loop, Census.PATIENCE_MILLIS, job -> new Finalizer(catalog, control).run(job, goneNodes));
+    return Job.start(
+        loop, Census.PATIENCE_MILLIS, job -> new Finalizer(catalog, control).run(job, goneNodes));
   }
 
   @Override
