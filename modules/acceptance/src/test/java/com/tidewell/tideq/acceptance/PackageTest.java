@@ -62,6 +62,7 @@ class PackageTest {
         .content()
         .contains("/opt/tideq/bin/tideq node");
     assertThat(home.resolve("docs/operations/deployment.md")).exists();
+    assertThat(home.resolve("journal")).doesNotExist();
     assertThat(linkedFiles(home)).isNotEmpty().allSatisfy(file -> assertThat(file).exists());
     // An earlier release that is unpacked over this one loads every jar there.
     assertThat(home.resolve("lib")).isDirectoryNotContaining("glob:**.jar");
@@ -70,9 +71,9 @@ class PackageTest {
   private static List<Path> linkedFiles(Path home) throws IOException {
     var link = Pattern.compile("]\\(([\\w./@-]+)[#)]");
     var linked = new ArrayList<Path>();
-    try (var docs = Files.walk(home.resolve("docs"))) {
+    try (var docs = Files.walk(home)) {
       var pages = docs.filter(file -> file.toString().endsWith(".md"));
-      for (var page : Stream.concat(pages, Stream.of(home.resolve("README.md"))).toList()) {
+      for (var page : pages.toList()) {
         link.matcher(Files.readString(page))
             .results()
             .forEach(found -> linked.add(page.resolveSibling(found.group(1))));
