@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,6 +75,22 @@ class BenchFeaturesTest {
     }
 
     bench();
+  }
+
+  @Test
+  void aCountFindsWhatAFillSentAndLeavesItThere() throws Exception {
+    var own = List.of("--keys-dir=" + keysDir, "--name=" + name);
+    Function<String, Object[]> line =
+        options -> Stream.concat(Stream.of(options.split(" ")), own.stream()).toArray();
+    assertThat(cluster.run(line.apply("bench --mode count")).fails()).contains("nothing to count");
+    cluster.run(line.apply("bench --mode fill --queues 4 --tenants 2 --messages 50")).succeeds();
+
+    String counts = cluster.run(line.apply("bench --mode count")).succeeds();
+
+    assertThat(counts.lines()).hasSize(4).isSorted();
+    assertThat(counts.lines().mapToInt(each -> Integer.parseInt(each.split(" ")[1])).sum())
+        .isEqualTo(50);
+    assertThat(cluster.run(line.apply("bench --mode count")).succeeds()).isEqualTo(counts);
   }
 
   /** The command exits with an error if a message is lost, changed, doubled or left over. */

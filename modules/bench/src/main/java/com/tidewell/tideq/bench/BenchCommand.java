@@ -81,6 +81,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Report run(Session session) throws IOException {
     session.requireReachable();
+    if (options.mode == Options.Mode.COUNT) return CountReport.take(session);
     Queues queues = Queues.setUp(session);
     Bodies bodies = options.bodies();
     session.awaitStart();
@@ -89,6 +90,7 @@ public final class BenchCommand implements Callable<Integer> {
       case TOPICS -> new TopicRun(session, queues, bodies).run();
       case IDLE -> new IdleRun(session, queues).run();
       case CALLS -> new CallsRun(session, queues, bodies).run();
+      case COUNT -> throw new AssertionError("a count sets up no queues");
     };
   }
 }

@@ -21,7 +21,8 @@ final class Options {
     DRAIN,
     IDLE,
     CALLS,
-    TOPICS
+    TOPICS,
+    COUNT
   }
 
   private static final int QUEUES_PER_TENANT = 20;
@@ -37,7 +38,8 @@ final class Options {
         "drain: receive and delete what a fill with the same options sent.",
         "idle: hold long polls on empty queues.",
         "calls: fill, then time each kind of call.",
-        "topics: publish, and receive and delete each copy."
+        "topics: publish, and receive and delete each copy.",
+        "count: print the number of messages in each queue of a fill, or of the run with that --name."
       })
   Mode mode = Mode.RUN;
 
@@ -343,7 +345,7 @@ final class Options {
 
   String name() {
     return Objects.requireNonNullElse(
-        name, mode == Mode.FILL || mode == Mode.DRAIN ? "backlog" : "bench");
+        name, mode == Mode.FILL || mode == Mode.DRAIN || mode == Mode.COUNT ? "backlog" : "bench");
   }
 
   Bodies bodies() {

@@ -126,6 +126,10 @@ final class Queues {
 
   /** How many messages the server holds in each queue, in any state. */
   long[] count() {
+    return count(session, queues);
+  }
+
+  static long[] count(Session session, BenchQueue[] queues) {
     var counts = new long[queues.length];
     session.callAll(
         queues.length,

@@ -66,6 +66,10 @@ final class Tenants {
     return reused.contains(tenant);
   }
 
+  List<Credentials> existing() {
+    return keys.values().stream().map(Key::credentials).toList();
+  }
+
   /** Returns the keys of the tenants wanted, and creates those that are missing. */
   Map<Integer, Credentials> obtain(Set<Integer> wanted) throws IOException {
     while (!keys.keySet().containsAll(wanted)) {
