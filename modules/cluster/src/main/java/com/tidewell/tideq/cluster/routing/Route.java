@@ -74,6 +74,9 @@ final class Route {
   /** Whether the router ticks this route. */
   boolean ticking;
 
+  /** Its {@link #firstHop}, as the router has it. Only a beacon gives it a new one. */
+  int filedHop;
+
   Route(int shard, Shared shared) {
     this.shard = shard;
     transport = shared.transport;
@@ -101,6 +104,10 @@ final class Route {
   /** 0 while unknown. */
   int leader() {
     return lead.node;
+  }
+
+  int firstHop() {
+    return lead.firstHop();
   }
 
   /** Whether all its calls are long polls, at a leader that it can reach. */

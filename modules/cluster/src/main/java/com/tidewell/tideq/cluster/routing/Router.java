@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.CallHead;
@@ -62,6 +64,9 @@ public final class Router implements Calls {
 
   private @Nullable Route[] routes;
 
+  /** By peer, the shards whose calls last went there first. Only they care for its link. */
+  private final SetMultimap<Integer, Integer> shardsByHop = TreeMultimap.create();
+
   /** Every call is written here first, where the memory is warm, and then held at its true size. */
   private final Encoder scratch = new Encoder(0);
 
@@ -119,7 +124,7 @@ public final class Router implements Calls {
     transport.peers().onLinkLost(this::linkLost);
     transport
         .peers()
-        .onLinkParted(node -> tellRoutes(route -> route.linkParted(node, clock.nowMillis())));
+        .onLinkParted(node -> tellRoutes(node, route -> route.linkParted(node, clock.nowMillis())));
   }
 
   public void refreshWith(Refresher refresher) {
@@ -284,18 +289,23 @@ public final class Router implements Calls {
     beacon.read(message);
     boolean isAnswer = message.remaining() > 0;
     if (isAnswer) answered.read(message);
-    route(beacon.shard).receive(beacon, isAnswer ? answered : null, message, now);
+    int shard = beacon.shard;
+    var route = route(shard);
+    route.receive(beacon, isAnswer ? answered : null, message, now);
+    if (route.filedHop != route.firstHop()) {
+      shardsByHop.remove(route.filedHop, shard);
+      route.filedHop = route.firstHop();
+      shardsByHop.put(route.filedHop, shard);
+    }
   }
 
   private void linkLost(int node) {
     long now = clock.nowMillis();
-    tellRoutes(route -> route.linkLost(node, now));
+    tellRoutes(node, route -> route.linkLost(node, now));
   }
 
-  private void tellRoutes(Consumer<Route> news) {
-    for (var route : routes) {
-      if (route != null) news.accept(route);
-    }
+  private void tellRoutes(int node, Consumer<Route> news) {
+    for (int shard : shardsByHop.get(node)) news.accept(route(shard));
   }
 
   private void setTimer(long now) {
