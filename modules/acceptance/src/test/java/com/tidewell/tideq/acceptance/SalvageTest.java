@@ -155,7 +155,8 @@ class SalvageTest {
   /** Gives the nodes that the killed command has left running. */
   private static List<ProcessHandle> killAmid(DevCluster cluster, List<Object> command, Path sign)
       throws Exception {
-    var line = new ArrayList<>(List.of(DevCluster.LAUNCHER + "", "--cluster=" + cluster.clusterFile()));
+    var line =
+        new ArrayList<>(List.of(DevCluster.LAUNCHER + "", "--cluster=" + cluster.clusterFile()));
     command.forEach(word -> line.add(word.toString()));
     var process = new ProcessBuilder(line).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     DevCluster.await("a stand-in runs", () -> sign.toFile().length() > 0 || !process.isAlive());

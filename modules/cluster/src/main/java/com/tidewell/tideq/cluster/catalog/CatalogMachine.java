@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -36,6 +38,11 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
 
   private static final int ROWS_PER_STEP = 128;
 
+  /** Some seconds of the fastest changes. */
+  private static final int LATEST_BYTES = 512 << 10;
+
+  private static final int BYTES_PER_LATEST = 200;
+
   /** Below every key, since tables are numbered from 1. */
   static final Bytes POSITION_KEY = Bytes.wrap(new byte[1]);
 
@@ -56,6 +63,15 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
   private TreeSet<Stamp> byRevision = new TreeSet<>(BY_REVISION);
   private TreeSet<Stamp> removals = new TreeSet<>(BY_REVISION);
   private Ledger ledger = new Ledger();
+
+  /** By key, the entries that were written last, which every node's poll is about to ask for. */
+  private final Cache<Bytes, CatalogEntry> latest =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(LATEST_BYTES)
+          .<Bytes, CatalogEntry>weigher((_, entry) -> entry.sizeBytes() + BYTES_PER_LATEST)
+          .build();
+
   private @Nullable Pages pages;
   private long revision;
 
@@ -123,6 +139,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
       var _ = read.read(from, Bytes.EMPTY, Integer.MAX_VALUE);
     }
     pages = from;
+    latest.invalidateAll();
     ledger = read.ledger;
     byRevision = read.byRevision;
     removals = read.removals;
@@ -343,7 +360,10 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
 
   private void store(CatalogEntry entry) {
     index(find(entry.key()), entry);
-    pages().put(entry.key(), entry.toBytes());
+    var row = entry.toBytes();
+    pages().put(entry.key(), row);
+    var own = CatalogEntry.decode(new Decoder(row));
+    latest.put(own.key(), own);
   }
 
   @Override
@@ -366,7 +386,8 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
       if (bytes > pageBytes && stamp.revision() != page.getLast().revision()) {
         return new Answer.Changes(since, reloadAt, page.getLast().revision(), false, page);
       }
-      var entry = stored(stamp.key());
+      var entry = latest.getIfPresent(stamp.key());
+      if (entry == null) entry = stored(stamp.key());
       page.add(entry);
       bytes += entry.sizeBytes();
     }
@@ -395,6 +416,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     var entry = stored(key);
     index(entry, null);
     pages().delete(key);
+    latest.invalidate(key);
     if (entry.isRemoval()) horizon = Math.max(horizon, entry.revision());
   }
 

@@ -1,11 +1,11 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.server.NodeChildren;
 import com.google.common.net.HostAndPort;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.server.NodeChildren;
 import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.server.NodeChildren;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.server.MasterKeyFile;
+import com.tidewell.tideq.server.NodeChildren;
 import com.tidewell.tideq.server.NodeProcess;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;

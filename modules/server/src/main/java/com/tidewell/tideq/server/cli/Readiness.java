@@ -1,7 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.server.NodeChildren;
 import com.tidewell.tideq.client.Trust;
+import com.tidewell.tideq.server.NodeChildren;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.net.URI;

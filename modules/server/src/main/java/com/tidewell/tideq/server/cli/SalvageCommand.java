@@ -60,7 +60,8 @@ final class SalvageCommand extends Subcommand implements Callable<Integer>, Salv
     var table = new Table("NODE", "MESSAGES", "FOLDER", "STATE");
     boolean isWhole = true;
     var means = new Salvage.Means(port, standInMb, this, output::note);
-    try (var salvage = new Salvage(cluster, folder.toFile().getCanonicalFile().toPath(), copies, means)) {
+    try (var salvage =
+        new Salvage(cluster, folder.toFile().getCanonicalFile().toPath(), copies, means)) {
       for (var copy : copies) {
         var outcome = salvage.read(copy);
         outcome.problems().forEach(output::note);

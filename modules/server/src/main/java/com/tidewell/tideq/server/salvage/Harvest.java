@@ -204,7 +204,8 @@ final class Harvest {
       long count = QueueDump.write(remote, folder.resolve(queue.name() + ".jsonl"));
       long left = remote.counts().total();
       UserException.require(
-          count >= Math.min(held, left), "only %d of %d messages were read.".formatted(count, left));
+          count >= Math.min(held, left),
+          "only %d of %d messages were read.".formatted(count, left));
       written.put(queue, count);
     }
   }

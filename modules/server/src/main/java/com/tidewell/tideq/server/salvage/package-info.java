@@ -6,4 +6,3 @@
  * to a scratch copy, in a {@code Sandbox} of processes that can link with no other node.
  */
 package com.tidewell.tideq.server.salvage;
-
