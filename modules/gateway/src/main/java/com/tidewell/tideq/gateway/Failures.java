@@ -50,7 +50,7 @@ final class Failures {
     if (error.error() == SqsError.THROTTLED_RETRY && throttlesAsSns)
       error = SqsError.THROTTLING_RETRY.because(error.getMessage());
     return isSns
-        ? response(Protocol.of(head).ofSns(), SnsErrors.translate(error), requestId)
+        ? response(Service.SNS.protocolOf(head), SnsErrors.translate(error), requestId)
         : response(Protocol.of(head), error, requestId);
   }
 

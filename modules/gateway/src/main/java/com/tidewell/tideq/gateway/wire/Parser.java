@@ -23,9 +23,9 @@ public final class Parser {
   private final Slice bodyCopy = new Slice();
 
   /** Sets the limits for the next requests. */
-  public void expect(boolean isForMetrics) {
-    tape.mostValues = isForMetrics ? METRIC_VALUES : Params.MAX_VALUES;
-    tape.mostDepth = isForMetrics ? METRIC_DEPTH : Params.MAX_DEPTH;
+  public void expect(boolean isLarge) {
+    tape.mostValues = isLarge ? METRIC_VALUES : Params.MAX_VALUES;
+    tape.mostDepth = isLarge ? METRIC_DEPTH : Params.MAX_DEPTH;
   }
 
   public Params readCbor(Slice body) {

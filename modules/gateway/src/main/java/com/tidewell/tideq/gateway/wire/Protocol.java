@@ -38,11 +38,6 @@ public enum Protocol {
         : QUERY;
   }
 
-  /** The same, for a call to SNS. */
-  public Protocol ofSns() {
-    return this == QUERY ? SNS_QUERY : this;
-  }
-
   /** The lines of an answer's head that name it, each with its CRLF. */
   public String headers() {
     return "Content-Type: "
