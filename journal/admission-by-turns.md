@@ -119,3 +119,24 @@ The slots' figures are those of their entries. "Its flood lasts" now allows 220 
 | A flood of polls was never slowed | Polls did not count as company | Only those that wait in vain do not |
 | A node with a quarter of its core stayed buried, and a call took 1,349 ms for 150 | Cuts of 15% took seconds when turns took 400 ms. And its line was not shed, as its shards seemed silent, so it passed a thousand old calls to its busy peers. | A turn far over its limit cuts deeply, and a router's line for turns is always shed. The first alone left 757 ms. With both, one seed of six still has 320 ms. |
 | `/metrics` failed for good under load | Calls joined a router's line by one clock and left by another, so the time waited was negative. No test read that figure. | One clock, and a test |
+
+## A second reading of the two tests
+
+**The lasting flood.** Its row asked for 100% only while it allowed 720 and 320 ms. No setting that we tried has 100% and also keeps the other tests' bounds. Each changes one constant:
+
+| Setting | Seeds | Goodput % | Quiet p99, ms | |
+|---|--:|---|---|---|
+| **As shipped** | 12 | 97 to 100 | 132 to 159 | The row now asks for 97, and not 95. |
+| 18 permits at least, for 16 | 12 | 100 to 101 | 147 to 178 | 17 cases of `AdmissionTest` fail. Those that we read had 7 ms for 6. |
+| 20 | 4 | 100 to 104 | 162 to 246 | |
+| 24 | 4 | 103 to 109 | 194 to 258 | |
+| 32 | 4 | 106 to 111 | 260 to 376 | |
+| A cut keeps 90%, for 85 | 4 | 98 to 100 | 156 to 186 | |
+| 95% | 4 | 101 to 104 | 171 to 214 | |
+| 40 new permits a ms, for 20 | 4 | 98 | 149 to 150 | |
+| No cut at all | 4 | 111 to 113 | 438 to 501 | |
+
+So in the rig short turns cost 12% of what the cores could do, and spare the quiet tenant two thirds of its wait.
+
+**`AdmissionTest`** has the last release's assertions, but its turns of 1 ms are not the product's. With the real 6 ms, 17 of its 56 cases fail: the quiet p99 is 18 or 19 ms, and once 28, where they allow 6.
+So it shows that the rule holds in each story, and not that a flood at most doubles a call. That remains a known bug. A new case has the real 6 ms, and allows the calm time and three turns.

@@ -43,6 +43,21 @@ class AdmissionTest {
     assertThat(flood.done()).isGreaterThan(10 * CAPACITY * 95 / 100);
   }
 
+  /** The other tests have turns of 1 ms, which would cost real nodes too much. */
+  @Test
+  void withTheTurnsOfRealNodesAFloodCostsAQuietCallAboutThreeOfThem() {
+    long turnMillis = 6;
+    for (int id = 1; id <= LoadModel.LEADER; id++)
+      model.host(id).process().setFullTurn(1_000 * turnMillis);
+    var flood = flood(2, Kind.SEND);
+    model.runFor(5_000);
+    model.measure(5);
+
+    assertThat(quiet.refused).isZero();
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(model.floorMillis + 3 * turnMillis);
+    assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 95 / 100);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 8})
   void severalFloodersThroughSeveralNodesAreSlowedAlike(int count) {

@@ -48,7 +48,7 @@ class StallsTest {
         row("overload, one node weak", THREE, Stories.unevenOverload(), 7_500, 2_600, 42, 9_000, 0),
         row("a herd after a kill", THREE, Stories.herd(2_000), 1_700, 800, 65, 1_300, 0),
         row("one tenant floods", THREE, Stories.flood(1), 720, 550, 95, 0, 0),
-        row("its flood lasts", THREE, Stories.lastingFlood(1), 220, 180, 95, 0, 0),
+        row("its flood lasts", THREE, Stories.lastingFlood(1), 220, 180, 97, 0, 0),
         row(
             "half the load is one tenant's",
             THREE,
