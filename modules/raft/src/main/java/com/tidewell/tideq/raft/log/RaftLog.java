@@ -34,6 +34,9 @@ public final class RaftLog {
   /** A follower will go on from here, so the window outgrows its bounds to keep what follows. */
   private long pinnedIndex = NO_PIN;
 
+  /** The most that every member has been known to hold. */
+  private long forgottenIndex;
+
   public RaftLog(Group group, Membership founders, Runnable onSynced) {
     this.group = group;
     this.onSynced = onSynced;
@@ -142,6 +145,7 @@ public final class RaftLog {
   /** Drops every entry, and goes on from a checkpoint or a snapshot. */
   public void reset(SnapshotPoint point) {
     awaitedIndex = 0;
+    forgottenIndex = 0;
     unapplied.abandon();
     unapplied = new UnappliedEntries(group.node.newPendingQuota());
     window = new LogWindow(point.index(), point.term());
@@ -190,7 +194,14 @@ public final class RaftLog {
 
   /** Forgets applied entries that no member will ask for. */
   public void forgetUpTo(long index) {
+    forgottenIndex = Math.max(forgottenIndex, Math.min(index, appliedIndex));
     window.moveBase(Math.min(index, appliedIndex));
+  }
+
+  /** The pin for a member that has lately held that index, or none if it comes too late. */
+  public long pinFor(long index) {
+    long heldIndex = Math.max(index, forgottenIndex);
+    return heldIndex >= baseIndex() ? heldIndex : NO_PIN;
   }
 
   /** Keeps the window within its bytes, and asks storage to keep its records. */

@@ -26,10 +26,10 @@ public sealed interface Message extends Encodable {
 
   /** Only the leader of its term sends it. */
   sealed interface FromLeader extends Message
-      permits Append, Heartbeat, Commit, TakeOver, Vouch, Refusal, ReadReply, Offer, Owed, Chunk {}
+      permits Append, Heartbeat, Commit, TakeOver, Vouch, Refusal, ReadReply, Offer, Owed {}
 
   /** It means nothing to a replica that does not lead. */
-  sealed interface ToLeader extends Message permits Ack, Reject, Submit, ReadRequest, Pull {}
+  sealed interface ToLeader extends Message permits Ack, Reject, Submit, ReadRequest {}
 
   /** A preliminary request asks whether a vote in the next term would be given. */
   record VoteRequest(long term, boolean preliminary, long nonce, long lastIndex, long lastTerm)
@@ -111,11 +111,20 @@ public sealed interface Message extends Encodable {
    */
   record Owed(long term, long bytes, boolean whole, boolean urgent) implements FromLeader {}
 
-  /** A donor that does not hold that snapshot answers with the start of another. */
-  record Pull(long term, long snapshotId, Bytes fromKey) implements ToLeader {}
+  /** A leader that does not hold that snapshot answers with the start of another. */
+  record Pull(long term, long snapshotId, Bytes fromKey) implements Message {}
 
+  /** From the leader, or from an earlier one that has applied an entry of this term. */
   record Chunk(long term, long snapshotId, SnapshotPoint point, PageBatch batch)
-      implements FromLeader {}
+      implements Message {}
+
+  /** The sender will need the entries after that index, whoever leads. From version 9. */
+  record Awaits(long index) implements Message {
+    @Override
+    public long term() {
+      return 0;
+    }
+  }
 
   /** The past of the leader's log, up to what it has applied. It needs version 8. */
   record Ancestry(long term, long appliedIndex, Lineage lineage) implements Message {}
@@ -159,6 +168,7 @@ public sealed interface Message extends Encodable {
       case Owed m -> begin(out, 25).number(m.bytes).bool(m.whole).bool(m.urgent);
       case Pull m -> begin(out, 16).fixed64(m.snapshotId).bytes(m.fromKey);
       case Chunk m -> begin(out, 17).fixed64(m.snapshotId).value(m.point).value(m.batch);
+      case Awaits m -> begin(out, 26).number(m.index);
       case DigestRequest m -> begin(out, 18).number(m.index);
       case Digest m -> begin(out, 19).number(m.index).bytes(m.hash);
       case Vitals m -> begin(out, 20).bool(m.declines).value(m.delays);
@@ -218,6 +228,7 @@ public sealed interface Message extends Encodable {
               term, in.number(), in.number(), Trust.decode(in), LogClock.Reading.decode(in));
       case 24 -> new Ancestry(term, in.number(), Lineage.decode(in));
       case 25 -> new Owed(term, in.number(), in.bool(), in.bool());
+      case 26 -> new Awaits(in.number());
       default -> throw new MalformedException("unknown Raft message " + kind);
     };
   }

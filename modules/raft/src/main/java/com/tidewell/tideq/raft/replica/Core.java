@@ -22,7 +22,9 @@ import com.tidewell.tideq.raft.recovery.Suspicion;
 import com.tidewell.tideq.raft.replication.Barriers;
 import com.tidewell.tideq.raft.replication.Following;
 import com.tidewell.tideq.raft.replication.Leadership;
+import com.tidewell.tideq.raft.replication.LogPin;
 import com.tidewell.tideq.raft.replication.Proposals;
+import com.tidewell.tideq.raft.snapshot.SnapshotDonor;
 import com.tidewell.tideq.raft.snapshot.SnapshotPuller;
 import com.tidewell.tideq.raft.snapshot.Tables;
 import com.tidewell.tideq.raft.snapshot.Tap;
@@ -57,6 +59,8 @@ public final class Core<W extends Waiter> {
   public final Succession succession;
   public final Following following;
   public final SnapshotPuller puller;
+  public final SnapshotDonor donor;
+  public final LogPin logPin;
   public final Proposals<W> proposals;
   public final Barriers barriers;
   public final Tap tap = new Tap(this);
@@ -103,6 +107,8 @@ public final class Core<W extends Waiter> {
     succession = new Succession(this);
     following = new Following(this);
     puller = new SnapshotPuller(this);
+    donor = new SnapshotDonor(this);
+    logPin = new LogPin(this);
     proposals = new Proposals<>(this);
     barriers = new Barriers(this);
     verifier = new Verifier(this);
@@ -224,6 +230,7 @@ public final class Core<W extends Waiter> {
 
   /** Replaces the log and the machine's state with the snapshot in the spare table. */
   public void loadSnapshot(SnapshotPoint point) {
+    donor.dropAll();
     tables.flip();
     log.reset(point);
     divergence.loaded(point);

@@ -6,6 +6,7 @@ import com.tidewell.tideq.raft.log.IdleTime;
 import com.tidewell.tideq.raft.message.Append;
 import com.tidewell.tideq.raft.message.Message;
 import com.tidewell.tideq.raft.message.Message.Ancestry;
+import com.tidewell.tideq.raft.message.Message.Awaits;
 import com.tidewell.tideq.raft.message.Message.Chunk;
 import com.tidewell.tideq.raft.message.Message.Commit;
 import com.tidewell.tideq.raft.message.Message.Digest;
@@ -17,6 +18,7 @@ import com.tidewell.tideq.raft.message.Message.NewerTerm;
 import com.tidewell.tideq.raft.message.Message.Offer;
 import com.tidewell.tideq.raft.message.Message.Owed;
 import com.tidewell.tideq.raft.message.Message.Present;
+import com.tidewell.tideq.raft.message.Message.Pull;
 import com.tidewell.tideq.raft.message.Message.ReadReply;
 import com.tidewell.tideq.raft.message.Message.Refusal;
 import com.tidewell.tideq.raft.message.Message.Tail;
@@ -60,12 +62,16 @@ final class Inbox {
     core.rollCall.beginAgainAfterBreak();
     if (node != core.leader() && core.divergence.turnsAway(node, message)) return;
     if (message.term() > core.term()) core.enterTerm(message.term(), 0);
-    if (message.term() == core.term() || message instanceof Hail || message instanceof Present) {
+    if (message.term() == core.term() || isForAnyTerm(message)) {
       dispatch(node, message);
     } else if (message instanceof Heartbeat || message instanceof VoteRequest) {
       if (message instanceof Heartbeat) core.election.watch.heardDeposed(node);
       group.sendUrgent(node, new NewerTerm(core.term()));
     }
+  }
+
+  private static boolean isForAnyTerm(Message message) {
+    return message instanceof Hail || message instanceof Present || message instanceof Awaits;
   }
 
   void linkLost(int node) {
@@ -83,6 +89,8 @@ final class Inbox {
   void tick() {
     if (core.divergence.hasDiverged()) {
       core.withdraw();
+      core.donor.dropAll();
+      core.logPin.tick();
       return;
     }
     core.suspicion.refresh();
@@ -93,6 +101,7 @@ final class Inbox {
     core.barriers.tick();
     core.puller.tick();
     core.verifier.tick();
+    core.logPin.tick();
     core.log.boundWindow();
     idleTime.tick();
     core.divergence.tick();
@@ -103,6 +112,7 @@ final class Inbox {
       core.following.tick();
       core.election.tick();
     }
+    core.donor.tick();
     core.succession.tick();
     stalls.tick();
   }
@@ -123,6 +133,12 @@ final class Inbox {
       case Tail tail -> core.rollCall.onTail(tail);
       case Present present -> core.rollCall.onPresent(node, present);
       case Ancestry ancestry -> core.divergence.onAncestry(node, ancestry);
+      case Pull pull -> core.donor.onPull(node, pull);
+      case Chunk chunk -> {
+        if (node == core.leader()) core.election.watch.heard(node);
+        core.puller.onChunk(node, chunk);
+      }
+      case Awaits awaits -> core.logPin.onAwaits(node, awaits);
       case NewerTerm _ -> {}
     }
   }
@@ -153,7 +169,6 @@ final class Inbox {
       case Vouch vouch -> core.suspicion.onVouch(leader, vouch);
       case Owed owed -> core.following.onOwed(owed);
       case Offer offer -> core.puller.onOffer(offer);
-      case Chunk chunk -> core.puller.onChunk(leader, chunk);
     }
   }
 }

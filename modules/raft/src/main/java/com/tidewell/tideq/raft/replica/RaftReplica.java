@@ -303,6 +303,7 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
     stopTicks.run();
     core.withdraw();
     core.puller.pause();
+    core.donor.dropAll();
     core.verifier.close();
     checkpointer.close();
     core.log.close();

@@ -168,7 +168,7 @@ public final class Followers {
   }
 
   /** The lowest index, from the base on, after which a follower that is there needs the log. */
-  public long awaitedAfter(long baseIndex) {
+  long awaitedAfter(long baseIndex) {
     long lowest = RaftLog.NO_PIN;
     for (var follower : all) {
       long index =

@@ -37,6 +37,8 @@ public final class Following {
   /** Whether a round that it had answered has been repeated since the last tick. */
   private boolean owesAck;
 
+  private boolean wroteSinceTick;
+
   /** Until when it has a place in the node's {@link CatchUpLine}. */
   private long inLineUntilMillis = Long.MIN_VALUE;
 
@@ -89,6 +91,9 @@ public final class Following {
   public void tick() {
     if (owesAck && mayAnswer()) group.sendUrgent(core.leader(), ack());
     owesAck = false;
+    if (wroteSinceTick && core.succession.isBehind())
+      core.logPin.ask(log.membership(), log.appliedIndex());
+    wroteSinceTick = false;
   }
 
   public void onAppend(int leader, Append append) {
@@ -120,6 +125,7 @@ public final class Following {
     agreedIndex = Math.max(agreedIndex, append.previousIndex + taken);
     append.entries.clear();
     long commit = append.commit;
+    wroteSinceTick |= wrote;
     if (wrote) core.puller.discard();
     else ackSoon.run();
     leaderCommit = Math.max(leaderCommit, commit);

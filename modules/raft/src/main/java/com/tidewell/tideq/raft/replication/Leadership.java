@@ -13,7 +13,6 @@ import com.tidewell.tideq.raft.log.RaftLog;
 import com.tidewell.tideq.raft.membership.Membership;
 import com.tidewell.tideq.raft.membership.Reconfiguration;
 import com.tidewell.tideq.raft.message.Ack;
-import com.tidewell.tideq.raft.message.Message.Pull;
 import com.tidewell.tideq.raft.message.Message.ReadRequest;
 import com.tidewell.tideq.raft.message.Message.Refusal;
 import com.tidewell.tideq.raft.message.Message.Reject;
@@ -24,7 +23,6 @@ import com.tidewell.tideq.raft.recovery.Vouching;
 import com.tidewell.tideq.raft.replica.Core;
 import com.tidewell.tideq.raft.replica.Group;
 import com.tidewell.tideq.raft.replication.Progress.Mode;
-import com.tidewell.tideq.raft.snapshot.SnapshotDonor;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +44,6 @@ public final class Leadership {
   private final long firstIndex;
   private final Replication replication;
   private final Vouching vouching;
-  private final SnapshotDonor donor;
 
   /** The newest ticket taken from each run of each follower. Older ones are duplicates. */
   private final Map<Long, Long> lastTickets = new HashMap<>();
@@ -64,7 +61,6 @@ public final class Leadership {
     rounds = new HeartbeatRounds(core, followers);
     vouching = new Vouching(core, followers, rounds);
     transfer = new LeadershipTransfer(core, followers);
-    donor = new SnapshotDonor(core, followers);
     reconfiguration = new Reconfiguration(core, this, followers);
   }
 
@@ -139,7 +135,6 @@ public final class Leadership {
       case Ack ack -> onAck(follower, ack);
       case Reject reject -> replication.onReject(follower, reject);
       case Submit submit -> onSubmit(follower, submit);
-      case Pull pull -> donor.onPull(follower, pull);
       case ReadRequest request -> rounds.confirm(node, request.id());
     }
   }
@@ -164,12 +159,10 @@ public final class Leadership {
       core.withdraw();
       return;
     }
-    log.pin(followers.awaitedAfter(log.baseIndex()));
     replication.tick();
     vouching.tick();
     transfer.tick();
     reconfiguration.tick();
-    donor.tick();
     rounds.tick();
   }
 
@@ -196,9 +189,7 @@ public final class Leadership {
   public void end() {
     replication.end();
     rounds.end();
-    donor.end();
     transfer.abandon();
-    log.pin(RaftLog.NO_PIN);
   }
 
   private void onAck(Progress follower, Ack ack) {

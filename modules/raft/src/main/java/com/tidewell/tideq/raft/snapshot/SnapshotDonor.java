@@ -9,15 +9,21 @@ import com.tidewell.tideq.raft.message.Message.Pull;
 import com.tidewell.tideq.raft.message.PageBatch;
 import com.tidewell.tideq.raft.replica.Core;
 import com.tidewell.tideq.raft.replica.Group;
-import com.tidewell.tideq.raft.replication.Followers;
 import com.tidewell.tideq.raft.replication.Progress;
 import com.tidewell.tideq.raft.replication.Progress.Mode;
 import com.tidewell.tideq.storage.Pages;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Serves snapshots from frozen pages. They are frozen at the first pull, so they are fresh. */
+/**
+ * Serves snapshots from frozen pages. They are frozen at the first pull, so they are fresh. Only a
+ * leader begins one, but it goes on serving that under later leaders.
+ *
+ * <p>Invariant: <b>a chunk of some term is of a snapshot that lies in the log of that term's
+ * leader.</b> A follower knows that once it has applied an entry of the term.
+ */
 public final class SnapshotDonor {
   /** Long enough for a follower to restart and resume. */
   private static final long IDLE_MILLIS = 60_000;
@@ -42,44 +48,58 @@ public final class SnapshotDonor {
 
   private final Core<?> core;
   private final Group group;
-  private final Followers followers;
   private final Map<Integer, Snapshot> snapshots = new TreeMap<>();
   private final Map<Integer, Pull> waiting = new TreeMap<>();
 
-  public SnapshotDonor(Core<?> core, Followers followers) {
+  public SnapshotDonor(Core<?> core) {
     this.core = core;
     group = core.group;
-    this.followers = followers;
   }
 
   /** A pull is repeated while it has no answer, so only a follower's latest waits. */
-  public void onPull(Progress follower, Pull pull) {
-    boolean inLine = waiting.put(follower.node, pull) != null;
-    boolean urgent = followers.needCatchUp(core.log.appliedIndex());
-    if (urgent || !inLine) group.give(urgent, () -> serveWaiting(follower.node));
+  public void onPull(int node, Pull pull) {
+    boolean inLine = waiting.put(node, pull) != null;
+    var leadership = core.leadership();
+    boolean urgent = leadership != null && leadership.followers.needCatchUp(core.log.appliedIndex());
+    if (urgent || !inLine) group.give(urgent, () -> serveWaiting(node));
   }
 
   private void serveWaiting(int node) {
     var held = snapshots.get(node);
     if (held != null && held.isBeingRead) return;
     var pull = waiting.remove(node);
-    var follower = followers.find(node);
-    if (pull != null && follower != null) serve(follower, pull);
+    if (pull != null && mayAnswer(node, pull)) serve(node, pull);
   }
 
-  private void serve(Progress follower, Pull pull) {
-    if (follower.mode != Mode.SNAPSHOT || group.peers.isCongested(follower.node)) return;
-    if (!Terms.sameEra(core.term(), core.log.appliedPoint().term())) return;
-    var held = snapshots.get(follower.node);
+  private boolean mayAnswer(int node, Pull pull) {
+    if (pull.term() != core.term() || core.divergence.hasDiverged()) return false;
+    if (core.leadership() == null) return core.log.appliedTerm() == core.term();
+    var follower = follower(node);
+    return follower != null
+        && follower.mode == Mode.SNAPSHOT
+        && Terms.sameEra(core.term(), core.log.appliedTerm());
+  }
+
+  private void serve(int node, Pull pull) {
+    if (group.peers.isCongested(node)) return;
+    var held = snapshots.get(node);
+    if (held != null && isSpent(node, held)) {
+      drop(node);
+      held = null;
+    }
     boolean goesOn = held != null && held.id == pull.snapshotId();
-    var snapshot = goesOn ? Invariant.present(held, "a snapshot") : fresh(follower);
+    var follower = follower(node);
+    var snapshot = goesOn ? held : follower == null ? null : fresh(follower);
+    if (snapshot == null) return;
+    if (follower != null) follower.snapshotIndex = snapshot.point.index();
+    core.logPin.update();
     var fromKey = goesOn ? pull.fromKey().compact() : Bytes.EMPTY;
     int batchBytes = group.settings.batchBytes();
     snapshot.pulledMillis = group.loop.nowMillis();
     snapshot.isBeingRead = true;
     snapshot.pages.readAside(
         pages -> PageBatch.read(pages, fromKey, batchBytes),
-        batch -> group.whileOpen(() -> answer(follower.node, pull, snapshot, batch)).run());
+        batch -> group.whileOpen(() -> answer(node, pull, snapshot, batch)).run());
   }
 
   private void answer(int node, Pull pull, Snapshot snapshot, PageBatch batch) {
@@ -88,23 +108,37 @@ public final class SnapshotDonor {
     snapshot.pulledMillis = nowMillis;
     snapshot.freshUntilMillis =
         Math.min(snapshot.freshUntilMillis, nowMillis + group.settings.requestMillis());
-    // Only now does the lineage surely reach the snapshot, or the follower would forget its past.
-    core.divergence.tell(node);
-    group.send(node, new Chunk(core.term(), snapshot.id, snapshot.point, batch));
+    if (mayAnswer(node, pull)) {
+      // Only now does the lineage surely reach the snapshot, or the follower would forget its past.
+      core.divergence.tell(node);
+      group.send(node, new Chunk(core.term(), snapshot.id, snapshot.point, batch));
+    }
     waiting.remove(node, pull);
     serveWaiting(node);
   }
 
   public void tick() {
-    for (var held : List.copyOf(snapshots.keySet())) {
-      var follower = followers.find(held);
-      var snapshot = Invariant.present(snapshots.get(held), "a snapshot");
-      boolean idle = group.loop.nowMillis() - snapshot.pulledMillis > IDLE_MILLIS;
-      if (idle || follower == null || follower.mode == Mode.STREAMING) drop(held);
+    if (snapshots.isEmpty()) return;
+    for (int node : List.copyOf(snapshots.keySet())) {
+      if (isSpent(node, Invariant.present(snapshots.get(node), "a snapshot"))) drop(node);
     }
   }
 
-  public void end() {
+  private boolean isSpent(int node, Snapshot snapshot) {
+    if (group.loop.nowMillis() - snapshot.pulledMillis > IDLE_MILLIS) return true;
+    if (!Terms.sameEra(core.term(), snapshot.point.term())) return true;
+    if (core.leadership() == null) return core.heldByAll >= snapshot.point.index();
+    var follower = follower(node);
+    // A new leader takes each follower for level until it has heard otherwise.
+    return follower == null || (follower.mode == Mode.STREAMING && follower.syncedIndex > 0);
+  }
+
+  private @Nullable Progress follower(int node) {
+    var leadership = core.leadership();
+    return leadership == null ? null : leadership.followers.find(node);
+  }
+
+  public void dropAll() {
     waiting.clear();
     List.copyOf(snapshots.keySet()).forEach(this::drop);
   }
@@ -122,8 +156,6 @@ public final class SnapshotDonor {
     drop(follower.node);
     var snapshot = new Snapshot(core);
     snapshots.put(follower.node, snapshot);
-    follower.snapshotIndex = snapshot.point.index();
-    core.log.pin(followers.awaitedAfter(core.log.baseIndex()));
     return snapshot;
   }
 

@@ -3,18 +3,21 @@ package com.tidewell.tideq.raft.snapshot;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.raft.Terms;
 import com.tidewell.tideq.raft.log.SnapshotPoint;
 import com.tidewell.tideq.raft.message.Message.Chunk;
 import com.tidewell.tideq.raft.message.Message.Offer;
 import com.tidewell.tideq.raft.message.Message.Pull;
 import com.tidewell.tideq.raft.replica.Core;
 import com.tidewell.tideq.raft.replica.Group;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Fetches a snapshot into the spare table, at its own pace, and installs it. The cursor is saved
- * with the pages, so a pull goes on where it was after a restart.
+ * with the pages, so a pull goes on where it was after a restart. Under a new leader it goes on
+ * from the same donor, if that leader's log follows on from the snapshot.
  *
  * <pre>
  * IDLE ── an offer ──▶ PULLING ── the last page ──▶ PREPARING ── ready ──▶ INSTALLING
@@ -33,6 +36,12 @@ public final class SnapshotPuller {
   /** How long a machine without room may use a snapshot to drop what it no longer needs. */
   private static final long STARVED_MILLIS = 10_000;
 
+  /** A former leader that is silent is given as long as its pages took to come, up to this. */
+  private static final long MOST_PATIENCE_MILLIS = 10_000;
+
+  /** Who has given the pages so far, and in which term it began to. */
+  private record Source(int donor, long term, SnapshotPoint point) {}
+
   private enum Stage {
     IDLE,
     PULLING,
@@ -50,6 +59,9 @@ public final class SnapshotPuller {
   private long snapshotId;
 
   private Bytes cursor = Bytes.EMPTY;
+  private @Nullable Source source;
+  private int fruitfulTicks;
+  private int ticksSinceChunk;
   private boolean urgent;
   private int ticksSinceOffer;
   private int ticksSincePull;
@@ -90,25 +102,37 @@ public final class SnapshotPuller {
     if (core.divergence.awaitsTwin() || core.divergence.awaitsVerdict()) return;
     ticksSinceOffer = 0;
     urgent = offer.urgent();
+    if (source != null && source.term != core.term() && !leadsToLog(source.point, offer)) discard();
     if (stage != Stage.IDLE || restTicks > 0 || !group.node.snapshotSlots().tryAcquire()) return;
     stage = Stage.PULLING;
+    ticksSinceChunk = 0;
     pull();
   }
 
+  private boolean leadsToLog(SnapshotPoint point, Offer offer) {
+    return point.index() >= offer.neededIndex() && Terms.sameEra(point.term(), offer.term());
+  }
+
   public void onChunk(int donor, Chunk chunk) {
-    if (stage != Stage.PULLING || isNeedless(chunk.point())) return;
+    if (stage != Stage.PULLING || core.leader() == 0) return;
+    if (donor != donor() || !mayTakeFrom(donor)) return;
+    if (donor != core.leader() && chunk.snapshotId() != snapshotId) return;
+    if (isNeedless(chunk.point())) return;
     var batch = chunk.batch();
     if (chunk.snapshotId() != snapshotId && batch.fromKey().length() == 0) {
       clearSpare();
       snapshotId = chunk.snapshotId();
     }
     if (chunk.snapshotId() != snapshotId || !batch.fromKey().equals(cursor)) return;
+    if (source == null) source = new Source(donor, core.term(), chunk.point());
+    if (ticksSinceChunk > 0 || fruitfulTicks == 0) fruitfulTicks++;
+    ticksSinceChunk = 0;
     var spare = core.tables.spare();
     group.storage.noteBulkPages();
     batch.pages().forEach(page -> spare.put(page.key(), page.value()));
     var nextKey = batch.nextKey();
     if (nextKey == null) {
-      prepare(donor, chunk.point());
+      prepare(chunk.point());
     } else {
       cursor = nextKey.compact();
       ticksSincePull = 0;
@@ -120,11 +144,26 @@ public final class SnapshotPuller {
     boolean exhausted = !hasRoom();
     restTicks = exhausted ? Math.max(0, restTicks - 1) : 0;
     starvedTicks = exhausted && stage == Stage.PREPARING ? starvedTicks + 1 : 0;
+    if (isInstalling()) core.logPin.ask(core.log.membership(), core.log.appliedIndex());
     if (!holdsSlot()) return;
+    if (source != null) core.logPin.ask(source.point.membership(), source.point.index());
+    if (stage == Stage.PULLING && !group.storage.arePagesBackedUp()) awaitChunk();
     if (core.suspicion.isSuspect()) group.node.noteRebuilding(group.loop.nowMillis());
     if (starvedTicks > group.ticks(STARVED_MILLIS)) giveUp();
     else if (++ticksSinceOffer > group.ticks(group.settings.requestMillis())) pause();
     else if (++ticksSincePull > group.electionTicks() / 2) pull();
+  }
+
+  private void awaitChunk() {
+    int patienceTicks = Math.min(fruitfulTicks, group.ticks(MOST_PATIENCE_MILLIS));
+    if (++ticksSinceChunk <= patienceTicks || core.leader() == 0 || donor() == core.leader()) return;
+    LOG.info(
+        "Node {} gets no more of group {}'s snapshot from node {}, and begins anew",
+        group.self,
+        group.id,
+        donor());
+    clearSpare();
+    pull();
   }
 
   /** Stops fetching, and keeps what has come in case the same snapshot is offered again. */
@@ -168,7 +207,17 @@ public final class SnapshotPuller {
     boolean mustWait = group.storage.arePagesBackedUp();
     ticksSincePull = mustWait ? group.electionTicks() : 0;
     if (mustWait || stage != Stage.PULLING || core.leader() == 0) return;
-    group.send(core.leader(), new Pull(core.term(), snapshotId, cursor));
+    if (mayTakeFrom(donor())) group.send(donor(), new Pull(core.term(), snapshotId, cursor));
+    else core.rollCall.askForAncestry(core.leader());
+  }
+
+  private int donor() {
+    return source == null ? core.leader() : source.donor;
+  }
+
+  /** The snapshot is loaded with the leader's lineage, which must therefore reach it. */
+  private boolean mayTakeFrom(int donor) {
+    return donor == core.leader() || (source != null && core.divergence.leaderHas(source.point));
   }
 
   /** A log that reaches the snapshot must be kept: its later entries may have been promised. */
@@ -181,14 +230,14 @@ public final class SnapshotPuller {
     return true;
   }
 
-  private void prepare(int donor, SnapshotPoint point) {
+  private void prepare(SnapshotPoint point) {
     stage = Stage.PREPARING;
     long thisAttempt = attempt;
     // Deferred, so that the machine is never loaded inside its own call.
     cancelPreparation =
         core.machine.prepare(
             core.tables.spare(),
-            donor,
+            core.leader(),
             () ->
                 group.after(
                     0,
@@ -202,8 +251,7 @@ public final class SnapshotPuller {
     long term = core.term();
     stage = Stage.INSTALLING;
     group.node.snapshotSlots().release();
-    snapshotId = 0;
-    cursor = Bytes.EMPTY;
+    forgetProgress();
     // A record in the log, so that witnesses see this node move on.
     core.hardStateLog.saveTime();
     core.loadSnapshot(point);
@@ -218,7 +266,13 @@ public final class SnapshotPuller {
 
   private void clearSpare() {
     core.tables.spare().clear();
+    forgetProgress();
+  }
+
+  private void forgetProgress() {
     snapshotId = 0;
     cursor = Bytes.EMPTY;
+    source = null;
+    fruitfulTicks = 0;
   }
 }

@@ -71,6 +71,50 @@ class SnapshotTest {
   }
 
   @Story
+  void pullOutlastsManyLeadersAndTheirWindows(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehindSlowLinks(trio, 1_000);
+
+    for (int first = 1_001; first < 1_400; first += 50) {
+      writeSlowly(trio, first, first + 49, 40);
+      passLeadAround(trio, follower);
+    }
+
+    assertThat(trio.values(follower)).hasSizeGreaterThan(1_000);
+    assertThat(trio.sent(Chunk.class).stream().map(Chunk::snapshotId).distinct()).hasSize(1);
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 1_400));
+  }
+
+  @Story
+  void pullBeginsAnewWhenTheFormerLeaderHasLostItsSnapshot(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehindSlowLinks(trio, 1_000);
+    int donor = trio.leader();
+    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() == 50);
+
+    passLeadAround(trio, follower);
+    trio.nodes.crash(donor);
+    trio.nodes.restart(donor);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 1_000));
+    assertThat(trio.sent(Chunk.class).stream().map(Chunk::snapshotId).distinct()).hasSize(2);
+  }
+
+  @Story
+  void nextLeaderHasKeptTheEntriesThatFollowAnInstalledSnapshot(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW.withBuffers(1 << 20, 256, 512), 0);
+    int follower = leaveBehindSlowLinks(trio, 300);
+    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() == 10);
+    trio.write(301, 600);
+    trio.simulation.runUntil(() -> trio.values(follower).size() > 320);
+
+    passLeadAround(trio, follower);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 600));
+    assertThat(trio.nodes.get(follower).snapshots).isOne();
+  }
+
+  @Story
   void leaderThatCannotReadAnEntrySendsASnapshot(long seed) {
     var trio = new Trio(seed);
     int follower = leaveBehind(trio, 1_000);
@@ -129,6 +173,21 @@ class SnapshotTest {
       trio.write(value, value);
       trio.simulation.runFor(pauseMillis);
     }
+  }
+
+  private static int leaveBehindSlowLinks(Trio trio, int count) {
+    int follower = leaveBehind(trio, count);
+    for (int node : Trio.FOUNDERS) {
+      if (node != follower) trio.nodes.network().delay(node, follower, 50);
+    }
+    return follower;
+  }
+
+  /** Gives the lead to the one that neither has it nor lags. */
+  private static void passLeadAround(Trio trio, int laggard) {
+    int heir = 1 + 2 + 3 - trio.leader() - laggard;
+    trio.replica(trio.leader()).transferLeadership(heir);
+    trio.simulation.runUntil(() -> trio.nodes.currentLeader(Trio.GROUP) == heir);
   }
 
   /** Writes that many numbers while a follower is down, and starts it again. */

@@ -1,0 +1,63 @@
+package com.tidewell.tideq.raft.replication;
+
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.raft.log.RaftLog;
+import com.tidewell.tideq.raft.membership.Membership;
+import com.tidewell.tideq.raft.message.Message.Awaits;
+import com.tidewell.tideq.raft.replica.Core;
+import com.tidewell.tideq.raft.replica.Group;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps the entries that a member which is catching up will need next. A leader knows its
+ * followers' needs. But any member may lead next, so from version 9 the one that lags tells them
+ * all. See journal/catching-up-under-changing-leaders.md.
+ */
+public final class LogPin {
+  /** It outlasts an election, and a pause of the one that lags. */
+  private static final long WISH_MILLIS = 10_000;
+
+  private record Wish(long index, long tick) {}
+
+  private final Core<?> core;
+  private final Group group;
+  private final Map<Integer, Wish> wishes = new TreeMap<>();
+  private long ticks;
+
+  public LogPin(Core<?> core) {
+    this.core = core;
+    group = core.group;
+  }
+
+  /** Asks the other members to keep the entries after that index. Repeat it at each tick. */
+  public void ask(Membership membership, long index) {
+    if (!group.node.version().atLeast(ClusterVersion.V9)) return;
+    for (int member : membership.seats().keySet()) {
+      if (member != group.self) group.send(member, new Awaits(index));
+    }
+  }
+
+  public void onAwaits(int node, Awaits awaits) {
+    wishes.put(node, new Wish(awaits.index(), ticks));
+    update();
+  }
+
+  public void tick() {
+    ticks++;
+    if (!wishes.isEmpty())
+      wishes.values().removeIf(wish -> wish.tick < ticks - group.ticks(WISH_MILLIS));
+    update();
+  }
+
+  public void update() {
+    long baseIndex = core.log.baseIndex();
+    var leadership = core.leadership();
+    long lowest =
+        leadership == null ? RaftLog.NO_PIN : leadership.followers.awaitedAfter(baseIndex);
+    if (!wishes.isEmpty()) {
+      for (var wish : wishes.values()) lowest = Math.min(lowest, core.log.pinFor(wish.index));
+    }
+    core.log.pin(lowest);
+  }
+}
