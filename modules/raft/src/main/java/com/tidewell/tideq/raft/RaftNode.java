@@ -104,7 +104,7 @@ public final class RaftNode {
     return pendingBytes.newPart();
   }
 
-  /** Whether some suspect replica here has been fetching a snapshot just now. Safe for any loop. */
+  /** Whether a replica here has just fetched a part of what rebuilds it. Safe for any loop. */
   public boolean isBeingRebuilt(long nowMillis) {
     return nowMillis < rebuildingUntilMillis;
   }

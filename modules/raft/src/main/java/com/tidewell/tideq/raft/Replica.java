@@ -88,6 +88,9 @@ public interface Replica<W extends Waiter> {
    */
   long restAfterChore(long bytes);
 
+  /** Says that a snapshot's bodies are still coming, so that the node is given no lead for now. */
+  void noteRebuilding();
+
   /** Whether a snapshot's bodies may be stored. One that commits wait for may take more room. */
   boolean hasRoomForSnapshot();
 

@@ -182,6 +182,8 @@ final class RepairPass {
     if (!result.missing().isEmpty()) {
       example = result.missing().getFirst();
       leave(result.lackingNodes());
+    } else if (isFilling.getAsBoolean()) {
+      context.replica().noteRebuilding();
     }
     // Copies that ran ahead of the disk would back the log up, and have sends refused.
     context

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.raft.Terms;
+import com.tidewell.tideq.raft.election.Succession.Fitness;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,24 @@ class VoteFirstTest {
     }
 
     assertThat(health(wiped)).isEqualTo(BodyHealth.WHOLE);
+  }
+
+  @Test
+  void nodeIsReluctantToLeadForAsLongAsItsFillGainsGround() {
+    gather(4 * BACKLOG);
+    rebuildUpToItsVote();
+    var succession = cluster.on(leader).replica().succession();
+    cluster.simulation.runUntil(() -> succession.fitness(wiped) == Fitness.FIT);
+    for (int peer : List.of(leader, other)) cluster.nodes.network().delay(wiped, peer, 100);
+
+    cluster.faults(wiped).backedUpAfterCopies = Long.MAX_VALUE;
+    cluster.simulation.runFor(2_000);
+
+    assertThat(cluster.on(wiped).isFilling()).isTrue();
+    assertThat(succession.fitness(wiped)).isEqualTo(Fitness.RELUCTANT);
+    cluster.nodes.heal();
+    fill();
+    cluster.simulation.runUntil(() -> succession.fitness(wiped) == Fitness.FIT);
   }
 
   @Test

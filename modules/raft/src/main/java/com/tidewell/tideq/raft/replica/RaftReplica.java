@@ -153,6 +153,11 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public void noteRebuilding() {
+    group.node.noteRebuilding(group.loop.nowMillis());
+  }
+
+  @Override
   public boolean hasRoomForSnapshot() {
     return core.puller.hasRoom();
   }
