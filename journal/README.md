@@ -81,6 +81,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Reading a draining queue ahead](reading-ahead.md)
 - [Voting before filling](voting-before-filling.md)
 - [Filling a replica quickly](filling-a-replica.md)
+- [Catching up under changing leaders](catching-up-under-changing-leaders.md)
 - [The bytes beside a body](bytes-beside-a-body.md)
 - [A deep backlog, measured](a-deep-backlog.md)
 - [State records in pages](state-pages.md)
