@@ -60,7 +60,8 @@ public final class SnapshotDonor {
   public void onPull(int node, Pull pull) {
     boolean inLine = waiting.put(node, pull) != null;
     var leadership = core.leadership();
-    boolean urgent = leadership != null && leadership.followers.needCatchUp(core.log.appliedIndex());
+    boolean urgent =
+        leadership != null && leadership.followers.needCatchUp(core.log.appliedIndex());
     if (urgent || !inLine) group.give(urgent, () -> serveWaiting(node));
   }
 

@@ -156,7 +156,8 @@ public final class SnapshotPuller {
 
   private void awaitChunk() {
     int patienceTicks = Math.min(fruitfulTicks, group.ticks(MOST_PATIENCE_MILLIS));
-    if (++ticksSinceChunk <= patienceTicks || core.leader() == 0 || donor() == core.leader()) return;
+    if (++ticksSinceChunk <= patienceTicks || core.leader() == 0 || donor() == core.leader())
+      return;
     LOG.info(
         "Node {} gets no more of group {}'s snapshot from node {}, and begins anew",
         group.self,
