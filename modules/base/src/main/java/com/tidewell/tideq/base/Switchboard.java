@@ -2,6 +2,7 @@ package com.tidewell.tideq.base;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -11,21 +12,25 @@ public final class Switchboard<L extends Loop> {
   /** The receiver may be called only on the loop. */
   public record Listener<L>(L loop, Peers.Receiver receiver) {}
 
-  private record Watcher(Loop loop, IntConsumer listener) {}
+  private record Watcher(Loop loop, IntConsumer listener, AtomicBoolean isOn) {}
 
   /** Those who hear of one kind of event. */
   private static final class Watchers {
     private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
 
-    Runnable add(Watcher watcher) {
+    Runnable add(Loop loop, IntConsumer listener) {
+      var watcher = new Watcher(loop, listener, new AtomicBoolean(true));
       watchers.add(watcher);
-      return () -> watchers.remove(watcher);
+      return () -> {
+        watcher.isOn.set(false);
+        watchers.remove(watcher);
+      };
     }
 
     void tell(int node) {
       for (var watcher : watchers) {
         watcher.loop.execute(() -> {
-          if (watchers.contains(watcher)) watcher.listener.accept(node);
+          if (watcher.isOn.get()) watcher.listener.accept(node);
         });
       }
     }
@@ -80,12 +85,12 @@ public final class Switchboard<L extends Loop> {
 
     @Override
     public final Runnable onLinkLost(IntConsumer listener) {
-      return switchboard.ofLosses.add(new Watcher(loop, listener));
+      return switchboard.ofLosses.add(loop, listener);
     }
 
     @Override
     public final Runnable onLinkParted(IntConsumer listener) {
-      return switchboard.ofPartings.add(new Watcher(loop, listener));
+      return switchboard.ofPartings.add(loop, listener);
     }
   }
 }

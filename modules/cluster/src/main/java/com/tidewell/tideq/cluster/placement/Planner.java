@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Invariant;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -121,7 +122,14 @@ public final class Planner {
       Loads loads) {
     var health = new Health(up, Set.of(), Set.of());
     var planner = new Planner(members, placements, health, loads, Cells.UNDIVIDED);
-    return placements.keySet().stream().filter(planner::fitsNowhere).collect(Collectors.toSet());
+    var serving =
+        members.stream()
+            .filter(member -> planner.isServing(member.id()))
+            .collect(Collectors.groupingBy(planner.domains::of))
+            .values();
+    return placements.keySet().stream()
+        .filter(shard -> planner.fitsNowhere(shard, serving))
+        .collect(Collectors.toSet());
   }
 
   private boolean isAtRest() {
@@ -215,18 +223,21 @@ public final class Planner {
   }
 
   /** Whether a replica is missing, down or drained, and only room keeps others from its place. */
-  private boolean fitsNowhere(int shard) {
+  private boolean fitsNowhere(int shard, Collection<List<Member>> servingByDomain) {
     var placement = placement(shard);
     int from = firstToReplace(placement, node -> !isServing(node));
     if (placement.isMoving() || (from == 0 && placement.replicas().size() >= Placement.REPLICAS))
       return false;
-    var candidates =
-        members.values().stream()
-            .filter(target -> isServing(target.id()) && mayHost(shard, from, target))
-            .toList();
-    return !candidates.isEmpty()
-        && candidates.stream()
-            .noneMatch(target -> fits(shard, from, target.id()) || inherits(shard, from, target));
+    boolean hasCandidate = false;
+    for (var domain : servingByDomain) {
+      if (!isAloneInDomain(shard, from, domain.getFirst())) continue;
+      for (var target : domain) {
+        if (!mayHost(shard, from, target)) continue;
+        if (fits(shard, from, target.id()) || inherits(shard, from, target)) return false;
+        hasCandidate = true;
+      }
+    }
+    return hasCandidate;
   }
 
   /** Of the replicas that pass the test, one that is down comes first. 0 if there is none. */

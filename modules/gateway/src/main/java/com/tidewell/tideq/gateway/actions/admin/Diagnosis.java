@@ -77,6 +77,7 @@ final class Diagnosis {
   final Set<Integer> down;
   private final Set<Integer> full;
   final Set<Integer> stalled;
+  private final Set<Integer> unproven;
   private final long wantedVoters;
   private final Problems problems;
   private final Warnings warnings;
@@ -95,6 +96,7 @@ final class Diagnosis {
         nodes.stream().filter(node -> !node.up()).map(NodeStatus::id).collect(Collectors.toSet());
     full = Set.copyOf(nodesWith("diskFull", 1));
     stalled = Set.copyOf(nodesWith("diskStalledMillis", NOTABLE_STALL_MILLIS));
+    unproven = Set.copyOf(nodesThat(Diagnosis::isUnproven));
     catalog = new Shard("catalog", List.of(status.catalog()), 0, 0, 0, false);
     shards.add(catalog);
     status.shards().forEach(shard -> shards.add(Shard.of(shard)));
@@ -120,17 +122,19 @@ final class Diagnosis {
     return vital(node, NodeStatus.UNPROVEN) > 0 && vital(node, NodeStatus.DISK_WENT_BACK) == 0;
   }
 
-  boolean mayBeVouchedFor(NodeStatus node) {
-    return isUnproven(node)
-        && shards.stream()
-            .filter(this::awaitsProof)
-            .anyMatch(shard -> shard.placed().anyMatch(id -> id == node.id()));
+  List<Integer> mayBeVouchedFor() {
+    return shards.stream()
+        .filter(this::awaitsProof)
+        .flatMap(Shard::placed)
+        .filter(unproven::contains)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Whether it has no leader, and would have a majority if the unproven disks were current. */
   boolean awaitsProof(Shard shard) {
     if (condition(shard) != Condition.LEADERLESS) return false;
-    var unproven = nodesThat(Diagnosis::isUnproven);
     Predicate<ReplicaStatus> waits = each -> each.suspect() && unproven.contains(each.node());
     Predicate<ReplicaStatus> counts = each -> !each.suspect() && !down.contains(each.node());
     return shard.settled().anyMatch(waits)
@@ -141,11 +145,12 @@ final class Diagnosis {
   }
 
   /** Outside a move, only an accepted loss takes a replica's vote. */
-  boolean hasLostAVote(int node) {
+  Set<Integer> withALostVote() {
     return shards.stream()
-        .filter(shard -> shard.leaving != node)
-        .flatMap(Shard::settled)
-        .anyMatch(replica -> replica.node() == node && replica.learner());
+        .flatMap(shard ->
+            shard.settled().filter(replica -> replica.learner() && replica.node() != shard.leaving))
+        .map(ReplicaStatus::node)
+        .collect(Collectors.toSet());
   }
 
   Condition condition(Shard shard) {

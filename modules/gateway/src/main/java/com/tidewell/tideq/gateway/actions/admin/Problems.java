@@ -42,6 +42,7 @@ final class Problems {
     boolean allServe =
         List.of(cluster.catalog.name())
             .containsAll(cluster.shardsThat(shard -> !cluster.serves(shard)));
+    var voteless = cluster.withALostVote();
     return Stream.of(
             Finding.about(
                 "Acknowledged changes were lost, and only replicas that have diverged keep them",
@@ -51,7 +52,7 @@ final class Problems {
             Finding.about(
                 "Shards wait for a disk that nothing has shown to be current, as after a reboot",
                 "node",
-                cluster.nodesThat(cluster::mayBeVouchedFor),
+                cluster.mayBeVouchedFor(),
                 "They serve once their other nodes are up. If those stay away, and this disk was not put back to a snapshot or a backup, run 'tideq nodes vouch ID'. It discards nothing."),
             Finding.about(
                 "Shards wait, since a disk has gone back to an earlier state",
@@ -120,13 +121,13 @@ final class Problems {
             Finding.about(
                 "Down",
                 "node",
-                cluster.nodesThat(node -> !node.up() && !cluster.hasLostAVote(node.id())),
+                cluster.nodesThat(node -> !node.up() && !voteless.contains(node.id())),
                 (allServe ? "Every queue is still served by the others. " : "")
                     + "Read the end of the node's log, and start it again. If its host is lost: tideq join HOST --dir DIR --replaces ID"),
             Finding.about(
                 "Down, and without a vote",
                 "node",
-                cluster.nodesThat(node -> !node.up() && cluster.hasLostAVote(node.id())),
+                cluster.nodesThat(node -> !node.up() && voteless.contains(node.id())),
                 "If accept-loss named it with --gone, never start it with its old data: tideq join HOST --dir DIR --replaces ID. Otherwise bring it back."),
             Finding.about(
                 "Up, but out of reach of the node that was asked",
