@@ -5,16 +5,14 @@ usage: report.py condense TIMELINE                 a generator's timeline by the
        report.py calls FROM TO STEP CONDENSED...   all generators' calls, in steps of so many seconds and as a whole
        report.py hosts FROM TO SAMPLES...          the median, 90th and last host, from the output of sample.py
 """
-import gzip
 import json
 import re
 import sys
 from collections import Counter, defaultdict
+from pathlib import Path
 
-
-def read_rows(file):
-    with (gzip.open if file.endswith(".gz") else open)(file, "rt") as lines:
-        return [json.loads(line) for line in lines if line.endswith("\n")]
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from lib.rows import read_rows
 
 
 def add(total, row):

@@ -4,12 +4,10 @@ import json
 import sys
 from pathlib import Path
 
+from rows import read_rows
+
 TIMERS = ("send", "sendToReceive", "delete")
 HEADING = "fault     node  led %  before  stall  return  failed  leads gone  bystander's p99"
-
-
-def read_rows(file):
-    return [json.loads(line) for line in file.read_text().splitlines()] if file.exists() else []
 
 
 def between(rows, begin, end):
@@ -66,7 +64,8 @@ def print_timeline(title, rows, origin):
 folder = Path(sys.argv[1])
 nodes = json.loads((folder / "nodes.json").read_text())
 timeline = read_rows(folder / "timeline.jsonl")
-bystander = read_rows(folder / "bystander.jsonl")
+bystander_file = folder / "bystander.jsonl"
+bystander = read_rows(bystander_file) if bystander_file.exists() else []
 worst = {}
 
 print("\nThe slowest call in ms: in the 3 s before a fault, until the return, and from then on.")
