@@ -1,21 +1,19 @@
 #!/usr/bin/env bash
 # The highest rate at which three nodes on six cores keep send p99 within 20 ms, with TLS.
-# One generator warms the nodes in a closed loop, and then offers each rate in turn. It gets the other cores, and needs eight.
+# A generator warms the nodes in a closed loop, and then offers each rate in turn, until a median send takes over 50 ms.
+# It gets the other cores, and needs eight. With HTTP2_WARM, a second one does the same over HTTP/2, and warms for that long.
 # usage: benchmarks/per-core.sh [RATE...]     WARM (60) and HOLD (20) are seconds, and NODE_CORES is 6
 set -euo pipefail
 source "$(dirname "$0")/lib/cluster.sh"
 
-(($#)) || set -- $(seq 14000 2000 40000)
+(($#)) || set -- $(seq 4000 2000 40000)
+rates=("$@")
 divide_cores "${NODE_CORES:-6}"
 run_on "${node_cores[@]}"
 TIDEQ_DEV_ARGS="--tls ${TIDEQ_DEV_ARGS:-}" start_cluster
 run_on "${generator_cores[@]}"
 
 changes=$cluster_dir/changes timeline=$cluster_dir/timeline.jsonl
-echo "--window 2048" >"$changes"
-bench "${main_job[@]}" --threads "$generator_threads" --seed "$RANDOM" --rate "$1" --warmup 0s --duration 1000m --json \
-  --changes "$changes" --timeline "$timeline" --stop-file "$cluster_dir/stop" >"$cluster_dir/result.json" 2>"$cluster_dir/progress.txt" &
-generator=$!
 trap 'touch "$cluster_dir/stop"; stop_cluster' EXIT
 
 fail() {
@@ -43,26 +41,36 @@ measure() {
     < <(tail -n $(($1 * 10 + 50)) "$timeline" | sed '$d')
 }
 
-until [[ -s $timeline ]]; do
-  kill -0 $generator 2>/dev/null || fail
-  sleep 0.2
-done
-sleep $((${WARM:-60} - 5))
-printf 'offered\tserved\tus\tp50\tp99\tp99.9\tlate\n'
-printf 'closed\t%s\n' "$(measure 5)"
+# usage: climb PROTOCOL WARM_SECONDS [bench options]
+climb() {
+  local protocol=$1 warm=$2 best=0 generator rate row served p50 p99
+  shift 2
+  rm -f "$timeline" "$cluster_dir/stop"
+  echo "--window 2048" >"$changes"
+  bench "${main_job[@]}" "$@" --threads "$generator_threads" --seed "$RANDOM" --rate "${rates[0]}" --warmup 0s --duration 1000m --json \
+    --changes "$changes" --timeline "$timeline" --stop-file "$cluster_dir/stop" >"$cluster_dir/result.json" 2>"$cluster_dir/progress.txt" &
+  generator=$!
+  until [[ -s $timeline ]]; do
+    kill -0 $generator 2>/dev/null || fail
+    sleep 0.2
+  done
+  sleep $((warm - 5))
+  printf '%s\tclosed\t%s\n' "$protocol" "$(measure 5)"
 
-best=0 misses=0
-for rate; do
-  echo "--rate $rate" >"$changes"
-  sleep 1
-  row=$(measure "${HOLD:-20}")
-  printf '%s\t%s\n' "$rate" "$row"
-  if awk -v rate="$rate" '{exit !($4 <= 20 && $1 >= 0.98 * rate)}' <<<"$row"; then
-    best=$((rate > best ? rate : best)) misses=0
-  elif ((++misses == 3)); then
-    break
-  fi
-done
-touch "$cluster_dir/stop"
-wait $generator || fail
-echo "Every check passed. Highest rate with p99 within 20 ms: $best, or $((best / ${#node_cores[@]})) a core."
+  for rate in "${rates[@]}"; do
+    echo "--rate $rate" >"$changes"
+    sleep 1
+    row=$(measure "${HOLD:-20}")
+    printf '%s\t%s\t%s\n' "$protocol" "$rate" "$row"
+    read -r served _ p50 p99 _ <<<"$row"
+    if jq -en "$p99 <= 20 and $served >= 0.98 * $rate" >/dev/null; then best=$((rate > best ? rate : best)); fi
+    jq -en "$p50 <= 50" >/dev/null || break
+  done
+  touch "$cluster_dir/stop"
+  wait $generator || fail
+  echo "Every check passed. Highest rate with p99 within 20 ms: $best, or $((best / ${#node_cores[@]})) a core."
+}
+
+printf 'protocol\toffered\tserved\tus\tp50\tp99\tp99.9\tlate\n'
+climb HTTP/1.1 "${WARM:-60}"
+[[ -z ${HTTP2_WARM:-} ]] || climb HTTP/2 "$HTTP2_WARM" --http2 4
