@@ -88,7 +88,7 @@ class BenchFeaturesTest {
     String counts = cluster.run(line.apply("bench --mode count")).succeeds();
 
     assertThat(counts.lines()).hasSize(4).isSorted();
-    assertThat(counts.lines().mapToInt(each -> Integer.parseInt(each.split(" ")[1])).sum())
+    assertThat(counts.lines().mapToInt(each -> Integer.parseInt(each.split(" ", 2)[1])).sum())
         .isEqualTo(50);
     assertThat(cluster.run(line.apply("bench --mode count")).succeeds()).isEqualTo(counts);
   }

@@ -7,6 +7,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,7 +88,7 @@ final class Reopening {
       if (!isLed(groups) || !groups.stream().allMatch(this::hasVoters))
         found.put(shard.path("shard").asInt(), groups);
     }
-    return found;
+    return Collections.unmodifiableMap(found);
   }
 
   private static boolean isLed(List<JsonNode> groups) {
