@@ -36,7 +36,8 @@ spec:
   serviceName: tideq-nodes
   # No node becomes ready alone. Updates still go one pod at a time.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # A busy node takes its leads back after it is ready, and the next must not stop until it has them.
+  minReadySeconds: 45
   selector:
     matchLabels: {app.kubernetes.io/name: tideq}
   template:

@@ -68,3 +68,5 @@ In the second, the clocks of nodes 1 and 2 had jumped forward, 2 s apart, and no
 | All machines slept for days while node 3 was down. One clock was set right as they woke, one too far, and node 3's not yet. | Two clocks jumped, and the restart took 22 ms. |
 
 Ignoring backward steps in the note would end the refusal. But a clock that stays a minute behind would then make a later outage look a minute shorter, and a new send would be dropped. So the 503 stays. Reasoned only: a peer that has watched throughout could vouch.
+
+The first is now shown by `beforeFinalizingMostClocksThatWereBehindAtARestartRefuseNoResend`, which is expected to fail.

@@ -9,6 +9,7 @@ import com.tidewell.tideq.server.warmup.WarmUp;
 import com.tidewell.tideq.storage.NodeStorage;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -122,6 +123,9 @@ public final class NodeProcess {
     var settled = rush.thenCompose(_ -> nextSecond());
     var warmUp = new WarmUp(config, nodeDir, process.node).run(process.server.isFirstRun(), rush);
     process.isWarm = warmUp.filter(WarmUp.COMPILED::equals).isPresent();
+    var compiler = ManagementFactory.getCompilationMXBean();
+    if (compiler != null)
+      process.node.watchCompiler(compiler::getTotalCompilationTime, !process.isWarm);
     settled.join();
     looked.join();
     return process;

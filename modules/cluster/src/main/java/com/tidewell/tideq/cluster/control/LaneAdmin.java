@@ -277,7 +277,11 @@ public final class LaneAdmin implements Admin {
                   control.probe(
                       job,
                       survey.linksToProbe(node),
-                      working -> job.succeed(survey.obstaclesToStop(node, topology, working))));
+                      working -> {
+                        var obstacles = survey.obstaclesToStop(node, topology, working);
+                        job.succeed(
+                            obstacles.isEmpty() ? survey.unreadyHeirs(node, topology) : obstacles);
+                      }));
         });
   }
 

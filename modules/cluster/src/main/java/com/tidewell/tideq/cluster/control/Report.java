@@ -31,7 +31,7 @@ public record Report(
     List<Usage> shards,
     SortedMap<String, Long> vitals)
     implements Encodable {
-  /** The vital that is there while the node warms up or stops. */
+  /** The vital that is there while the node warms up, takes its leads back, or stops. */
   static final String DECLINES_LEADS = "declinesLeads";
 
   /** The vital that is there while the node's loops, disk or links have no time to spare. */

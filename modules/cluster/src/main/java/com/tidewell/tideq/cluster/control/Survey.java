@@ -199,6 +199,21 @@ public final class Survey {
     return obstacles;
   }
 
+  /**
+   * Its partners that could not take its leads yet. One that declines leads itself has few to give,
+   * and two of them must not wait for each other.
+   */
+  List<String> unreadyHeirs(int node, Topology topology) {
+    if (says(node, Report.DECLINES_LEADS)) return List.of();
+    return topology.shardsOn(node).stream()
+        .flatMap(shard -> topology.placement(shard).replicas().stream())
+        .distinct()
+        .sorted()
+        .filter(partner -> says(partner, Report.DECLINES_LEADS))
+        .map("Node %d is stopping, warming up, or still taking its leads back."::formatted)
+        .toList();
+  }
+
   /** A shard that refuses sends already bars no stop, which a larger disk may need. */
   private boolean sendsDependOn(int node, Report.Seen leader, List<Integer> left) {
     return leader

@@ -32,7 +32,6 @@ final class Hosted {
   final @Nullable LocalShard local;
 
   private final int self;
-  private final int shard;
   private final ShardLead lead;
   private final Runnable stopAndDrop;
   private final Set<Integer> confirmed = new HashSet<>();
@@ -40,6 +39,10 @@ final class Hosted {
   /** By group, the term in which it was first asked to hand over. */
   private final Map<Integer, Long> leftInTerm = new HashMap<>();
 
+  /** Where the log of a stream that it leads ended at the last tick, and at the one before. */
+  private long proposedIndex;
+
+  private long dueIndex;
   private int openBarriers;
   private long ledMillis;
   private long leavesMillis;
@@ -57,7 +60,7 @@ final class Hosted {
     this.replicas = replicas;
     this.local = local;
     this.stopAndDrop = stopAndDrop;
-    shard = Groups.shardOf(replicas.firstKey());
+    int shard = Groups.shardOf(replicas.firstKey());
     lead =
         new ShardLead(
             self, shard, replicas.firstEntry().getValue(), replicas.lastEntry().getValue());
@@ -91,7 +94,21 @@ final class Hosted {
     if (!caughtUp) catchUp();
     boolean isUnfit = local != null && (local.stream().isFilling() || local.engine().lacksAKey());
     lead.review(plan, placement, declines || isUnfit, false, now);
-    lead.steer(plan.turn(shard), now);
+    lead.steer(now);
+  }
+
+  /** Call it once a tick. */
+  Homecoming.Position position() {
+    var stream = replicas.firstEntry().getValue();
+    boolean isBackedUp = stream.appliedIndex() < dueIndex;
+    dueIndex = proposedIndex;
+    proposedIndex = stream.isLeader() ? stream.status().lastIndex() : 0;
+    if (leads()) return isBackedUp ? Homecoming.Position.BACKED_UP : Homecoming.Position.LEADING;
+    if (replicas.values().stream().allMatch(replica -> replica.leader() == 0))
+      return Homecoming.Position.LEADERLESS;
+    return caughtUp && replicas.values().stream().noneMatch(each -> each.succession().isBehind())
+        ? Homecoming.Position.LEVEL
+        : Homecoming.Position.BEHIND;
   }
 
   boolean leads() {

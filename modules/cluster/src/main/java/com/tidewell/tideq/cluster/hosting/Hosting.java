@@ -199,9 +199,9 @@ public final class Hosting {
     lanes.forEach(lane -> lane.declinesLeads = declines);
   }
 
-  /** Safe for any thread. */
+  /** Whether it stops, warms up, or is still taking its leads back. Safe for any thread. */
   public boolean declinesLeads() {
-    return leaving || lanes.getFirst().declinesLeads;
+    return leaving || lanes.getFirst().holdsBack();
   }
 
   /** The other replicas of each shard that runs here. */

@@ -49,6 +49,7 @@ public final class LaneHost {
   private final Workspace workspace;
   private final Holdings holdings;
   private final Eras eras;
+  private final Homecoming homecoming;
 
   /** By shard. Other threads may look at what is here. */
   final SortedMap<Integer, Hosted> hosted = new ConcurrentSkipListMap<>();
@@ -72,10 +73,12 @@ public final class LaneHost {
       QueueIndex index,
       ShardSizes sizes,
       Holdings holdings,
+      Homecoming homecoming,
       Matcher matcher,
       BiPredicate<Owner, Queue> admitsTopic) {
     this.admitsTopic = admitsTopic;
     this.holdings = holdings;
+    this.homecoming = homecoming;
     this.index = index;
     this.loop = transport.loop();
     this.transport = transport;
@@ -95,12 +98,21 @@ public final class LaneHost {
     loop.onNextBeat(TICK_MILLIS, this::tick);
     if (leaving) return;
     long now = loop.nowMillis();
-    boolean declines = declinesLeads || raft.latencyProbes().isEjected();
+    boolean isEjected = raft.latencyProbes().isEjected();
+    boolean declines = declinesLeads || isEjected;
+    hosted.forEach((shard, each) -> homecoming.note(shard, each.position()));
+    homecoming.review(loop, plan.ownShards(), declinesLeads, isEjected);
     hosted.forEach((shard, each) -> {
-      each.tick(plan, catalog.topology().placement(shard), declines, now);
+      var placement = catalog.topology().placement(shard);
+      each.tick(plan, placement, declines || homecoming.holdsOff(shard), now);
       each.replicas.forEach(eras::note);
     });
     if (!strays.isEmpty()) List.copyOf(strays).forEach(this::drop);
+  }
+
+  /** Whether the node takes no leads, or only some, for a time. Safe for any thread. */
+  boolean holdsBack() {
+    return declinesLeads || homecoming.needsTime();
   }
 
   void lossesChanged(int shard) {
@@ -154,6 +166,7 @@ public final class LaneHost {
       LOG.info("Dropping the replica of {}, which has moved", Groups.describe(shard));
       strays.remove(shard);
       hosted.remove(shard);
+      homecoming.forget(shard);
       stray.stopAndDrop();
     } else {
       strays.add(shard);

@@ -35,12 +35,6 @@ final class ShardLead {
   /** How long a node must have been wanted and fit, unless this one has to be rid of its lead. */
   private static final long TRIAL_MILLIS = 1_000;
 
-  /**
-   * A node gets its shards back over this time, the lightest first. Its code is compiled on those,
-   * and its delays show whether it can carry more.
-   */
-  private static final long ROUND_MILLIS = 4_000;
-
   private final int self;
   private final int shard;
   private final Replica<?> stream;
@@ -54,12 +48,9 @@ final class ShardLead {
   private List<Integer> ranking = List.of();
   private int onTrial;
 
-  /** For how long in all the wanted node has been fit. The count stops while it falls behind. */
-  private long fitMillis;
-
-  private long steeredMillis;
-
-  /** Whether this node is stopping, warming up or ejected, or its replica is moving away. */
+  /**
+   * Whether this node is stopping, warming up, returning or ejected, or its replica is moving away.
+   */
   private boolean declines;
 
   /** Whether it will soon be gone, so that any other will do. */
@@ -103,19 +94,16 @@ final class ShardLead {
     logStall();
   }
 
-  void steer(LeadPlan.Turn turn, long now) {
+  void steer(long now) {
     int wanted = stream.isLeader() && !declines ? wanted() : 0;
     long trialMillis = trial.update(wanted != 0 && wanted == onTrial, now);
     onTrial = wanted;
-    if (!stream.isLeader() || first(ranking) == self) fitMillis = 0;
-    else if (trialMillis > 0) fitMillis += now - steeredMillis;
-    steeredMillis = now;
     if (!stream.isLeader()) {
       steerState(now);
     } else if (declines) {
       int heir = heir(leaving ? Fitness.RELUCTANT : Fitness.FIT);
       if (heir != 0) stream.transferLeadership(heir);
-    } else if (isDue(trialMillis, turn, now)) {
+    } else if (isDue(trialMillis, now)) {
       stream.transferLeadership(wanted);
       onTrial = 0;
     }
@@ -153,12 +141,10 @@ final class ShardLead {
   }
 
   /** An election that missed the heir leaves one survivor with too much. All else can wait. */
-  private boolean isDue(long trialMillis, LeadPlan.Turn turn, long now) {
+  private boolean isDue(long trialMillis, long now) {
     if (state.isLeader() && !away.isEmpty()) return trialMillis >= LEADERLESS_MILLIS;
     if (trialMillis < TRIAL_MILLIS) return false;
-    if (!state.isLeader()) return true;
-    long turnMillis = TRIAL_MILLIS + ROUND_MILLIS * turn.index() / turn.of();
-    return fitMillis >= turnMillis && returns.tryNow(now);
+    return !state.isLeader() || returns.tryNow(now);
   }
 
   private void steerState(long now) {

@@ -25,30 +25,28 @@ import java.util.function.IntPredicate;
  * replicas are away. So all nodes have the answer before a failure, and ask nobody during one.
  */
 public final class LeadPlan {
-  public static final LeadPlan NONE = new LeadPlan(Set.of(), Map.of(), Map.of());
-
-  /** A shard's place among those that prefer the same node, the lightest first. */
-  public record Turn(int index, int of) {}
+  public static final LeadPlan NONE = new LeadPlan(Set.of(), Set.of(), Map.of(), List.of());
 
   /** Survivors have nothing to spare. */
   private static final int OVERUSED_PERCENT = 100;
 
-  private static final Turn ONLY_TURN = new Turn(0, 1);
-
   private final Set<Integer> nodes;
+  private final Set<Integer> shards;
 
   /** By absent node, and then by shard. */
   private final Map<Integer, Map<Integer, Integer>> leadersWithout;
 
-  private final Map<Integer, Turn> turns;
+  private final List<Integer> ownShards;
 
   private LeadPlan(
       Set<Integer> nodes,
+      Set<Integer> shards,
       Map<Integer, Map<Integer, Integer>> leadersWithout,
-      Map<Integer, Turn> turns) {
+      List<Integer> ownShards) {
     this.nodes = nodes;
+    this.shards = shards;
     this.leadersWithout = leadersWithout;
-    this.turns = turns;
+    this.ownShards = ownShards;
   }
 
   /** It covers the shards that are linked to that node's by common nodes, as a cell's are. */
@@ -83,7 +81,12 @@ public final class LeadPlan {
     }
     var hosts = new TreeSet<>(List.of(node));
     linked.values().forEach(placement -> hosts.addAll(placement.hosts()));
-    return new LeadPlan(hosts, leadersWithout, turns(heaviestFirst.reversed()));
+    var own =
+        heaviestFirst.reversed().stream()
+            .filter(each -> each.getValue().preferred() == node)
+            .map(Map.Entry::getKey)
+            .toList();
+    return new LeadPlan(hosts, Set.copyOf(linked.keySet()), leadersWithout, own);
   }
 
   /** The shard's replicas, from the one that should lead it most. Those that are away come last. */
@@ -107,7 +110,7 @@ public final class LeadPlan {
 
   /** Whether it rests on that shard's weight and placement. */
   public boolean coversShard(int shard) {
-    return turns.containsKey(shard);
+    return shards.contains(shard);
   }
 
   /** Whether it rests on that node's capacity, and on which shards it has. */
@@ -115,8 +118,9 @@ public final class LeadPlan {
     return nodes.contains(node);
   }
 
-  public Turn turn(int shard) {
-    return turns.getOrDefault(shard, ONLY_TURN);
+  /** The shards that prefer the node around which it was made, the lightest first. */
+  public List<Integer> ownShards() {
+    return ownShards;
   }
 
   private static SortedMap<Integer, Placement> linkedTo(int start, Map<Integer, Placement> all) {
@@ -165,18 +169,5 @@ public final class LeadPlan {
     var leaders = new HashMap<Integer, Integer>();
     movable.forEach((shard, placement) -> leaders.put(shard, placement.preferred()));
     return leaders;
-  }
-
-  private static Map<Integer, Turn> turns(List<Map.Entry<Integer, Placement>> lightestFirst) {
-    var byNode = new HashMap<Integer, List<Integer>>();
-    for (var each : lightestFirst)
-      byNode
-          .computeIfAbsent(each.getValue().preferred(), _ -> new ArrayList<>())
-          .add(each.getKey());
-    var turns = new HashMap<Integer, Turn>();
-    for (var shards : byNode.values()) {
-      for (int i = 0; i < shards.size(); i++) turns.put(shards.get(i), new Turn(i, shards.size()));
-    }
-    return turns;
   }
 }

@@ -291,6 +291,25 @@ class ReusedDedupIdTest {
     assertThat(send("resend")).isEqualTo(first);
   }
 
+  @Test
+  @KnownBug(
+      "Until an upgrade is finalized, resends can get 503 for five minutes if clocks that were behind are put right across a leader's restart")
+  void beforeFinalizingMostClocksThatWereBehindAtARestartRefuseNoResend() {
+    useUnfinalizedCluster();
+    long first = sendFirst();
+    cluster.process(2).jumpWallClock(-HOUR_MILLIS);
+    cluster.simulation.runFor(3_000);
+    restartWithAWallClockBehind(id -> {
+      cluster.simulation.runFor(6_000);
+      cluster.kill(id);
+    });
+
+    var resend = begin("resend");
+    cluster.simulation.runFor(5_000);
+
+    assertThat(resend).isCompletedWithValueMatching(sent -> sent.sequence(0) == first);
+  }
+
   /** A reboot loses the machine's mark, but the replica has saved its own notes. */
   @Test
   void beforeFinalizingARebootWithAWallClockBehindRefusesNoResend() {

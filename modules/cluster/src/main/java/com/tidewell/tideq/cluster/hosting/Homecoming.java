@@ -1,0 +1,219 @@
+package com.tidewell.tideq.cluster.hosting;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a node that has been away take its leads back only as fast as it can carry them. Its
+ * replicas go on declining, and it invites its own shards in a few steps, the lightest first. Each
+ * step waits until the whole node has been well for a while with those that it has.
+ *
+ * <p>A shard's leader sees only that shard's replica, so only the node itself can tell that. Its
+ * loops share this, since any of them may be standing still. See journal/taking-leads-back.md.
+ */
+public final class Homecoming {
+  private static final Logger LOG = LoggerFactory.getLogger(Homecoming.class);
+
+  /** Where this node's replicas of one shard stand. */
+  enum Position {
+    LEADERLESS,
+    BEHIND,
+    LEVEL,
+    /** It leads, and its entries wait long for their commit. */
+    BACKED_UP,
+    LEADING;
+
+    boolean leads() {
+      return this == BACKED_UP || this == LEADING;
+    }
+
+    boolean follows() {
+      return this == BEHIND || this == LEVEL;
+    }
+  }
+
+  private enum Phase {
+    /** No other node is known to have one of its leads yet. */
+    AWAY,
+    RETURNING,
+    HOME
+  }
+
+  private static final int STEPS = 4;
+  private static final long WELL_MILLIS = 1_000;
+
+  /** A leader may have reasons of its own to keep a lead. */
+  private static final long ARRIVAL_MILLIS = 3_000;
+
+  /** In all. Its peers carry its leads meanwhile, and may be why it is not well. */
+  private static final long PATIENCE_MILLIS = 30_000;
+
+  /** An ejection begins the return anew. Others do not wait for a node that stays slow. */
+  private static final long AWAITED_MILLIS = 60_000;
+
+  /** A quarter of a core. More shows that the last leads run code which is not compiled yet. */
+  private static final long COMPILING_MILLIS = WELL_MILLIS / 4;
+
+  /** A loop reports every 100 ms. */
+  private static final long STILL_MILLIS = 250;
+
+  /** Above this, one more step's leads would not fit. */
+  private static final double FULL_LOAD = 0.7;
+
+  /** Below this, there is nothing to wait for. */
+  private static final double IDLE_LOAD = 0.05;
+
+  private final Map<Integer, Position> positions = new HashMap<>();
+  private final Set<Integer> invited = new HashSet<>();
+  private final List<Loop> loops;
+  private final long[] heardMillis;
+  private Phase phase = Phase.AWAY;
+  private List<Integer> own = List.of();
+  private boolean hasLed;
+  private boolean isCold;
+  private boolean needsTime;
+  private long awaitedUntilMillis;
+  private LongSupplier compilerMillis = () -> 0;
+
+  /** What the compiler had spent when the node was last unwell. */
+  private long compiledMillis;
+
+  private long beganMillis;
+  private long stepMillis;
+  private long unwellMillis;
+  private String lastTrouble = "";
+
+  public Homecoming(List<Loop> loops) {
+    this.loops = loops;
+    heardMillis = new long[loops.size()];
+    Arrays.fill(heardMillis, Long.MIN_VALUE);
+  }
+
+  /** See {@code Node#watchCompiler}. */
+  public synchronized void watchCompiler(LongSupplier spentMillis, boolean isCold) {
+    this.isCold = isCold;
+    compilerMillis = spentMillis;
+  }
+
+  synchronized void note(int shard, Position position) {
+    if (shard != Groups.CATALOG_SHARD) positions.put(shard, position);
+  }
+
+  synchronized void forget(int shard) {
+    positions.remove(shard);
+  }
+
+  /**
+   * Each loop calls it at each tick.
+   *
+   * @param own the shards that prefer this node, the lightest first
+   */
+  synchronized void review(Loop loop, List<Integer> own, boolean warmsUp, boolean isEjected) {
+    this.own = own;
+    long now = loop.nowMillis();
+    heardMillis[loops.indexOf(loop)] = now;
+    boolean leads = positions.values().stream().anyMatch(Position::leads);
+    boolean declines = warmsUp || isEjected;
+    hasLed |= leads;
+    boolean isOut = isOut(leads);
+    if (isOut || warmsUp) awaitedUntilMillis = now + AWAITED_MILLIS;
+    if (isOut || declines) {
+      phase = Phase.AWAY;
+      hasLed = false;
+    }
+    if (phase == Phase.AWAY && own.stream().anyMatch(shard -> at(shard).follows())) begin(now);
+    else if (phase == Phase.AWAY && leads && !declines) phase = Phase.HOME;
+    if (phase == Phase.RETURNING && !declines && isStepDue(loop.load(), now)) step(now);
+    if (phase == Phase.HOME) awaitedUntilMillis = Long.MIN_VALUE;
+    needsTime = phase == Phase.RETURNING && now < awaitedUntilMillis && loop.load() >= IDLE_LOAD;
+  }
+
+  /** Whether the node is still returning, and has enough work for that to matter. */
+  synchronized boolean needsTime() {
+    return needsTime;
+  }
+
+  /**
+   * Whether that shard's replicas are to decline. A lead that is here stays. Those of other nodes
+   * come only if one of them goes, and then a warm node had better take its share at once.
+   */
+  synchronized boolean holdsOff(int shard) {
+    return phase == Phase.RETURNING
+        && (isCold || own.contains(shard))
+        && !invited.contains(shard)
+        && !at(shard).leads();
+  }
+
+  /** Lag alone does not count, and a node that is never given a lead returns only once. */
+  private boolean isOut(boolean leads) {
+    if (leads) return false;
+    if (positions.values().stream().noneMatch(Position::follows)) return true;
+    return hasLed && positions.containsValue(Position.BEHIND);
+  }
+
+  private void begin(long now) {
+    phase = Phase.RETURNING;
+    invited.clear();
+    beganMillis = now;
+    stepMillis = now;
+    waitAnew(now);
+  }
+
+  private boolean isStepDue(double load, long now) {
+    boolean awaits = invited.stream().anyMatch(shard -> at(shard).follows());
+    if (awaits && now - stepMillis < ARRIVAL_MILLIS) {
+      waitAnew(now);
+      return false;
+    }
+    String trouble = trouble(load, now);
+    if (!trouble.isEmpty()) lastTrouble = trouble;
+    if (!trouble.isEmpty() && now - beganMillis < PATIENCE_MILLIS) waitAnew(now);
+    return now - unwellMillis >= WELL_MILLIS || (trouble.isEmpty() && load < IDLE_LOAD);
+  }
+
+  /** Empty if the node is well. */
+  private String trouble(double load, long now) {
+    if (Arrays.stream(heardMillis).anyMatch(millis -> millis < now - STILL_MILLIS)
+        || !positions.keySet().containsAll(own)) return "a loop that stood still";
+    if (positions.containsValue(Position.BEHIND)) return "a replica that was behind";
+    if (positions.containsValue(Position.BACKED_UP)) return "a shard that committed slowly";
+    if (load > FULL_LOAD) return "busy loops";
+    boolean compiles = compilerMillis.getAsLong() - compiledMillis > COMPILING_MILLIS;
+    return compiles && !invited.isEmpty() && load >= IDLE_LOAD ? "the compiler" : "";
+  }
+
+  private void step(long now) {
+    var next = own.stream().filter(this::holdsOff).limit(Math.ceilDiv(own.size(), STEPS)).toList();
+    LOG.info(
+        "This node {}, {} ms into its return{}",
+        next.isEmpty() ? "takes any lead again" : "asks for the leads of shards " + next,
+        now - beganMillis,
+        lastTrouble.isEmpty() ? "" : ". It waited for " + lastTrouble);
+    if (next.isEmpty()) {
+      phase = Phase.HOME;
+      isCold = false;
+    }
+    invited.addAll(next);
+    stepMillis = now;
+    waitAnew(now);
+    lastTrouble = "";
+  }
+
+  private void waitAnew(long now) {
+    unwellMillis = now;
+    compiledMillis = compilerMillis.getAsLong();
+  }
+
+  private Position at(int shard) {
+    return positions.getOrDefault(shard, Position.LEADERLESS);
+  }
+}
