@@ -275,6 +275,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Where the time goes, on 27 machines](where-the-time-goes.md)
 - [Two billion messages on 27 machines](two-billion-on-27-machines.md)
 - [A thousand nodes](a-thousand-nodes.md)
+- [The brief's numbers, on 27 machines](the-brief-on-27-machines.md)
 - [The runs of 0.3.0's features](feature-runs-of-0.3.0.md)
 - [The load generator](load-generator.md)
 - [Tideq 0.3.0 beside other queues](peers-in-0.3.0.md)

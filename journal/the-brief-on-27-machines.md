@@ -16,3 +16,54 @@ And these failed, or were flawed, and have been worked on since. They wait for t
 7. Is `status` right on [1,000 nodes](a-thousand-nodes.md), and does an idle one use under 5% of a core?
 
 The cluster is again 27 nodes of eight cores, 39 generators and one machine for the checker. For the first three questions the generators have six cores and not four, since each also runs a balancer or a second load.
+
+## The first three
+
+Build `6efabdde`, one run each, with the two busiest queues widened by hand. The peak ran over HTTP/2 unless we say otherwise.
+
+### The balancer
+
+Each generator was 30 apps of 50 standing connections, and called an HAProxy on its own machine, with the shipped file and three threads.
+
+| Offered | Served | Send p50, p99 | What was full |
+|---|--:|---|---|
+| 150,000, for 30 s after the ramp | 143,000 to 152,000 | 49 ms, 7 to 11 s | The nodes' tunnels: 77% on the median machine, and 96% on the last |
+| 100,000, for 20 s once the backlog had gone | 100,000 | 27 ms, 119 to 164 ms | Nothing |
+
+So the balancers carry the peak's rate, but with nothing to spare: a backlog of 200,000 that had formed in the ramp stayed. All 10 million messages passed their checks.
+HAProxy took 1.6 cores for 3,850 messages a second, which is 420 µs a message, and 63 cores in all. The nodes' loops took 45.
+The shipped file sends receives over HTTP/1.1, so that a slow reader cannot stop a shared connection. That brings back part of the packets which HTTP/2 saves.
+
+### The sweep and the storm
+
+50 million messages of 64 bytes were sent in 22 s and deleted in 33, at 1.5 million a second. Their records came due five minutes later, under the peak.
+For the storm, `bin/faults storm` connected 100,000 clients from one machine, over all 27 nodes. Each sent to one queue, and its leader was killed a second later.
+
+| The peak's sends | p50 | p99 | Slowest | Rate |
+|---|--:|--:|--:|--:|
+| The 30 s before the sweep, by tens | 24 to 25 ms | 106 to 123 | 0.4 s | 150,000 |
+| The 40 s in which the records came due | 25 to 31 | 119 to 238 | 0.9 s | 150,000 |
+| The 20 s before the storm | 22 | 74 | 0.5 s | 150,000 |
+| Its 30 s | 26 | 139 to 426 | 11 s | 149,000 |
+
+**The sweep about doubles the p99 in its worst ten seconds, and the storm takes it to nearly six times.** The storm's figure includes the calls that were under way to the killed node.
+Each of the 100,000 clients made one message, and was told one ID. The last was answered 28 s after the first tenth. The slow sends are presumably those of the storm's own shard, which has a hundredth of the peak: the p90 rose only from 41 to 55 ms.
+
+### 4 KB bodies beside the peak
+
+**This failed, and lost nothing.** We meant to gather 33 million incompressible bodies in 3,900 queues, at 100,000 a second in batches of ten. That is 68% of the 24 GB disks, if they fill evenly and hold nothing else.
+
+| Seconds into the gather | The peak | |
+|---|---|---|
+| 0 to 140 | 150,000, with a p99 of 102 to 180 ms | 250,000 sends a second in all |
+| 140 to 260 | 150,000, with a p99 of 0.2 to 1 s and sends of up to 6 s | At 200 s the disks were 42 to 79% full, and seven replicas had no room. |
+| 260 to 400 | **11,000 to 40,000** | Five disks were full, while others were at 42%. 11 million attempts got 503. A generator's connections all came to wait for the few shards that refused. |
+
+The busiest nodes had hardly copied to cold files, since that copy gave way to calls until room was short, and then had no room to copy into. They had 6 to 8.5 GB of live bodies still in the log, among as many dead ones. The other nodes were 0.6 to 1 GB behind.
+The cluster mended itself once the drain had begun and the load had stopped.
+
+All 101 million messages of the peak passed their checks. Sixteen generators finished their gather, and drained every message of it. The other 23 gave up after a call had been refused for 200 s. Their drains found 95,490 fewer than were planned, each fewer than that generator had left unacknowledged. So those parts were not checked exactly.
+
+The drain ran at 100,000 a second, with a delete p99 of at most 345 ms. For its last 100 s the peak ran beside it: the median generator's p99 was 113 ms, but one shard, with a replica on a machine that had lost 2.7 cores to its host, backed up for 14 s.
+
+**A wrong guess** was that the mean disk is what counts. On disks this small, the minute or two of live traffic that a busy node's log holds is a third of the disk.
