@@ -27,9 +27,6 @@ final class Linger {
   /** A call waits for about seven turns. Longer ones save little more, and its p99 passes 20 ms. */
   private static final double USUAL_TURN_MILLIS = 1.1;
 
-  /** About a fifth of a usual turn goes to waking up cold. */
-  private static final int TURN_PER_FIXED_COST = 5;
-
   /** Calls that distance or a backlog makes slow gain little by short turns. */
   private static final double TURN_PER_MILLI_OF_LATENCY = 0.055;
 
@@ -71,11 +68,6 @@ final class Linger {
         Math.clamp(callsUnderWay * TURN_MILLIS_PER_CALL, SHORT_TURN_MILLIS, longestMillis);
     double share = Math.clamp((cores - CALM) / (STEADY - CALM), 0, 1);
     turnNanos = haste ? 0 : (long) (1e6 * share * millis);
-  }
-
-  /** The part of a turn that a thread saves by taking fewer, where latency may be spent. */
-  long avoidableNanos() {
-    return Math.min(turnNanos, (long) (1e6 * USUAL_TURN_MILLIS)) / TURN_PER_FIXED_COST;
   }
 
   int turnMicros() {

@@ -43,8 +43,6 @@ public final class LoopGroup {
   private long countedCallMillis;
   private final long[] countedBusyNanos;
   private final double[] recentLoads;
-  private final long[] countedTurns;
-  private final double[] avoidableLoads;
   private final long[] countedBackgroundNanos;
   private final double[] foregroundLoads;
 
@@ -73,8 +71,6 @@ public final class LoopGroup {
     pools = new ThreadPools(shardLoops, size - shardLoops, buckets);
     countedBusyNanos = new long[size];
     recentLoads = new double[size];
-    countedTurns = new long[size];
-    avoidableLoads = new double[size];
     countedBackgroundNanos = new long[size];
     foregroundLoads = new double[size];
     shardThreadsInUse = shardLoops;
@@ -193,10 +189,6 @@ public final class LoopGroup {
       long busyNanos = Math.min(thread(i).busyNanos() - countedBusyNanos[i], elapsedNanos);
       countedBusyNanos[i] += busyNanos;
       recentLoads[i] = (double) busyNanos / elapsedNanos;
-      long turns = thread(i).turns() - countedTurns[i];
-      countedTurns[i] += turns;
-      avoidableLoads[i] =
-          (double) Math.min(busyNanos, turns * linger.avoidableNanos()) / elapsedNanos;
     }
     reviewLinger(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
     reviewPools(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
@@ -206,7 +198,7 @@ public final class LoopGroup {
   private void reviewPools(long elapsedMillis) {
     int forShards = pools.shardThreads();
     int forClients = pools.clientThreads();
-    pools.review(recentLoads, avoidableLoads, haste ? FULL_IN_HASTE : FULL, elapsedMillis);
+    pools.review(recentLoads, haste ? FULL_IN_HASTE : FULL, elapsedMillis);
     overworked = pools.overworked();
     if (pools.shardThreads() == forShards && pools.clientThreads() == forClients) return;
     LOG.debug(

@@ -61,7 +61,6 @@ final class LoopThread implements Executor {
   private long tailNanos;
   private volatile long busyNanos;
   private volatile long backgroundNanos;
-  private volatile long turns;
   private volatile Runnable afterLinks = () -> {};
 
   LoopThread(LoopGroup group, int index, Consumer<Throwable> onFailure) {
@@ -133,11 +132,6 @@ final class LoopThread implements Executor {
   /** All the time that it has neither waited nor lingered. Safe for any thread. */
   long busyNanos() {
     return busyNanos;
-  }
-
-  /** Safe for any thread. */
-  long turns() {
-    return turns;
   }
 
   /** The part of {@link #busyNanos} that went to background tasks. Safe for any thread. */
@@ -248,7 +242,6 @@ final class LoopThread implements Executor {
     letLoopsGo();
     long endNanos = System.nanoTime();
     busyNanos = busyNanos() + endNanos - startNanos;
-    turns = turns() + 1;
     group.reviewIfDue(endNanos);
     long restNanos =
         finished ? linger.restNanos(endNanos - startNanos, group.isForShards(index)) : 0;

@@ -8,8 +8,7 @@ import java.util.Arrays;
  * a turn. And only the first pool sends packets to peers.
  *
  * <p>While one thread can do it all, the second pool is empty. Otherwise each has as many threads
- * as its own load needs. Clients spill over to the shards' threads only once longer turns would no
- * longer help their own: a call waits twice for those, and six times for the shards'.
+ * as its own load needs, and clients spill over to the shards' threads once all theirs are full.
  */
 final class ThreadPools {
   private static final double UNEVEN_BY = 0.1;
@@ -22,9 +21,6 @@ final class ThreadPools {
   private final double[] shardLoads;
   private final double[] clientLoads;
 
-  /** Of the clients' threads, smoothed, and without what their turns themselves cost. */
-  private final double[] netLoads;
-
   ThreadPools(int shardLoops, int clientLoops, ClientBuckets buckets) {
     this.buckets = buckets;
     pools = new ThreadScaler(poolLoads.length);
@@ -32,7 +28,6 @@ final class ThreadPools {
     clients = new ThreadScaler(clientLoops);
     shardLoads = new double[shardLoops];
     clientLoads = new double[clientLoops];
-    netLoads = new double[clientLoops];
   }
 
   int shardThreads() {
@@ -49,12 +44,8 @@ final class ThreadPools {
     return shards.overworked();
   }
 
-  /**
-   * As {@link ThreadScaler#review}, for the threads of both pools.
-   *
-   * @param avoidable the part of each load that fewer turns would save
-   */
-  void review(double[] recent, double[] avoidable, double fullLoad, long sinceMillis) {
+  /** As {@link ThreadScaler#review}, for the threads of both pools. */
+  void review(double[] recent, double fullLoad, long sinceMillis) {
     poolLoads[0] = take(recent, 0, shardLoads);
     poolLoads[1] = take(recent, shardLoads.length, clientLoads);
     // The one thread's load says nothing about the shards' part in it.
@@ -63,10 +54,6 @@ final class ThreadPools {
     if (clientLoads.length == 0) return;
     clients.review(clientLoads, fullLoad, sinceMillis);
     pools.review(poolLoads, fullLoad, sinceMillis);
-    for (int i = 0; i < netLoads.length; i++) {
-      double net = clientLoads[i] - avoidable[shardLoads.length + i];
-      netLoads[i] += ThreadScaler.weight(sinceMillis) * (net - netLoads[i]);
-    }
     if (isDivided()) spill(fullLoad);
   }
 
@@ -76,19 +63,15 @@ final class ThreadPools {
 
   private void spill(double fullLoad) {
     int first = shardLoads.length;
-    int busiest = 0;
-    int idlest = 0;
-    for (int i = 1; i < clients.inUse(); i++) {
-      if (netLoads[i] > netLoads[busiest]) busiest = i;
-      if (netLoads[i] < netLoads[idlest]) idlest = i;
-    }
+    double most = clients.load(clients.busiest());
     if (clients.inUse() == clientLoads.length
-        && netLoads[busiest] > Math.max(fullLoad, shards.load(shards.idlest()) + UNEVEN_BY)) {
-      buckets.shift(first + busiest, shards.idlest());
+        && most > Math.max(fullLoad, shards.load(shards.idlest()) + UNEVEN_BY)) {
+      buckets.shift(first + clients.busiest(), shards.idlest());
     }
+    double least = clients.load(clients.idlest());
     for (int thread = 0; thread < shards.inUse(); thread++) {
-      if (netLoads[idlest] + UNEVEN_BY < Math.max(fullLoad, shards.load(thread)))
-        buckets.shift(thread, first + idlest);
+      if (least + UNEVEN_BY < Math.max(fullLoad, shards.load(thread)))
+        buckets.shift(thread, first + clients.idlest());
     }
   }
 

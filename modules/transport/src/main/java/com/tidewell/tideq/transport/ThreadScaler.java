@@ -77,7 +77,7 @@ final class ThreadScaler {
     return overworked;
   }
 
-  private int busiest() {
+  int busiest() {
     int found = 0;
     for (int i = 1; i < inUse; i++) if (loads[i] > loads[found]) found = i;
     return found;

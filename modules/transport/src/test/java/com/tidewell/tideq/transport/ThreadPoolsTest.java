@@ -14,12 +14,8 @@ class ThreadPoolsTest {
   private static final long STEP_MILLIS = 50;
 
   private final double[] loads = new double[5];
-  private final double[] avoidable = new double[loads.length];
   private final ClientBuckets buckets = new ClientBuckets(loads.length, SHARD_LOOPS);
   private final ThreadPools pools = new ThreadPools(SHARD_LOOPS, 2, buckets);
-
-  /** The share of a thread that its turns take, as far as its work leaves room for them. */
-  private double turnsCost;
 
   @Test
   void oneThreadDoesAllThatItCanAndTheNextTakesEveryClient() {
@@ -53,29 +49,13 @@ class ThreadPoolsTest {
     assertThat(spilled()).isZero();
   }
 
-  @Test
-  void clientsStayOnThreadsThatNeverRestButKeepUp() {
-    turnsCost = 0.3;
-
-    run(1, 1.7);
-    assertThat(loads[SHARD_LOOPS]).isEqualTo(1);
-    assertThat(spilled()).isZero();
-
-    run(1, 2.4);
-    assertThat(spilled()).isPositive();
-
-    run(1, 1.5);
-    assertThat(spilled()).isZero();
-  }
-
   private void run(double shardCores, double clientCores) {
     for (long passed = 0; passed < 60_000; passed += STEP_MILLIS) {
       Arrays.setAll(loads, i -> i < pools.shardThreads() ? shardCores / pools.shardThreads() : 0);
       for (int hash = 0; hash < HASHES; hash++)
         loads[buckets.threadOf(hash)] += clientCores / HASHES;
-      Arrays.setAll(avoidable, i -> loads[i] == 0 ? 0 : Math.clamp(1 - loads[i], 0, turnsCost));
-      Arrays.setAll(loads, i -> Math.min(1, loads[i] + avoidable[i]));
-      pools.review(loads, avoidable, 0.9, STEP_MILLIS);
+      Arrays.setAll(loads, i -> Math.min(1, loads[i]));
+      pools.review(loads, 0.9, STEP_MILLIS);
       buckets.deal(pools.shardThreads(), pools.clientThreads());
     }
   }
