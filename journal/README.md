@@ -263,6 +263,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Measuring
 
+- [The figures of 0.4.0](figures-of-0.4.0.md)
 - [Three kinds of client for the stall benchmarks](three-kinds-of-client.md)
 - [The new admission, leads and HTTP/2, timed together](first-timing-of-the-new-controls.md)
 - [The admission by turns and the quieter leads, timed together](second-timing-of-the-new-controls.md)

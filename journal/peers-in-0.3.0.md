@@ -1,7 +1,7 @@
 # Tideq 0.3.0 beside other queues
 
 **The goal, three times the best durable peer's messages a core with single calls, is missed.** Pulsar, which is new to the comparison, needs less
-CPU than Tideq once its client batches. [The manual](../docs/performance/peers.md) has the table, and this has every run and the choices behind it.
+CPU than Tideq once its client batches. This has every run and the choices behind it.
 
 | Tideq's messages a CPU second, over those of | Single calls, 160 µs | Batches of 10, 86 µs |
 |---|--:|--:|
