@@ -229,6 +229,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Remedies that work as written](remedies-that-work.md)
 - [Following the manual](following-the-manual.md)
 - [The manual against itself, and against the requirements](the-manual-against-itself.md)
+- [A shorter manual](a-shorter-manual.md)
 - [Saying what is so, on call and in the console](saying-what-is-so.md)
 
 ## The code

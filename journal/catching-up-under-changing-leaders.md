@@ -20,7 +20,7 @@
 
 ## Why it is safe
 
-A snapshot is committed, so plain Raft could take it from anybody. But here a majority can forget entries, and a replica must then [diverge](../docs/internals/consensus.md#diverged-replicas), and not mix two pasts.
+A snapshot is committed, so plain Raft could take it from anybody. But here a majority can forget entries, and a replica must then [diverge](../docs/internals/lost-data.md#diverged-replicas), and not mix two pasts.
 So the former leader answers only once it has applied an entry of the present term. And the puller takes its chunks only once the new leader's lineage reaches the snapshot. A new era voids both.
 
 If the new leader's log does not follow on from the snapshot, the pull begins anew at once. A donor that is silent is waited for as long as its pages took to come, up to 10 s. That at most doubles the time which a dead one costs.
