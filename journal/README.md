@@ -276,7 +276,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Where the other half goes, on 27 machines](where-the-other-half-goes.md)
 - [Where the time goes, on 27 machines](where-the-time-goes.md)
 - [Two billion messages on 27 machines](two-billion-on-27-machines.md)
-- [A thousand nodes](a-thousand-nodes.md)
+- [A thousand nodes](a-thousand-nodes.md), and [their status](a-status-of-a-thousand.md)
+- [Reading a diverged replica with one command](salvage.md)
 - [The brief's numbers, on 27 machines](the-brief-on-27-machines.md)
 - [The runs of 0.3.0's features](feature-runs-of-0.3.0.md)
 - [The load generator](load-generator.md)

@@ -21,6 +21,6 @@ For the catalog we again tried to do without a new field, by recording the great
 
 A tester (a model) then followed the manual on real nodes, where the catalog had moved too, and got "No replica of the catalog is running". A node opened a replica that had moved away only once the catalog had confirmed the move, which a copy by itself never hears. It now opens the catalog's as it starts.
 
-The six steps did not become one command. Their safety rests on a machine that can reach no node of the cluster, which no command can check, and only the operator knows which exported lines are finished work.
+The six steps did not become one command then, as [four of them have since](../salvage.md). Their safety rested on a machine that can reach no node of the cluster, which no command could check, and only the operator knows which exported lines are finished work.
 
 **Tests.** `divergedCatalogUndoesLaterChangesOnlyIfItsNodeIsNamed`, `divergedCatalogCanBeReadOnACopyAfterItHasMoved`, `theyCanBeReadOnACopy` and `theyReplaceNoShardThatIsSound`, in `DivergedShardTest`.

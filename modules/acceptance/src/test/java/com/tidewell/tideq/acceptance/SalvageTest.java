@@ -39,6 +39,8 @@ class SalvageTest {
         Program.run("rm", "-r", cluster.nodeDir(node).resolve("data")).succeeds();
         cluster.restart(node);
       }
+      String own = "--port=" + cluster.endpoint(1).getPort();
+      assertThat(cluster.run("salvage", copy, "--to", to, own).fails()).contains("cluster's own");
       var command = List.<Object>of("salvage", copy, "--to", to, port, "--stand-in-mb=256");
 
       var orphans = killAmid(cluster, command, to.resolve("scratch/node2/process"));

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sun.management.OperatingSystemMXBean;
 import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.server.BackupRuntime;
 import com.tidewell.tideq.server.NodeChildren;
 import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.NodeConfig.Member;
@@ -52,6 +53,11 @@ final class Sandbox implements AutoCloseable {
     copy.config().founders().forEach(founder -> known.add(founder.id()));
     cluster.nodes().forEach(node -> known.add(node.id()));
     ids = List.copyOf(known);
+    UserException.require(
+        Collections.disjoint(
+            BackupRuntime.siteOf(config(copy.id()).founders()),
+            BackupRuntime.siteOf(copy.config().founders())),
+        "those ports are the cluster's own. Choose another --port.");
     clear(dir);
     Files.createDirectory(dir);
     var endpoint = URI.create(at(copy.id(), null, null).endpoint());
