@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -19,6 +20,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteOptions;
 import org.rocksdb.util.Environment;
 
@@ -30,10 +32,19 @@ final class RocksOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int NEVER_FILES = 1 << 20;
 
+  /**
+   * A file with so many deletions in a row is compacted at once. It is small, so it would otherwise
+   * lie for long above the rows that it deletes: journal/expired-keys-kept-their-room.md.
+   */
+  private static final int DELETIONS_IN_A_ROW = 8_192;
+
   private static boolean loaded;
 
   private final Cache cache;
   private final Filter filter = new BloomFilter(10);
+  private final TablePropertiesCollectorFactory deletions =
+      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+          DELETIONS_IN_A_ROW, DELETIONS_IN_A_ROW, /* deletion_ratio= */ 0);
   final Options database;
 
   /** The node's log is the write-ahead log. */
@@ -80,6 +91,7 @@ final class RocksOptions implements AutoCloseable {
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0)
             .setAvoidFlushDuringShutdown(true);
+    database.setTablePropertiesCollectorFactory(List.of(deletions));
   }
 
   @Override
@@ -87,6 +99,7 @@ final class RocksOptions implements AutoCloseable {
     flush.close();
     write.close();
     database.close();
+    deletions.close();
     filter.close();
     cache.close();
   }
