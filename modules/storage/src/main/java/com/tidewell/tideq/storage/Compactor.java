@@ -38,8 +38,8 @@ final class Compactor {
   /** Twice what a node writes at the peak that it is sized for. */
   private static final int SEGMENTS_PER_TICK = 2;
 
-  /** Copying is urgent once the old bodies in the log take this part of the room that is left. */
-  private static final int URGENT_DIVISOR = 4;
+  /** The log is crowded once the bodies in it take this part of the room that is left. */
+  private static final int CROWDED_DIVISOR = 4;
 
   private static final int URGENT_GROUPS_AT_ONCE = 4;
 
@@ -81,6 +81,9 @@ final class Compactor {
   private volatile long overdueBytes;
   private volatile double bytesPerMilli;
   private long leastOverdueBytes = Long.MAX_VALUE;
+
+  /** If so, no body is given time to die, and copying is urgent. Later it would find no room. */
+  private boolean isCrowded;
 
   /** What copies have lately taken of their originals in the log: a third, for tiny bodies. */
   private double copyShare;
@@ -139,7 +142,11 @@ final class Compactor {
     var sources = new ArrayList<Source>();
     long dead = 0;
     long overdue = 0;
-    for (var files : List.of(reclaimer.unwanted(), reclaimer.thinColdFiles())) {
+    var segments = reclaimer.unwanted();
+    long inLog = segments.stream().mapToLong(file -> reclaimer.liveBytes(file.number())).sum();
+    isCrowded =
+        version.atLeast(ClusterVersion.V9) && inLog * CROWDED_DIVISOR > room.comfortableBytes();
+    for (var files : List.of(segments, reclaimer.thinColdFiles())) {
       for (var file : files) {
         long live = reclaimer.liveBytes(file.number());
         if (live == 0) continue;
@@ -179,12 +186,12 @@ final class Compactor {
   }
 
   private boolean copiesGoCold() {
-    return version.atLeast(ClusterVersion.V9) && !room.isFull();
+    return version.atLeast(ClusterVersion.V9) && !room.isExhausted();
   }
 
   private boolean isOld(Source source) {
-    return !isWithin(
-        source.sinceMillis, Addresses.isCold(source.number) ? QUARTERS : source.liveQuarters());
+    if (Addresses.isCold(source.number)) return !isWithin(source.sinceMillis, QUARTERS);
+    return isCrowded || !isWithin(source.sinceMillis, source.liveQuarters());
   }
 
   private boolean isWithin(long sinceMillis, int waits) {
@@ -203,7 +210,7 @@ final class Compactor {
   /** Neighbours in time, the emptier ones first. It waits a while for a round to fill. */
   private List<Source> chooseToSort(List<Source> due) {
     due.sort(Comparator.comparingInt(Source::liveQuarters));
-    long leftBytes = Math.min((long) ROUND_SEGMENTS * settings.segmentBytes(), room.bytes() / 8);
+    long leftBytes = roundBytes();
     // Until a checkpoint frees the originals, their copies must not make the node short of room.
     long spareBytes = room.comfortableBytes() / 2;
     int wholeFiles = 0;
@@ -217,24 +224,29 @@ final class Compactor {
       if (source.isReadWhole()) wholeFiles++;
       if (leftBytes <= 0 || chosen.size() == ROUND_FILES || wholeFiles == ROUND_WHOLE_FILES) break;
     }
-    boolean isSmall = chosen.size() == due.size();
+    boolean isSmall = chosen.size() == due.size() && !isCrowded;
     if (isSmall && worker.nowMillis() < smallRoundDueMillis) chosen.clear();
     if (!chosen.isEmpty())
       smallRoundDueMillis = worker.nowMillis() + settings.evacuateAfterMillis();
     return chosen;
   }
 
-  /** Those that free most, up to one segment's worth of survivors. */
+  private long roundBytes() {
+    return Math.min((long) ROUND_SEGMENTS * settings.segmentBytes(), room.bytes() / 8);
+  }
+
+  /** Those that free most, up to a round's worth of survivors, or else a segment's. */
   private List<Source> chooseForRoom(List<Source> due) {
     // Segments differ in size, and the small ones that copies have just filled must not starve
     // others.
     due.sort(Comparator.comparingLong(Source::deadBytes).reversed());
     var chosen = new ArrayList<Source>();
     long takenBytes = 0;
+    long mostBytes = Math.max(settings.segmentBytes(), roundBytes());
     for (var source : due) {
       long roomBytes = roomFor(source) / 2;
       // The first may be larger than today's segments.
-      long budgetBytes = takenBytes == 0 ? roomBytes : Math.min(settings.segmentBytes(), roomBytes);
+      long budgetBytes = takenBytes == 0 ? roomBytes : Math.min(mostBytes, roomBytes);
       if (takenBytes + source.liveBytes > budgetBytes) continue;
       takenBytes += source.liveBytes;
       chosen.add(source);
@@ -251,8 +263,7 @@ final class Compactor {
   }
 
   private Haste hasteOf(boolean isToSort) {
-    if (overdueBytes > 0 && overdueBytes * URGENT_DIVISOR > room.comfortableBytes())
-      return Haste.URGENT;
+    if (overdueBytes > 0 && isCrowded) return Haste.URGENT;
     return isToSort && !isFallingBehind() && !room.isNearlyShort() ? Haste.YIELDING : Haste.STEADY;
   }
 

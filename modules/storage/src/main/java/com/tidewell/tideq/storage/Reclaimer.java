@@ -167,17 +167,22 @@ final class Reclaimer {
     room.measure();
   }
 
-  /** The segments that only retained records keep alive, oldest first. */
+  /**
+   * The segments that only retained records keep alive, oldest first. Peers are kept no more log
+   * than leaves room to copy its survivors.
+   */
   List<Segments.Segment> unwanted() {
-    long firstKept = room.isShort() ? Long.MAX_VALUE : Addresses.segment(groups.keepFrom());
-    long firstPinned = room.isShort() ? Long.MAX_VALUE : Addresses.segment(groups.pinFrom());
+    long firstKept = Addresses.segment(groups.keepFrom());
+    long firstPinned = Addresses.segment(groups.pinFrom());
+    long spareBytes = room.comfortableBytes();
     var unwanted = new ArrayList<Segments.Segment>();
     long newerBytes = 0;
     for (var segment : segments.newestFirst()) {
       boolean kept =
           (segment.number() >= firstKept && newerBytes < settings.keepBytes())
               || (segment.number() >= firstPinned && newerBytes < settings.pinBytes());
-      if (!kept && segment.number() < firstUncoveredSegment) unwanted.add(segment);
+      if (kept) spareBytes -= liveBytes(segment.number());
+      if ((!kept || spareBytes < 0) && segment.number() < firstUncoveredSegment) unwanted.add(segment);
       newerBytes += segment.bytes();
     }
     return unwanted.reversed();

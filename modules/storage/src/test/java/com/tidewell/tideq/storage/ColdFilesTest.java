@@ -39,6 +39,48 @@ class ColdFilesTest {
     assertIntact(shelf);
   }
 
+  @ParameterizedTest(name = "pinned: {0}")
+  @ValueSource(booleans = {true, false})
+  void backlogThatGathersQuicklyIsCopiedWhileThereIsRoomForThat(boolean isPinned) {
+    node = TestNode.started(1, SETTINGS.withMaxDiskBytes(4 << 20));
+    var shelf = new Shelf(node.group(1), history);
+    if (isPinned) node.group(2).pinFrom(0);
+
+    while (node.storage.stats().liveBytes() < (4 << 20) * 3 / 4) {
+      gather(shelf);
+      assertThat(node.group(1).isFull()).isFalse();
+    }
+    assertIntact(shelf);
+  }
+
+  @Test
+  void fullNodeWinsItsRoomBackThoughTheBacklogGoesOnGathering() {
+    var shelf = new Shelf(node.group(1), history);
+    node.group(2).pinFrom(0);
+    while (node.storage.stats().logBytes() < 3_500_000) gather(shelf);
+    long usedBytes = node.storage.stats().logBytes() + node.storage.stats().pagesBytes();
+    node.startWith(SETTINGS.withMaxDiskBytes(usedBytes + SETTINGS.reserveBytes()));
+    shelf = new Shelf(node.group(1), history);
+    shelf.verifyRecovered();
+    node.replay(2);
+    assertThat(node.group(1).isFull()).isTrue();
+
+    for (int i = 0; i < 200; i++) {
+      gather(shelf);
+      node.simulation.runFor(18);
+    }
+
+    assertThat(node.group(1).isFull()).isFalse();
+    assertIntact(shelf);
+  }
+
+  /** Half of it stays, which is about half of what can be copied meanwhile. */
+  private void gather(Shelf shelf) {
+    shelf.add();
+    node.commit(2, "live", 3_000);
+    node.simulation.runFor(18);
+  }
+
   @Test
   void groupThatLeavesFreesWholeFilesWithoutACopy() {
     var staying = new Shelf(node.group(1), history);
@@ -92,16 +134,16 @@ class ColdFilesTest {
 
   @Test
   void deadBytesCountAsRoomForMoves() {
-    node = TestNode.started(1, SETTINGS.withMaxDiskBytes(4 << 20));
+    node = TestNode.started(1, SETTINGS.withMaxDiskBytes(8 << 20));
     var shelf = new Shelf(node.group(1), history);
-    while (node.storage.stats().logBytes() < 3 << 20) {
+    while (node.storage.stats().logBytes() < 5 << 20) {
       shelf.add();
-      node.churn(2, 8_000);
+      node.churn(2, 40_000);
     }
     node.simulation.runFor(1_500);
 
-    assertThat(node.storage.roomBytes()).isLessThan(3 << 19);
-    assertThat(node.storage.roomForMovesBytes()).isGreaterThan(2 << 20);
+    assertThat(node.storage.roomBytes()).isLessThan(7 << 19);
+    assertThat(node.storage.roomForMovesBytes()).isGreaterThan(5 << 20);
   }
 
   @ParameterizedTest(name = "power cut: {0}")
