@@ -82,6 +82,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Voting before filling](voting-before-filling.md)
 - [Filling a replica quickly](filling-a-replica.md)
 - [Catching up under changing leaders](catching-up-under-changing-leaders.md)
+- [A backlog that gathers on a small disk](a-backlog-on-a-small-disk.md)
+- [Expired keys kept their room](expired-keys-kept-their-room.md)
 - [The bytes beside a body](bytes-beside-a-body.md)
 - [A deep backlog, measured](a-deep-backlog.md)
 - [State records in pages](state-pages.md)

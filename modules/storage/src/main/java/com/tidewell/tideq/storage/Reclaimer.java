@@ -182,7 +182,8 @@ final class Reclaimer {
           (segment.number() >= firstKept && newerBytes < settings.keepBytes())
               || (segment.number() >= firstPinned && newerBytes < settings.pinBytes());
       if (kept) spareBytes -= liveBytes(segment.number());
-      if ((!kept || spareBytes < 0) && segment.number() < firstUncoveredSegment) unwanted.add(segment);
+      if ((!kept || spareBytes < 0) && segment.number() < firstUncoveredSegment)
+        unwanted.add(segment);
       newerBytes += segment.bytes();
     }
     return unwanted.reversed();

@@ -36,7 +36,7 @@ final class RocksOptions implements AutoCloseable {
    * A file with so many deletions in a row is compacted at once. It is small, so it would otherwise
    * lie for long above the rows that it deletes: journal/expired-keys-kept-their-room.md.
    */
-  private static final int DELETIONS_IN_A_ROW = 8_192;
+  private static final int DELETIONS_IN_A_ROW = 32_768;
 
   private static boolean loaded;
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DeletedRowsTest {
-  private static final int ROWS = 10_000;
+  private static final int ROWS = 40_000;
 
   private final Random random = new Random(1);
 
@@ -35,7 +35,7 @@ class DeletedRowsTest {
   }
 
   private PageChange put(int row) {
-    var value = new byte[500];
+    var value = new byte[200];
     random.nextBytes(value);
     return new PageChange.Put(key(row), Bytes.wrap(value));
   }
