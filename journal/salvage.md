@@ -27,10 +27,11 @@ The copy is only read. So whatever the command fails at can be tried again, or b
 |---|---|
 | `SalvageTest`: a diverged catalog and two shards, beside the running cluster, after a run that was killed | All nine messages, and the copy unchanged |
 | A replica that diverged, and whose shard then moved away | Both messages |
+| A diverged catalog before format 9, where `--from` cannot name it | The lost queue, and the lost tenant's, as orphans |
 | Seven nodes with TLS and 40,000 messages; the copies of a founder and of a node that joined, of this build and of `641eee0c` | Just the queues of each one's shards, each with its count. 71 s for two copies and 29,200 messages, on three cores. |
 
 ## Limits
 
 - It starts about two thirds of the cluster's nodes, empty, and refuses if the machine lacks their memory. So it suits tens of nodes, and not hundreds.
 - It makes a call for each message. To find a dead letter by its ID scans its queue's tags, so a deep dead-letter queue takes quadratic time.
-- Its handling of orphans, of a tenant with 100 keys and of unreadable bodies has not been run.
+- Its handling of a tenant with 100 keys and of unreadable bodies has not been run.

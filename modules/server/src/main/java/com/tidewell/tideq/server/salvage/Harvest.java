@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.salvage;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.client.Actions;
@@ -26,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Writes out the queues of a sandbox that serves. What it cannot read holds nothing else up. */
 final class Harvest {
+  private static final String FIFO = ".fifo";
+  private static final int LONGEST_NAME = 80;
   private static final int MOST_KEYS = 100;
   private static final int MOST_REQUESTS_PER_SECOND = 100_000_000;
   private static final Duration TOPIC_PATIENCE = Duration.ofMinutes(1);
@@ -134,7 +137,10 @@ final class Harvest {
       UserException.require(!account.isEmpty(), "its account is unknown.");
       tenant = ownerOf(account);
     }
-    String name = "orphan-" + id + (orphan.path("fifo").asBoolean() ? ".fifo" : "");
+    String former = orphan.path("name").asString("").replace(FIFO, "");
+    String name =
+        Ascii.truncate("orphan-" + id + "-" + former, LONGEST_NAME - FIFO.length(), "")
+            + (orphan.path("fifo").asBoolean() ? FIFO : "");
     var _ = admin.call("RestoreOrphan", Map.of("id", id, "name", name, "tenant", tenant));
   }
 
