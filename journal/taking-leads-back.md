@@ -54,6 +54,9 @@ taskset -c 8-13 bin/stress --clients multiplexed --nodes 3 --polls 0 --rate 4000
 | Steps, by the loops alone | 1,024 | 0 | 41 | Yes |
 | And by the compiler | 227 | 0 | 24 | No |
 
+A zone's cut of 25 s on the same nodes shows no gain, since so small a catch-up hurts neither build. Its return had a slowest call of 114 ms before and 144 after, and leads were even after 6 s and 8. That is one run each.
+Its log showed a mistake: the node asked for its first lead at once. Its loops had been idle in the cut, and its replicas had not yet found that they lagged. A node now counts as idle only half a second into its return.
+
 ## What is left
 
 - A restart that does not ask `can-stop` can still leave only cold nodes to lead.

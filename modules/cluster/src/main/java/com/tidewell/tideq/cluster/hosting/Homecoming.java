@@ -72,6 +72,9 @@ public final class Homecoming {
   /** Below this, there is nothing to wait for. */
   private static final double IDLE_LOAD = 0.05;
 
+  /** A node that was cut off is idle too, and its replicas need that long to find that they lag. */
+  private static final long NEWS_MILLIS = 500;
+
   private final Map<Integer, Position> positions = new HashMap<>();
   private final Set<Integer> invited = new HashSet<>();
   private final List<Loop> loops;
@@ -177,7 +180,8 @@ public final class Homecoming {
     String trouble = trouble(load, now);
     if (!trouble.isEmpty()) lastTrouble = trouble;
     if (!trouble.isEmpty() && now - beganMillis < PATIENCE_MILLIS) waitAnew(now);
-    return now - unwellMillis >= WELL_MILLIS || (trouble.isEmpty() && load < IDLE_LOAD);
+    boolean isIdle = trouble.isEmpty() && load < IDLE_LOAD && now - beganMillis >= NEWS_MILLIS;
+    return isIdle || now - unwellMillis >= WELL_MILLIS;
   }
 
   /** Empty if the node is well. */

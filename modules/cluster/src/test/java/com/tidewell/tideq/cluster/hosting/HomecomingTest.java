@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HomecomingTest {
   private static final int SHARDS = 12;
@@ -66,12 +67,14 @@ class HomecomingTest {
     cluster.eventually(15_000, () -> leadsOf(2) == OWN);
   }
 
-  @Test
-  void aNodeThatWasCutOffTakesNoLeadWhileAnotherOfItsShardsIsBehind() {
+  /** Its loops had nothing to do in the cut. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AT_EASE})
+  void aNodeThatWasCutOffTakesNoLeadWhileAnotherOfItsShardsIsBehind(double load) {
     var queues = cluster.queueOnEachShard(1);
     var lagging =
         queues.stream().filter(queue -> cluster.leader(TestCluster.shardOf(queue)) == 1).toList();
-    cluster.process(2).setLoad(AT_EASE);
+    cluster.process(2).setLoad(load);
     cluster.network.isolate(2);
     cluster.simulation.runFor(3_000);
     cluster.send(1, lagging.getFirst(), "missed");
