@@ -29,3 +29,22 @@ Build `2c15cec8`, with 37 nodes on each of 27 eight-core machines, TLS, 4,000 sh
 - **The catalog's leader is the fullest node.** It took 36 to 96% of a core, and was deposed twice in one minute that we looked at. Most of a replica's samples were in answering polls.
 - **A link that closes is told to all 4,000 routes.** That was half of the samples of a node which had just been asked for much.
 - Making a queue, and purging one, went at about 200 a second.
+
+## Again, with the survey shared out
+
+Build `77a85058`, on other machines of the same kind, with `memoryMb: 768`. One run. The load was again 1,000 messages a second, through two nodes of the first zone and two of the second. All 428,000 passed their checks.
+
+| | Before | Now |
+|---|---|---|
+| They form | 116 s | 148 s, with the unpacking of their folders |
+| `tideq status` | 30 s, and about 900 named as down | **9 to 13 s, and all 1,000 up,** three times. The first also said, amid the start's elections, that nine were out of the asked node's reach. |
+| 60,000 queues | Five minutes | 268 s. `status` then warns that the catalog's memory is nearly spent. |
+| An idle node, with those queues | 8% of a core on the median machine | **6%,** and 4 to 9 by machine. The target of 5 is still missed. The busiest node took 37%. |
+| Sends in calm: p50, and the p99 of each 10 s | 18 to 25 ms, 90 to 220 | 11 to 12 ms, 40 to 150 |
+| A key is revoked | 5 s | 9 s, beside the set-up of the load |
+| A zone is cut off for 25 s: the slowest send | 1.9 s | 1.0 s |
+| It returns | 16 s | 5.5 s, and 171 attempts got 503 |
+| A whole zone restarts under the load, for each in turn | Not tried | Ready after 39 to 94 s. The slowest sends took 5.5 s, **31 s** and 6.3 s. |
+
+The 31 s came as the second zone started again. Two of the four nodes that took calls were in it, and 17,000 attempts could not connect. We did not trace that. Those nodes had no warm-up, and each shared eight cores with 36 other JVMs that were starting.
+A profile of one such node during the zone's return had SHA-2 and elliptic curves at its top, which fits handshakes with the 333 nodes that came back.
