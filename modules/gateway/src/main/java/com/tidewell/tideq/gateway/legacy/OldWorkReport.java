@@ -20,7 +20,7 @@ public record OldWorkReport(ClusterStatus status) {
   }
 
   private static boolean has(@Nullable NodeStatus leader, int shard, Leftover kind) {
-    return leader == null || leader.buildVersion() < ClusterVersion.V9
+    return (leader == null || leader.buildVersion() < ClusterVersion.V9)
         ? kind == Leftover.UNKNOWN
         : leader.vitals().containsKey(kind.vital(shard));
   }
