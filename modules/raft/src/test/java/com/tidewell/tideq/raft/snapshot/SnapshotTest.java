@@ -7,6 +7,8 @@ import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.raft.Story;
 import com.tidewell.tideq.raft.Trio;
 import com.tidewell.tideq.raft.message.Message.Chunk;
+import com.tidewell.tideq.simkit.KnownBug;
+import org.junit.jupiter.api.Test;
 
 class SnapshotTest {
   private static final RaftSettings SHORT_WINDOW =
@@ -83,6 +85,21 @@ class SnapshotTest {
     assertThat(trio.values(follower)).hasSizeGreaterThan(1_000);
     assertThat(trio.sent(Chunk.class).stream().map(Chunk::snapshotId).distinct()).hasSize(1);
     assertThat(trio.read(follower)).isEqualTo(numbers(1, 1_400));
+  }
+
+  @Test
+  @KnownBug("A deep replica that is far behind stays so while its leader changes every few seconds")
+  void preparationOutlastsItsLeaders() {
+    var trio = new Trio(1, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+    trio.nodes.get(follower).prepareMillis = 5_000;
+
+    for (int change = 0; change < 10; change++) {
+      trio.simulation.runFor(3_000);
+      passLeadAround(trio, follower);
+    }
+
+    assertThat(trio.values(follower)).hasSize(300);
   }
 
   @Story
