@@ -44,7 +44,8 @@ class Live:
         self.timeline.unlink(missing_ok=True)
         self.stop_file.unlink(missing_ok=True)
         self.run = nodes.begin_bench(
-            *("--rate", options.live_rate, "--queues", options.queues, "--via", "1,2"),
+            *("--rate", options.live_rate, "--size", options.live_size),
+            *("--queues", options.queues, "--via", "1,2"),
             *("--warmup", "10s", "--duration", "10h"),
             *("--timeline", self.timeline, "--stop-file", self.stop_file),
         )
@@ -223,7 +224,8 @@ def parse_options():
     parser.add_argument("--batch", type=int, default=1)
     parser.add_argument("--queues", type=int, default=3000)
     parser.add_argument("--unencrypted", action="store_true")
-    parser.add_argument("--live-rate", type=int, default=0, help="messages of 4 KB a second")
+    parser.add_argument("--live-rate", type=int, default=0, help="messages a second")
+    parser.add_argument("--live-size", type=int, default=4096)
     parser.add_argument("--unread", type=int, default=100, help="the fill's percentage of all messages")
     parser.add_argument("--drain-rate", type=int, default=0, help="as fast as it can without this")
     parser.add_argument("--warm-seconds", type=int, default=30, help="of live traffic, before it is timed")

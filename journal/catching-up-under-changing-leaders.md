@@ -29,6 +29,10 @@ If the new leader's log does not follow on from the snapshot, the pull begins an
 
 In `SnapshotTest` a pull of 9 s meets a new leader every 2 s, with a window of 16 entries. It used never to end, and now takes one snapshot.
 
+On three real processes, with two shards of 18 million messages and 3,500 live ones a second, a node was down for 130 s. As it pulled, a leader was paused for 1.5 s every 10 s.
+One shard went through six terms, and the node installed the snapshot that it had begun, 40 s after its start. The earlier build was not run so.
+Two wipes of that cluster took 32 and 48 s to the votes, and 168 and 201 s to the last body. In the one that was watched, the donors' loops were late by over 100 ms once, and nobody was deposed.
+
 The first version lost the pin on the third replica. The laggard's wish was a heartbeat older than what all were known to hold, and so seemed to come too late.
 
 Left: the step after the pages, which walks the index and took 13 to 17 s for 18 million messages, still begins again in each term. It keeps the bodies that it has fetched.

@@ -48,8 +48,8 @@ On 27 machines that held 2 billion tiny messages, 18.5 million a shard, a node w
 
 With 14 million in one shard on this machine, the old build's leader was found silent in the second of the first pull. The new one's was not, in four rebuilds. One of those ended after 153 s beside 1,000 messages a second, but the machine had six times as much work as cores. None of this has run on the 27 again.
 
-Left: a new leader still begins a snapshot anew, and a node that falls behind in a saturating fill can outlast its leaders' logs. An index of 160 MB took 30 s, a sixth of its pace, since one chunk is under way at a time.
-RocksDB can compact files that are mostly deletions, which would shorten that scan and free the rows. Its cost to the main job has not been tried.
+[A pull now outlasts its leader.](catching-up-under-changing-leaders.md) Left: a node that falls behind in a saturating fill can outlast its leaders' logs. An index of 160 MB took 30 s, a sixth of its pace, since one chunk is under way at a time.
+RocksDB [now compacts long runs of deletions](expired-keys-kept-their-room.md), which shortens that scan.
 
 ## What stands in the way
 
@@ -57,6 +57,27 @@ RocksDB can compact files that are mostly deletions, which would shorten that sc
 - **The live p99.** The fill yields to late loops, through the budget for catching up, and to queues on its own way, through its windows. It does not see its peers' logs wait for their disk.
   Here they shared one with the newcomer's flushes, which is the likeliest cause and was not shown. Try separate disks first, and then the log's sync time as a second signal to that budget.
 - **Tiny bodies** cost the newcomer's loop 1.4 µs each, a quarter of it in RocksDB's look-ups, and 0.4 µs before the vote.
+
+## Why the live p99 rose
+
+It is the shared disk, in part, and the rest is the new node's start. Three nodes of six idle cores each held 5 GB, beside 15,000 messages a second. Send p99 was taken every 2 s, in one run for each row.
+
+| The newcomer's disk | Takes leads amid its fill | Calm, ms | Until its votes | In its fill | Over all | MB/s |
+|---|---|--:|--:|--:|--:|--:|
+| Its peers' | May | 74 | 19 to 49 | 27 to 119 | 53 | 278 |
+| Its peers' | No | 12 | 22 to 43 | 19 to 32 | 33 | 260 |
+| Its own, in memory | May | 21 | 14 to 49 | 10 to 20 | 35 | 338 |
+| Its own, in memory | No | 24 | 20 to 90 | 10 to 24 | 45 | 337 |
+
+On a shared disk the donors' logs synced 335 to 410 times a second, where they had 435. With a disk of its own they kept their pace, and the fill cost the p99 nothing. So the budget got no second signal.
+The rates count from the start of the process, half of whose time went before the votes.
+
+The guess had been leads. A node that is being rebuilt takes none, but since votes come first that rule ended where the fill began. It now lasts while the fill gains ground.
+**That gained nothing here:** the newcomer took no lead in either build. The rule is kept for fills of many minutes, for [the reason that it was made for](a-zones-return.md#rebuilding-a-node).
+
+Beside a drain of 20,000 a second the p99 went from 12 to 557 ms, and the median from 6 to 22. But that is more than the live rate, on nodes that took only 45,000 sends a second.
+On five shared cores, a drain of 1,400 a second beside 2,100 gave 12 to 43 ms once its first 9 s were over. As much more live traffic in its place gave 15 to 49, and the calm was 11 to 63.
+One loop waited for the disk for 0.15 s in 40. So the rise seems to be that of any added load, and of new code in the first seconds: up to 1.3 s on the idle machine. That was not proved there.
 
 ## A wrong guess
 
