@@ -53,12 +53,17 @@ taskset -c 8-13 bin/stress --clients multiplexed --nodes 3 --polls 0 --rate 4000
 | Before, with a profiler on and 15 s after the last start | 1,745 | 12 | 90 | Yes |
 | Steps, by the loops alone | 1,024 | 0 | 41 | Yes |
 | And by the compiler | 227 | 0 | 24 | No |
+| The final build, with that hour's other changes | 71 | 0 | 18 | No |
+| Before, again, with no profiler | 991 | 0 | 78 | Yes |
+
+The price is time: from a cold node's readiness to the next stop took 12 to 17 s, where it had taken none.
 
 A zone's cut of 25 s on the same nodes shows no gain, since so small a catch-up hurts neither build. Its return had a slowest call of 114 ms before and 144 after, and leads were even after 6 s and 8. That is one run each.
 Its log showed a mistake: the node asked for its first lead at once. Its loops had been idle in the cut, and its replicas had not yet found that they lagged. A node now counts as idle only half a second into its return.
 
 ## What is left
 
+- A new cluster whose nodes warm up at their first start is paced too, since the first to finish has most leads. With load from the first second, they were even after 14 and 19 s. The timer took 5 s by design.
 - A restart that does not ask `can-stop` can still leave only cold nodes to lead.
 - A node that keeps one lead through a short fault is not paced, and gets the others back together after a second. They used to come over 4 s. The same holds for leads that balancing moves.
 - A node keeps a lead that it cannot serve until it is ejected.
