@@ -270,6 +270,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Three kinds of client for the stall benchmarks](three-kinds-of-client.md)
 - [The new admission, leads and HTTP/2, timed together](first-timing-of-the-new-controls.md)
 - [The admission by turns and the quieter leads, timed together](second-timing-of-the-new-controls.md)
+- [The saturated rate, and the later spill](the-saturated-rate.md)
+- [Why a kill behind the balancer became slower](a-kill-behind-the-balancer.md)
 - [What the fixes after 0.3.0 cost](what-the-fixes-after-0.3.0-cost.md)
 - [Counting a large backlog across trades](counting-across-trades.md)
 - [What recovery in place, the version gate and encryption cost the main job](what-0.3.0-costs.md)

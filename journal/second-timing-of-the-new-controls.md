@@ -22,8 +22,8 @@ The method is that of [the first timing](first-timing-of-the-new-controls.md): a
 | Its send p50, ms | | 8.6, 8.7, 8.6 | 7.5, 7.9, 7.6 | No higher |
 | Its send p99 | | 15, 18, 21 | 13, 22, 22 | 20 |
 
-- The kill through the balancer took 0.8 to 1.4 s in the first timing, so it may have become worse since. The two were not run side by side.
+- The kill through the balancer took 0.8 to 1.4 s in the first timing, so it may have become worse since. [The cause](a-kill-behind-the-balancer.md) was found later.
 - The build of the first rows still turned back surges of dials, which was [removed later](turning-back-a-surge.md). Its kill was not timed again.
 - The new build's runs lasted 16 to 38 s longer, which fits its first rehearsal. So its code may have been warmer.
 - The last release's first run through the balancer had stalled before the kill.
-- The lower saturated rate is not traced. A message costs the same, so fewer cores were at work. The suspects are the admission's permits, and the later spill of clients to the shards' threads.
+- The lower saturated rate was [traced later](the-saturated-rate.md). A message costs the same, so fewer cores were at work. The suspects are the admission's permits, and the later spill of clients to the shards' threads.

@@ -1,6 +1,6 @@
 # The limit on six cores
 
-**Decision.** Links pass Netty's pipeline by. Clients spill to the shards' threads later. Replies are passed on and written sooner, and the log's writer gets a busy core at once. The collector stays as it is.
+**Decision.** Links pass Netty's pipeline by. Clients spill to the shards' threads later, which was [taken back](the-saturated-rate.md). Replies are passed on and written sooner, and the log's writer gets a busy core at once. The collector stays as it is.
 **Twice the messages a core is missed, and so is 155 µs.** Past the target, in one pair of runs, the usual p99 was a third or more lower than the last release's. They did not clearly raise the highest rate within it.
 
 ## Method
