@@ -38,5 +38,5 @@ So the refusal is lost while the protocol is still to be chosen. Receives need n
 
 ## What is left
 
-- **Sends and deletes still hang so,** until the node is marked down, in 0.5 to 1.5 s. Their `alpn` is what lets the file serve nodes of `641eee0c`. With `proto h2` in its place, two runs of the rig did not end within 170 s, and we did not find out why.
+- **Sends and deletes still hang so,** until the node is marked down, in 0.5 to 1.5 s. Their `alpn` is what lets the file serve nodes of `641eee0c`. With `proto h2` in its place and TLS, no server of that backend passed its health check. We take it that the check then speaks HTTP/2, which a TLS port does not answer in clear. Without TLS, as for `behindTlsProxy`, a call got through.
 - **Receives on shared connections** would give 0.3 to 0.4 s. That needs a HAProxy in which a slow reader stops only its own stream.
