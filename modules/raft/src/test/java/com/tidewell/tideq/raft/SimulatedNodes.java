@@ -127,6 +127,10 @@ public final class SimulatedNodes<T> {
     return boots.get(node).storage;
   }
 
+  public RaftNode raft(int node) {
+    return boots.get(node).raft;
+  }
+
   public Greeter greeter(int node) {
     return boots.get(node).raft.greeter();
   }

@@ -98,6 +98,7 @@ public final class RaftLog {
 
   public void close() {
     unapplied.abandon();
+    limit.giveBack();
   }
 
   /** The newest in the log, committed or not. */
