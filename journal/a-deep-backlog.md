@@ -23,6 +23,39 @@ Messages of 4 KB went singly to 3,000 Zipf queues, and cold files were dropped f
 The pages were measured within four minutes of the fill, and so hold each message's dedup key of 28 bytes. With 222 million tiny messages on a node, and the keys expired, they took 23, which would make 99. That node restarted in 20 s, with a heap of 311 MB.
 The drain's calm p99 was taken on nodes that had run for under a minute. Why it rose was not found out.
 
+## Beside the last release
+
+Both builds ran under the same script and generator, on five shared cores. The builds are `641eee0c` and `a8ddda45`, whose storage, streams and consensus are those of 0.4.0. Each figure is one run, and every message passed its checks.
+**These backlogs are small:** the target was set for tens of gigabytes.
+
+```sh
+benchmarks/backlog.py --memory-mb 1024 --size 32768 --live-size 32768 --queues 300 --warm-seconds 5 \
+  --unread 5 --live-rate 250 --messages 2000 fill expire    # 1: 400 and 640; 30: 200 and 13000
+benchmarks/backlog.py --memory-mb 2048 --messages 150000 fill settle join drain    # no settle for the release
+```
+
+| Unread | Live a node, MB | Disk over live bytes at the fill's end: release; now | 340 s later, idle | Copies of a body |
+|---|--:|--:|--:|--:|
+| 1% | 21 | 13.1; 17.8 | 2.05; **1.84** | 3.28; 1.00 |
+| 5% | 66 | 5.9; 6.6 | 3.34; **1.31** | 1.77; 1.00 |
+| 30% | 430 | 2.95; 1.96 | 2.73; 1.04 | 0.01; 1.00 |
+| Target | | | 1.2 | 1.1 |
+
+So the ratio misses at 1% and 5%. What exceeds the live bytes was 17 to 20 MB a node in all three runs, most of it pages, where the release had 22, 154 and 740. Under load the log adds a minute or two of all traffic.
+
+| All unread, 630 MB a node of 4 KB | Release | Now | Target |
+|---|--:|--:|--:|
+| Disk over live bytes; copies, with the open segments still to go | | 1.01; 0.92 | 1.2; 1.1 |
+| Freed when a fourth node joins | 2% | 93% | 90% |
+| Reads for each message of an unpaced drain, with 50 in a mean queue | 1.003 | **0.137** | 0.1 |
+| Bytes read for each | 11,444 | 4,967 | |
+| That drain's messages a second, beside other work | 6,370 | 4,879 | |
+
+With 400 in a mean queue, a paced drain took 0.048 reads on the idle machine. A body of 4 KB had 77 bytes beside it there, and 34 of pages with its dedup key.
+[A rebuild](filling-a-replica.md#why-the-live-p99-rose) of 5 GB beside traffic ran at 260 to 338 MB/s there, and voted after 7 to 9 s of 15 to 19. Both are misses, and both builds were a little older. The release was not timed so.
+
+The first runs at 1% and 5% were given up: three clusters had started at once, with half as much traffic again, and their consumers fell behind.
+
 ## The cold copy lost a race with the fill
 
 On 27 machines, 350,000 tiny bodies a second came to each node, whose loops were 85% busy. The copy ran at 100,000: it had the fifth of one loop that background work gets, for one shard at a time.

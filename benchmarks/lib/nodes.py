@@ -65,12 +65,12 @@ class Nodes:
 
     def join(self, node):
         port = FIRST_PORT + node - 1
-        self.tideq("join", "127.0.0.1", "--port", port, "--dir", self.path(node), "--yes")
+        self.tideq("join", "127.0.0.1", "--port", port, "--dir", self.path(node), "--yes", build=SERVER)
         self.configure(node)
         self.start(node)
 
-    def tideq(self, *arguments):
-        command = [TIDEQ, "--cluster", self.dir, *map(str, arguments)]
+    def tideq(self, *arguments, build=TIDEQ):
+        command = [build, "--cluster", self.dir, *map(str, arguments)]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
 
     def begin_bench(self, *options):
