@@ -52,3 +52,26 @@ Afterwards seven generators drained their parts, at about 150,000 a second each,
 | **Loops stood still for 1 to 5 s** on nodes beside a replica that was pulling a snapshot. | 1,040 elections. One group went from term 19 to 64 in 50 s. |
 
 None of these showed on one machine, at a tenth of the depth a node and with nothing else going on.
+
+## Again, with the fixes
+
+Build `02262d3f`, on other machines of the same kind. It [copies to cold files sooner](the-brief-on-27-machines.md#4-kb-bodies-beside-the-peak), and a snapshot's pull outlasts its leader. The fill had half the window, and this time we asked `can-stop`.
+
+| | Before | Now |
+|---|---|---|
+| The fill | 3 to 4 million a second, with two pauses by hand | 2.05 million a second for 17 minutes, with none |
+| Its refusals, and its slowest send | 443,000 in the first six minutes, and 54 s | 12,000 in all, and 12 s |
+| Lines that accuse a leader | 1,700 elections in six minutes | 1,406 in 17 |
+| Disk a node, two minutes after the fill | | 11 to 13 GB |
+| Counted through the API, before and after the wipe | Equal | Equal: 2,000,000,010, in each of 60,000 queues |
+| The rate, in the 280 s after the wipe | 81,000 to 267,000 | **152,000** |
+| Attempts that got 503 | 4.7 million | 8,500 |
+| The slowest send, but for the busiest queue | 134 s | 18 s |
+| The wiped node votes again | After 50 to 230 s, and in one shard not in eight minutes | After 68 to 188 s, and in one shard not in five minutes |
+
+All 54 million messages of the load passed their checks. **The peak's rate held, and its latency did not.** The median generator's p99 was 247 ms, but the p99 of all sends outside the busiest queue was 0.2 to 6.6 s in each 20 s after the wipe.
+
+**The busiest queue fell a minute behind before the node was wiped.** It had been widened to four parts, and got 3,400 to 5,700 of its 13,000 a second for the first 80 s of the load. It then kept level, 800,000 behind, and had caught up after six minutes. Some other generators were up to 17 s behind in that first minute.
+We did not find which shard held it back. The load began 40 s after the fill had ended, when nodes were still copying, and the planner's weights were still those of the fill.
+
+We stopped before the rebuild had ended. After five minutes the node had 2.7 GB of bodies left to fetch, and `status` promised four more. Its first estimates, of two and a half hours, came while it was still pulling indexes.
