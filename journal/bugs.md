@@ -503,6 +503,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A queue was widened for a fault that had passed](bugs/widened-for-a-fault.md)
 - [Questions to a dead node waited for the next dial](bugs/questions-waited-for-a-dial.md)
 - [A replica that left kept the window that it had borrowed](bugs/closed-replica-kept-its-window.md)
+- [`salvage` could not read a queue whose policy denied its owner](bugs/salvage-obeyed-a-denial.md)
 
 ## Not bugs
 

@@ -41,6 +41,9 @@ class SalvageTest {
       }
       String own = "--port=" + cluster.endpoint(1).getPort();
       assertThat(cluster.run("salvage", copy, "--to", to, own).fails()).contains("cluster's own");
+      assertThat(cluster.run("salvage", dir, "--to", to).fails()).contains("each copy");
+      assertThat(cluster.run("salvage", copy, "--to", cluster.clusterFile()).fails())
+          .contains("is a file");
       var command = List.<Object>of("salvage", copy, "--to", to, port, "--stand-in-mb=256");
 
       var orphans = killAmid(cluster, command, to.resolve("scratch/node2/process"));
@@ -142,6 +145,8 @@ class SalvageTest {
         });
     sqs.sendMessage(r -> r.queueUrl("failing").messageBody("on its last receive"));
     sqs.receiveMessage(r -> r.queueUrl("failing").visibilityTimeout(3_600));
+    String ban = "{\"Statement\":[{\"Effect\":\"Deny\",\"Principal\":\"*\",\"Action\":\"sqs:*\"}]}";
+    sqs.setQueueAttributes(r -> r.queueUrl("dead").attributesWithStrings(Map.of("Policy", ban)));
 
     var key = cluster.admin("CreateTenant", Map.of("name", "late"));
     try (var late =

@@ -199,7 +199,18 @@ final class Harvest {
     return !before.equals(written);
   }
 
+  /** A denial binds the owner too. Not before the topics are done, which may need the grants. */
+  private void liftDenials(Queue queue) {
+    var key = keyOf(queue.tenant);
+    var question = Map.of("QueueUrl", queue.url, "AttributeNames", List.of("Policy"));
+    var answer = client.insist(key, Actions.sqs("GetQueueAttributes"), question);
+    if (!answer.at("/Attributes/Policy").asString("").contains("Deny")) return;
+    var change = Map.of("QueueUrl", queue.url, "Attributes", Map.of("Policy", ""));
+    var _ = client.insist(key, Actions.sqs("SetQueueAttributes"), change);
+  }
+
   private void writeIfGrown(Queue queue) throws IOException {
+    liftDenials(queue);
     var request = Map.of("QueueUrl", queue.url, "AttributeNames", List.of("All"));
     var key = keyOf(queue.tenant);
     var attributes = client.insist(key, Actions.sqs("GetQueueAttributes"), request);

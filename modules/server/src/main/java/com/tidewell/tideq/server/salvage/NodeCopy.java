@@ -26,6 +26,9 @@ public record NodeCopy(Path dir, NodeConfig config, Set<Integer> shards, String 
 
   /** Refuses the directory of a node that runs. */
   public static NodeCopy read(Path dir) throws IOException {
+    UserException.require(
+        Files.exists(NodeConfig.file(dir)),
+        dir + " has no node.yaml. Name each copy of a node's directory.");
     var config = NodeConfig.read(dir);
     var data = NodeConfig.dataDir(dir);
     UserException.require(

@@ -67,6 +67,8 @@ public final class Salvage implements AutoCloseable {
           !Files.exists(source) || copy.fingerprint().startsWith(Files.readString(source)),
           folderOf(copy) + " is of another copy of that node. Choose another --to.");
     }
+    UserException.require(
+        !Files.isRegularFile(folder), folder + " is a file. Choose a new folder for --to.");
     Files.createDirectories(folder);
     UserException.require(
         Files.exists(folder.resolve(LOCK)) || MoreFiles.listFiles(folder).isEmpty(),
