@@ -66,6 +66,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [A drained leader left its stream before its state, and a send waited](bugs/drained-leader-left-its-stream-first.md)
 - [A node stopped while it noted keys' last uses](bugs/view-changed-while-it-was-copied.md)
 - [CloudWatch counted sends that were never made](bugs/wide-counts-were-scaled.md)
 - [A restored site went on with a tenant's removal](bugs/restored-site-destroyed-a-tenant.md)
