@@ -72,6 +72,6 @@ Build `02262d3f`, on other machines of the same kind. It [copies to cold files s
 All 54 million messages of the load passed their checks. **The peak's rate held, and its latency did not.** The median generator's p99 was 247 ms, but the p99 of all sends outside the busiest queue was 0.2 to 6.6 s in each 20 s after the wipe.
 
 **The busiest queue fell a minute behind before the node was wiped.** It had been widened to four parts, and got 3,400 to 5,700 of its 13,000 a second for the first 80 s of the load. It then kept level, 800,000 behind, and had caught up after six minutes. Some other generators were up to 17 s behind in that first minute.
-We did not find which shard held it back. The load began 40 s after the fill had ended, when nodes were still copying, and the planner's weights were still those of the fill.
+We did not find which shard held it back. The load began under a minute after the fill had ended, when nodes were still copying to cold files.
 
 We stopped before the rebuild had ended. After five minutes the node had 2.7 GB of bodies left to fetch, and `status` promised four more. Its first estimates, of two and a half hours, came while it was still pulling indexes.
