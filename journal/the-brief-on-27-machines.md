@@ -67,3 +67,46 @@ All 101 million messages of the peak passed their checks. Sixteen generators fin
 The drain ran at 100,000 a second, with a delete p99 of at most 345 ms. For its last 100 s the peak ran beside it: the median generator's p99 was 113 ms, but one shard, with a replica on a machine that had lost 2.7 cores to its host, backed up for 14 s.
 
 **A wrong guess** was that the mean disk is what counts. On disks this small, the minute or two of live traffic that a busy node's log holds is a third of the disk.
+
+## The frozen build
+
+Build `f03e75ae`, on the machines of [the second run on 2 billion](two-billion-on-27-machines.md#again-with-the-fixes). One load ran for 26 minutes over HTTP/2, from a new cluster with nothing set by hand. All its 219 million messages passed the generators' checks.
+The hosts took more of these machines than of the earlier ones: 0.15 cores of the median one, 1.5 of the 90th percentile and 2.4 of the worst. A bare round trip between two nodes had a p50 of 8.7 ms and a p99 of 48.
+
+**The history checker did not run.** It waits until no replica is 500 entries behind, and one follower of a busy shard, on a starved machine, never was for long.
+
+### Ten minutes, with backups
+
+They began 45 s after the load had reached 150,000.
+
+| Sends | Rate | p50 | p99 | Slowest |
+|---|--:|--:|--:|--:|
+| All | 150,000, and 97% in the worst 5 s | 27 ms | **10 s** | 21 s |
+| The busiest queue | 13,200 | 47 ms | 16 s | 21 s |
+| The next | 6,500 | 41 ms | 2.4 s | 7 s |
+| The other 59,998 | 130,500 | 26 ms | 119 ms | 2.6 s |
+
+The busiest queue was widened to five parts 39 s into the ramp, yet stayed a little short of its rate for two more minutes. It recovered as the planner took leads off two starved nodes, and its p99 was then 90 to 180 ms in all minutes but one.
+The next was never widened, though `status` advised it throughout. It backed up in the last three minutes, around the time that three nodes' shares were cut.
+So a queue that takes most of a shard has no reserve for a starved machine among its three. Widening sooner and further is the next thing to try.
+
+A cut was stored every 10 s. The store took 14 GB in eleven minutes, while clients sent about 390, which is under 4%.
+
+### Faults
+
+Backups were off by then. In calm the p99 of each 5 s was 60 to 90 ms, and the slowest send took 0.2 to 0.4 s.
+
+| Fault | Rate in the worst 5 s | Slowest send | [The first run](where-the-time-goes.md#faults-at-150000) |
+|---|--:|--:|---|
+| 32 busy loops starve a machine for 30 s | 99% | 4.7 s | 2.5 s |
+| A machine is cut off, loses power and its unsynced writes, and starts 11 s later | 99% | 0.6 s, and 0.4 s after its start | 0.6 and 1.9 s, with a kill for the power cut |
+| A zone is cut off for 40 s, from the clients too | 96% | 1.4 s | 93%, 1.3 s |
+| It returns | 99% | **0.9 s** | 6.6 s |
+| All nodes restart, in eight minutes | 98% | **4.7 s,** and 1,162 attempts got 503 | 91%, 18 s, 28,000 |
+
+Calls that were under way to a silent node waited for the generator's timeout of 15 s, and a few for two. We did not mark those nodes as faulty, so the table leaves out the 10 and 20 s in which such calls ended.
+Three nodes of one zone restarted at a time, once the last three were ready and `can-stop` allowed it. A stop took 7 s, and a start 19 to 49. [Taking leads back in steps](taking-leads-back.md) is the change that bears on a zone's return. The restart also had a gentler script than before, so its gain is not that change's alone.
+
+### The ceiling
+
+With 78,000 messages under way it was **256,000** a second over 30 s, at 274 µs, and 51,000 attempts got 503. The earlier machines gave 294,000. The tunnel was 75 to 86% busy and the fullest loop 70 to 82%, while a tenth of the machines had lost 1.9 cores or more. We did not run the bare program on them, so we cannot say how much of the fall is the machines'.
