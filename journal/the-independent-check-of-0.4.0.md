@@ -54,6 +54,9 @@ The nine runs above had 1,015,199 attempts and 348,739 messages. The records and
 | Several loops | On more than one thread in 6,571 of 6,958 samples |
 | The rest | 119,081 FIFO messages, 24,707 dead letters, 54,740 copies from topics, and 3,698 answered purges |
 
+**After the last fix,** on `a35e4be2`, there was time for two short runs, of 78,885 attempts and 13 episodes. One had an added shard, a wipe, drains and a restore, with TLS. The other had the upgrade, an old disk, a drain and a removal.
+Both held, with alarms only of the documented kinds below. Neither had a second fault while bodies were still missing.
+
 **Races.** 48 clients made some 40 kinds of changes and listings at once, while `tideq bench` kept the loops on several threads. In three runs, of 155,520 calls, there was no 500 and no exit.
 
 **The checker can fail.** It reported each of 18 wrong answers that were planted in a record, such as a cold message that the restored site lacks. That was shown before its last change, and after it.
