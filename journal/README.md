@@ -284,6 +284,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [A thousand nodes](a-thousand-nodes.md), and [their status](a-status-of-a-thousand.md)
 - [Reading a diverged replica with one command](salvage.md)
 - [The brief's numbers, on 27 machines](the-brief-on-27-machines.md)
+- [The figures of 0.3.0, and of early builds of 0.4.0](figures-of-0.3.0.md)
 - [The runs of 0.3.0's features](feature-runs-of-0.3.0.md)
 - [The load generator](load-generator.md)
 - [Tideq 0.3.0 beside other queues](peers-in-0.3.0.md)

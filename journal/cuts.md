@@ -96,7 +96,7 @@ Finished messages wait about a second for their release, and a cut uploaded them
 Leaving out finished bodies at the upload would need the state store's still, which may be on another node, and a restore would see them as lost. Instead each node has its sweepers run as it is armed, and answers 60 ms later. Three runs then gave 2.1, 2.1 and 2.2%.
 
 Those 27 machines showed no cost above their noise, before that change: 1.67 cores of loops a node without the backup, and 1.63 with it, in one run of 45 and 120 s. Cuts came every 10.0 s.
-[The manual](../docs/performance/features.md#backups) has the local figures. Half of the backup's 2.9% is on the loops, and half on its own threads. A first benchmark started the generator anew for each turn, and measured only that generator's warming up.
+[A record](figures-of-0.3.0.md#backups) has the local figures. Half of the backup's 2.9% is on the loops, and half on its own threads. A first benchmark started the generator anew for each turn, and measured only that generator's warming up.
 
 ### The restore
 

@@ -1,6 +1,6 @@
 # The runs of 0.3.0's features
 
-**A record** of the single runs from which [Performance of features](../docs/performance/features.md) quotes.
+**A record** of the single runs from which [Performance of features](figures-of-0.3.0.md) quotes.
 
 ## Fair queues
 

@@ -46,4 +46,4 @@ Comparing builds told nothing. They ran side by side on eight cores each, at 5,0
 | On the first eight cores | 524 | 471 |
 | On the others, where both builds fell behind | 536 | 594 |
 
-[The manual](../docs/performance/features.md) has the scrapes. Their means suggest 4% with every tenant scraping three nodes, but windows of one pace differ by more.
+[A record](figures-of-0.3.0.md) has the scrapes. Their means suggest 4% with every tenant scraping three nodes, but windows of one pace differ by more.
