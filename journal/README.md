@@ -261,6 +261,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [The last checks of 0.3.0](the-last-checks-of-0.3.0.md)
 - [The checks of the fixes after 0.3.0](checks-of-the-fixes-after-0.3.0.md)
 - [The independent check of 0.4.0](the-independent-check-of-0.4.0.md)
+- [The last checks of 0.4.0](the-last-checks-of-0.4.0.md)
 - [Tests that were changed after they failed](tests-changed-after-failing.md)
 - [Reading the new data path for faults](reading-for-faults.md)
 - [The time of the test suite](the-time-of-the-test-suite.md)

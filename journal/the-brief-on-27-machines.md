@@ -110,3 +110,15 @@ Three nodes of one zone restarted at a time, once the last three were ready and 
 ### The ceiling
 
 With 78,000 messages under way it was **256,000** a second over 30 s, at 274 µs, and 51,000 attempts got 503. The earlier machines gave 294,000. The tunnel was 75 to 86% busy and the fullest loop 70 to 82%, while a tenth of the machines had lost 1.9 cores or more. We did not run the bare program on them, so we cannot say how much of the fall is the machines'.
+
+### 4 KB bodies, again
+
+The copy to cold files now begins sooner on a small disk. We gathered 30 million, a tenth fewer than before, and then drained them. The peak ran throughout.
+
+| | The backlog's rate | The peak's rate | Its p50, p99 and slowest send | Its attempts that got 503 |
+|---|--:|--:|---|--:|
+| The gather, 300 s | 99,700 | 150,000 | 47 ms, 3.1 s, 16 s | 101,000 |
+| The drain, 300 s | 99,850 | 150,000 | 35 ms, 188 ms, 3.9 s | 500 |
+
+**Every one of the 30,000,010 was drained and checked,** as were the peak's 102 million. Near the gather's end the disks were 63% full on average, and from 35% to full: one node had no room, and its shards went on without it. No node was more than 2.9 GB behind with its copy when we looked.
+The tail in the gather is worse than in the first 140 s of the first run, on better machines. It began within 20 s, when the disks were nearly empty, and we did not trace it.
