@@ -18,8 +18,8 @@ On [1,000 small nodes](a-thousand-nodes.md) `tideq status` took 30 s, and called
 | Wait longer | Handshakes that overlap all end late together, and a greeting has only 3 s. Not built. |
 | **Two levels** | No node opens over about 60 links, nor over 16 at once. `RELAY_REPORT` was there for cut links, so the last release can relay. |
 
-Each helper has the same share every time, so later calls find their links open. Where the sample shows many silent nodes, each helper asks more at once, as those cost no handshake. So an asker that is cut off still answers.
-A node whose time ran out is asked a second time, through another helper. One that refused its link is not, so killed nodes cost no wait. A survey of up to eight nodes is as it was.
+Each relay has the same share every time, so later calls find their links open. Where the sample shows many silent nodes, each relay asks more at once, as those cost no handshake. So an asker that is cut off still answers.
+A node whose time ran out is asked a second time, through another relay. One that refused its link is not, so killed nodes cost no wait. A survey of up to eight nodes is as it was.
 
 `nodes can-stop`, `upgrade finalize` and `encryption` use the same survey. `key revoke` called every node itself, and past 32 nodes now calls only those that a census has not seen with the change.
 

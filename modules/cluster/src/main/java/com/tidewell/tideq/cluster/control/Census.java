@@ -97,37 +97,37 @@ final class Census {
 
   /** By the node that is to ask them, the nodes outside the sample. */
   private Multimap<Integer, Integer> shares(int turn) {
-    var helpers = helpers();
+    var relays = relays();
     var shares = TreeMultimap.<Integer, Integer>create();
     for (int i = 0; i < rest.size(); i++)
-      shares.put(helpers.get((i + turn) % helpers.size()), rest.get(i));
+      shares.put(relays.get((i + turn) % relays.size()), rest.get(i));
     return shares;
   }
 
-  private List<Integer> helpers() {
+  private List<Integer> relays() {
     var answered = sample.stream().filter(reports::containsKey).toList();
     return answered.isEmpty() ? List.of(control.self()) : answered;
   }
 
   /** Silent nodes cost no handshakes, and the sample shows how many of those to expect. */
   private int width() {
-    return LINKS_AT_ONCE * Math.max(1, sample.size()) / helpers().size();
+    return LINKS_AT_ONCE * Math.max(1, sample.size()) / relays().size();
   }
 
   private void ask(Multimap<Integer, Integer> shares, int width, Runnable next) {
     Gather.<Integer, Boolean>inTurns(
         shares.keySet(),
         SAMPLE,
-        (helper, done) ->
+        (relay, done) ->
             Gather.<Integer, Boolean>inTurns(
-                shares.get(helper),
+                shares.get(relay),
                 width,
-                (node, over) -> ask(helper, node, () -> over.accept(true)),
+                (node, over) -> ask(relay, node, () -> over.accept(true)),
                 _ -> done.accept(true)),
         _ -> next.run());
   }
 
-  private void ask(int helper, int node, Runnable done) {
+  private void ask(int relay, int node, Runnable done) {
     long leftMillis = job.millisLeft();
     Consumer<List<Report>> take =
         heard -> {
@@ -136,7 +136,7 @@ final class Census {
             overdue.add(node);
           done.run();
         };
-    if (helper == control.self()) {
+    if (relay == control.self()) {
       control.order(
           job,
           node,
@@ -148,7 +148,7 @@ final class Census {
     }
     control.order(
         job,
-        helper,
+        relay,
         Orders.RELAY_REPORT,
         new Orders.ForNode(node),
         2 * Control.REPORT_MILLIS,
