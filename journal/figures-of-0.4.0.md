@@ -26,6 +26,20 @@ TIDEQ_SERVER=BUILD/bin/tideq WARM=45 HOLD=8 HTTP2_WARM=16 taskset -c 0-15 benchm
 - HTTP/2 ran second on the same nodes, which were therefore warmer.
 - A step counts only if 98% of its rate was served, and in 8 s the measure's own edges take about 1% of that. This cost the old build's first run its 18,000 (3,000 a core), and HTTP/2's first its 23,000 (3,833). By p99 alone the old median is still 3,000.
 
+### Is it the spill?
+
+We suspected that [the earlier spill of clients](../modules/transport/src/main/java/com/tidewell/tideq/transport/ThreadPools.java), which `254885f1` had put back, made those stalls. So we alternated the last build, `d96fc1b6`, with the same less that commit. The command was as above, without HTTP/2.
+
+| | `d96fc1b6` | With the later spill |
+|---|---|---|
+| A core, with send p99 within 20 ms | 3,000; 3,000; 3,000 | 3,333; 2,666; 2,666 |
+| Send p99 at 18,000, ms | 20; 17; 15 | 90; 139; 47 |
+| At 20,000 | 2,032; 23; 23 | 18; 57; 27 |
+| The worst p99.9 of any step, s | 4.7; 0.06; 1.4 | 0.16; 0.72; 0.11 |
+| Closed loop: µs | 188; 192; 212 | 183; 171; 178 |
+
+The later spill carries no more within 20 ms, so it stays out. Only the earlier one stalled for over a second, though, so the guess may be half right. The same code had given 2,333 to 2,666 an hour before: steps of 8 s cannot tell this release from the last.
+
 ## On sixteen cores
 
 Build `dc061b5e`, with `benchmarks/cost.sh real saturated`. The host withheld 10 s in the old build's first run, and under 2 s in the others.
