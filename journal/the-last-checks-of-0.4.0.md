@@ -21,6 +21,8 @@ All are of the two families whose clusters start on version 8.
 | 7821360, 7830077 | A restored cluster refuses a call as overtaken | Both had clock jumps before. Not traced. |
 | 7821425 | A topic takes no publish for 120 s | Every group had a leader. Each refusal in that time came from the node that was cut off, so the simulator's client seems at fault. |
 
-## A test that failed once
+## Two tests that failed once
 
 `AcceptorTest.anOverworkedThreadGetsNoConnections` failed in the whole suite on `d96fc1b6`: the busy thread was given a connection. It had passed there on `f03e75ae`, with the same code of the transport, and then passed 14 times alone. It depends on threads' loads as the clock measures them. We did not find the cause, and changed nothing.
+
+`SharedTopicsTest.aSuspendedPartnersQueueTakesNoCopyUntilItIsResumed` failed in the same run: a receive got 403 just after its tenant was resumed. **That is a wrong answer, and it is open.** By our reading a resumption is answered once the catalog has it, and a node refuses a suspended tenant by its own copy, which may lag. It should wait for every node, as a suspension does. We did not reproduce it.
