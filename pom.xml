@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.tidewell.tideq</groupId>
   <artifactId>tideq</artifactId>
-  <version>0.4.0</version>
+  <version>0.4.1</version>
   <packaging>pom</packaging>
   <description>A replicated, SQS-compatible message queue.</description>
   <licenses>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.tidewell.tideq</groupId>
     <artifactId>tideq</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tideq-acceptance</artifactId>

@@ -38,7 +38,7 @@ class MigrateTest {
       assertThat(cluster.run("status").succeeds()).contains("tideq upgrade finalize");
       assertThat(bodiesOfAQueue(cluster)).containsExactly("first", "second");
       cluster.run("upgrade", "finalize").succeeds();
-      assertThat(versions(cluster)).containsExactly(9, 9, 9);
+      assertThat(versions(cluster)).containsExactly(10, 10, 10);
       DevCluster.await(
           "no old work is left",
           () -> {

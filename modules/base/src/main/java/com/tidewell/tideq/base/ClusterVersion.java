@@ -21,8 +21,11 @@ public final class ClusterVersion {
   /** That of 0.4.0. */
   public static final int V9 = 9;
 
+  /** That of 0.4.1. */
+  public static final int V10 = 10;
+
   /** The newest that this build knows. No form is gated on it, since the next release moves it. */
-  public static final int CURRENT = V9;
+  public static final int CURRENT = V10;
 
   /** Ends the message of whatever is refused for want of a later version. */
   public static final String REMEDY =

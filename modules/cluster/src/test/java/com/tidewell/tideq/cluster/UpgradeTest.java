@@ -21,7 +21,7 @@ class UpgradeTest {
     cluster.join(1, 4, "");
     cluster.awaitReady();
 
-    assertThat(versions(cluster)).containsExactly(9, 9, 9, 9);
+    assertThat(versions(cluster)).containsExactly(10, 10, 10, 10);
   }
 
   @Test
@@ -50,7 +50,7 @@ class UpgradeTest {
 
     assertThat(finalizeUpgrade(cluster, Set.of())).isEmpty();
 
-    assertThat(versions(cluster)).containsExactly(9, 9, 9);
+    assertThat(versions(cluster)).containsExactly(10, 10, 10);
     assertThat(cluster.drain(3, queue)).containsExactly("before");
   }
 
@@ -66,7 +66,7 @@ class UpgradeTest {
 
     cluster.start(3);
     cluster.awaitReady();
-    assertThat(versions(cluster)).containsExactly(9, 9, 9);
+    assertThat(versions(cluster)).containsExactly(10, 10, 10);
   }
 
   @Test
@@ -90,7 +90,7 @@ class UpgradeTest {
 
     assertThat(finalizeUpgrade(cluster, Set.of(3))).containsExactly(3);
 
-    assertThat(versions(cluster)).containsExactly(9, 9, 0);
+    assertThat(versions(cluster)).containsExactly(10, 10, 0);
   }
 
   @Test
@@ -102,7 +102,7 @@ class UpgradeTest {
     cluster.start(1);
     cluster.awaitReady();
 
-    assertThat(versions(cluster)).containsExactly(9, 9, 9);
+    assertThat(versions(cluster)).containsExactly(10, 10, 10);
   }
 
   static IntStream moments() {
@@ -129,7 +129,7 @@ class UpgradeTest {
 
     var versions = Set.copyOf(versions(cluster));
     assertThat(versions).hasSize(1);
-    if (someWereCurrent) assertThat(versions).containsExactly(9);
+    if (someWereCurrent) assertThat(versions).containsExactly(10);
     assertThat(finalizeUpgrade(cluster, Set.of())).isEmpty();
     assertThat(cluster.drain(3, queue)).containsExactly("before");
   }

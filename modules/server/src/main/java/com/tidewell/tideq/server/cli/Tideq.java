@@ -41,7 +41,7 @@ import tools.jackson.databind.JsonNode;
     description = "A replicated, SQS-compatible message queue.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    version = "tideq 0.4.0",
+    version = "tideq 0.4.1",
     subcommands = {
       DevCommand.class,
       InitCommand.class,
