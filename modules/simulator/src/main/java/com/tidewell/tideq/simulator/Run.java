@@ -14,6 +14,7 @@ import com.tidewell.tideq.simulator.clients.Handouts;
 import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.clients.Ledger;
 import com.tidewell.tideq.simulator.clients.MoveLedger;
+import com.tidewell.tideq.simulator.clients.QuietShard;
 import com.tidewell.tideq.simulator.clients.Redrives;
 import com.tidewell.tideq.simulator.clients.TopicLedger;
 import com.tidewell.tideq.simulator.clients.Workload;
@@ -102,6 +103,7 @@ final class Run {
     phase("drain");
     workload.drain();
     checkHistory();
+    if (backup != null) backUpAQuietShard(backup);
     audit.demandEqualReplicas();
     audit.demandEmptyLogs();
     boolean mayLose = workload.hasTopics() || Workload.hasRemovals(world);
@@ -112,6 +114,15 @@ final class Run {
     if (!ReuseRun.isPartOf(world)) return;
     phase("dedup IDs are used again");
     new ReuseRun(world, raftWatch, this::recover).play(workload::makeRoomInCatalog);
+  }
+
+  private void backUpAQuietShard(BackupWatch backup) {
+    phase("a quiet shard is backed up");
+    workload.makeRoomInCatalog();
+    var quiet = new QuietShard(world);
+    quiet.play(() -> backup.awaitCuts(1));
+    backup.demandAWholeArchive();
+    quiet.empty();
   }
 
   /** It comes last, since a loss undoes what the history has been promised. */

@@ -59,7 +59,8 @@ final class BodyUpload {
       runs = joined(repack.runs(), runs.subList(repack.replaces(), runs.size()));
       repack = null;
     } else if (repack == null && task.isBloated(runs, held.liveBytes())) {
-      repack = new Repack(runs.size(), sinceMillis, BodyPosition.START, List.of());
+      // The closed runs have that very millisecond's messages too, whose rows may not change again.
+      repack = new Repack(runs.size(), sinceMillis + 1, BodyPosition.START, List.of());
     }
     closed = runs.subList(0, repack == null ? 0 : repack.replaces());
     fresh = copierAfter(runs.subList(closed.size(), runs.size()));

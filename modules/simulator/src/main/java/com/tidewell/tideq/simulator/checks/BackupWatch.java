@@ -123,7 +123,12 @@ public final class BackupWatch {
 
   private void demandAFreshCut() {
     store.behave(0, 20);
-    int wanted = cuts + 2;
+    awaitCuts(2);
+  }
+
+  /** Returns soon after so many more are stored. */
+  public void awaitCuts(int count) {
+    int wanted = cuts + count;
     world.demand("the backup takes a cut", PATIENCE_MILLIS, () -> !isSet || cuts >= wanted);
   }
 
