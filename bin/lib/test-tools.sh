@@ -92,7 +92,7 @@ install_minio() {
 
 # The last release, from this repository's history: .tools/previous/bin/tideq
 install_previous() {
-  local release=641eee0c
+  local release=8c09bfe9
   need git "the last release"
   git -C "$tools/.." cat-file -e "$release" || {
     echo "test-tools: the test of upgrades needs the commit $release. In a shallow clone, run 'git fetch --unshallow'." >&2

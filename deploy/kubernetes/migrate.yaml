@@ -1,4 +1,4 @@
-# Migrates a stopped node's data from before format 8. Replace ORDINAL: docs/operations/upgrades.md.
+# Migrates a stopped node's data from before format 9. Replace ORDINAL: docs/operations/upgrades.md.
 apiVersion: batch/v1
 kind: Job
 metadata:

@@ -471,7 +471,7 @@ class GuardsTest {
 
   @Test
   void anUnfinishedUpgradeHoldsBackOnlyLaterActions() throws Exception {
-    int version = ClusterVersion.V8;
+    int version = ClusterVersion.V9;
     var archive =
         DevCluster.ROOT.resolve(
             "modules/acceptance/src/test/formats/version-%d.tar.gz".formatted(version));

@@ -12,14 +12,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Data from before format 8 runs only once it is migrated, and that raises no other node. */
+/** Data from before format 9 runs only once it is migrated, and that raises no other node. */
 @Timeout(600)
 class MigrateTest {
   @Test
   void aStoppedClusterIsMigratedStartedAndFinalized() throws Exception {
-    try (var cluster = stoppedOn(7)) {
+    try (var cluster = stoppedOn(8)) {
       var identity = cluster.nodeDir(1).resolve("data/identity");
       byte[] before = Files.readAllBytes(identity);
       assertThat(Program.run(DevCluster.LAUNCHER, "node", "--dir", cluster.nodeDir(1)).fails())
@@ -67,10 +67,9 @@ class MigrateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, false", "6, true", "7, false", "7, true"})
-  void aMigratedOrEmptyNodeWaitsUntilTheLastReleaseIsFinalized(int format, boolean isEmptied)
-      throws Exception {
-    try (var cluster = stoppedOn(format)) {
+  @ValueSource(booleans = {false, true})
+  void aMigratedOrEmptyNodeWaitsUntilTheLastReleaseIsFinalized(boolean isEmptied) throws Exception {
+    try (var cluster = stoppedOn(8)) {
       for (int id : cluster.ids()) cluster.restart(id, previous());
       for (int id : cluster.ids()) cluster.awaitReady(id);
       assertThat(migrate(cluster, 3).fails()).contains("in use by a running node");
@@ -81,15 +80,15 @@ class MigrateTest {
       cluster.restart(3);
 
       var log = cluster.nodeDir(3).resolve("node.log");
-      while (!Files.readString(log).contains("in a format older than 8")) Thread.sleep(100);
+      while (!Files.readString(log).contains("in a format older than 9")) Thread.sleep(100);
       cluster.stop(3);
-      assertThat(versions(cluster)).containsExactly(format, format, 0);
+      assertThat(versions(cluster)).containsExactly(8, 8, 0);
 
       Program.run(previous(), "--cluster", cluster.clusterFile(), "upgrade", "finalize", "--gone=3")
           .succeeds();
       cluster.restart(3);
       cluster.awaitReady(3);
-      DevCluster.await("all have version 8", () -> versions(cluster).equals(List.of(8, 8, 8)));
+      DevCluster.await("all have version 9", () -> versions(cluster).equals(List.of(9, 9, 9)));
       assertThat(bodiesOfAQueue(cluster)).containsExactly("first", "second");
     }
   }

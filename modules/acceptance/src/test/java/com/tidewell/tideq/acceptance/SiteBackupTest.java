@@ -412,7 +412,7 @@ class SiteBackupTest {
         .messageId();
   }
 
-  private static List<Message> drain(SqsClient sqs, String url) {
+  static List<Message> drain(SqsClient sqs, String url) {
     var found = new ArrayList<Message>();
     while (true) {
       var batch = sqs.receiveMessage(get -> get.queueUrl(url).maxNumberOfMessages(10)).messages();

@@ -10,15 +10,12 @@ package com.tidewell.tideq.base;
 public final class ClusterVersion {
   /**
    * That of a node which has yet to learn its cluster's, since its disk was empty or has been
-   * migrated. It writes the forms of {@link #V8}, and raises nobody. Every build since 0.2.0 takes
+   * migrated. It writes the forms of {@link #V9}, and raises nobody. Every build since 0.2.0 takes
    * this number from an empty disk's greeting.
    */
   public static final int NONE = 6;
 
-  /** That of the last release, and the oldest whose forms this build writes. */
-  public static final int V8 = 8;
-
-  /** That of 0.4.0. */
+  /** That of 0.4.0, and the oldest whose forms this build writes. */
   public static final int V9 = 9;
 
   /** That of 0.4.1. */
@@ -55,6 +52,6 @@ public final class ClusterVersion {
   }
 
   private static boolean isKnown(int version) {
-    return version >= V8 && version <= CURRENT;
+    return version >= V9 && version <= CURRENT;
   }
 }

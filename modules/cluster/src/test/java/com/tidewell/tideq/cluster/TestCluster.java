@@ -124,7 +124,7 @@ public final class TestCluster {
 
   /** As if every node had been upgraded from the last release, and none finalized. */
   public static TestCluster unfinalized(long seed, int nodes, int shards) {
-    return onVersion(ClusterVersion.V8, seed, nodes, shards);
+    return onVersion(ClusterVersion.V9, seed, nodes, shards);
   }
 
   public static TestCluster onVersion(int version, long seed, int nodes, int shards) {

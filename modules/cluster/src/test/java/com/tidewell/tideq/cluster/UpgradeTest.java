@@ -34,7 +34,7 @@ class UpgradeTest {
     cluster.start(2, 3);
     cluster.awaitReady();
 
-    assertThat(versions(cluster)).containsExactly(8, 8, 8, 8);
+    assertThat(versions(cluster)).containsExactly(9, 9, 9, 9);
   }
 
   @Test
@@ -61,7 +61,7 @@ class UpgradeTest {
 
     assertThatThrownBy(() -> finalizeUpgrade(cluster, Set.of()))
         .hasMessageContaining("[3] do not answer");
-    assertThat(versions(cluster)).containsExactly(8, 8, 0);
+    assertThat(versions(cluster)).containsExactly(9, 9, 0);
     assertThat(finalizeUpgrade(cluster, Set.of(3))).containsExactly(3);
 
     cluster.start(3);

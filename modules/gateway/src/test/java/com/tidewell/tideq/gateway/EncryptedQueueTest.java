@@ -10,9 +10,7 @@ import com.tidewell.tideq.api.Recipient;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.encryption.Keyring;
@@ -97,26 +95,6 @@ class EncryptedQueueTest {
 
     assertThat(bodies(node.call("ReceiveMessage", "{" + URL + "jobs'}"))).containsExactly("b");
     assertThat(handedBack()).containsExactly("1: " + Call.Change.UNREADABLE);
-  }
-
-  @Test
-  void onVersion8ATimeoutOfZeroMakesVisibleAtOnceOnlyWhatTheNodeCanRead() {
-    node = new TestNode(new Gateway(settings, (_, _) -> false, _ -> {}), ClusterVersion.V8);
-    var earlier = new MasterKey(MasterKey.DEFAULT_ALIAS, Bytes.utf8("e".repeat(32)));
-    var later = new MasterKey(MasterKey.DEFAULT_ALIAS, Bytes.utf8("l".repeat(32)));
-    create("jobs", "'VisibilityTimeout':'0'");
-    for (var key : List.of(earlier, later)) {
-      settings.keyring().hold(List.of(key));
-      var _ = node.tenants.useMasterKey(key.alias(), key.id(), null);
-      send("jobs", key.id() == earlier.id() ? "a" : "b");
-    }
-
-    assertThat(bodies(receive("jobs"))).containsExactly("b");
-    assertThat(lastReceive().visibilitySeconds()).isPositive();
-    assertThat(lastReceive().recipient()).isNull();
-    assertThat(handedBack()).containsExactly("2: 0", "1: " + Call.Change.UNREADABLE);
-    assertThat(node.shards.callsOf(Call.ChangeVisibility.class).getFirst().stamp())
-        .isEqualTo(AttemptStamp.OF_ITS_RECEIVE);
   }
 
   @Test

@@ -11,8 +11,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /**
  * Keys, payloads, IDs and receipts outlive an upgrade. The expected text was recorded before the
@@ -37,13 +36,12 @@ class StoredFormsTest {
     "attempt=1; max=3"
   };
 
-  private TestNode node = new TestNode();
+  private final TestNode node = new TestNode();
   private final List<String> lines = new ArrayList<>();
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void allThatIsStoredOrHandedOutIsAsItWas(boolean finalized) throws IOException {
-    if (!finalized) node = TestNode.unfinalized();
+  @Test
+  void allThatIsStoredOrHandedOutIsAsItWas() throws IOException {
+
     node.call("CreateQueue", "{'QueueName':'jobs'}");
     node.call(
         "CreateQueue",
@@ -73,12 +71,10 @@ class StoredFormsTest {
     var recorded = Resources.readLines(Resources.getResource("stored-forms.txt"), UTF_8);
     recorded.replaceAll(line -> line.replace(" tag 7 ", " tag " + (HASH_OF_GROUP + 7) + " "));
     // From version 9, a dedup ID's key says that it is one, and payloads are lean.
-    if (finalized) {
-      recorded.replaceAll(line -> line.replace("attempt=0]", "attempt=" + AttemptTag.NAMED + "]"));
-      var lean = Resources.readLines(Resources.getResource("lean-payloads.txt"), UTF_8).iterator();
-      var payload = Pattern.compile("(?<= payload ).*");
-      recorded.replaceAll(line -> payload.matcher(line).replaceFirst(_ -> lean.next()));
-    }
+    recorded.replaceAll(line -> line.replace("attempt=0]", "attempt=" + AttemptTag.NAMED + "]"));
+    var lean = Resources.readLines(Resources.getResource("lean-payloads.txt"), UTF_8).iterator();
+    var payload = Pattern.compile("(?<= payload ).*");
+    recorded.replaceAll(line -> payload.matcher(line).replaceFirst(_ -> lean.next()));
     assertThat(lines).containsExactlyElementsOf(recorded);
   }
 

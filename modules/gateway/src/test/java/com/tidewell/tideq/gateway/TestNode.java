@@ -66,11 +66,6 @@ final class TestNode {
     return plain.toBytes();
   }
 
-  static TestNode unfinalized() {
-    var settings = new GatewaySettings(SECRET, null, 64 << 20, Integer.MAX_VALUE);
-    return new TestNode(new Gateway(settings, (_, _) -> false, _ -> {}), ClusterVersion.V8);
-  }
-
   TestNode(Gateway gateway, int version) {
     backend =
         new Backend(

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.simulator;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.simulator.checks.CopyAudit;
 import com.tidewell.tideq.simulator.checks.RaftWatch;
 import com.tidewell.tideq.simulator.clients.Reusers;
@@ -40,10 +39,7 @@ final class ReuseRun {
   /** It draws nothing, so all seeds replay as they did up to here. */
   static boolean isPartOf(World world) {
     return world.simulation.seed() % 8 == 0
-        && world.machines().stream()
-            .map(Machine::boot)
-            .allMatch(boot ->
-                boot.isListening() && boot.node().backend(0).version().atLeast(ClusterVersion.V9));
+        && world.machines().stream().map(Machine::boot).allMatch(boot -> boot.isListening());
   }
 
   void play(Runnable makeRoom) {

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.storage;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.storage.GroupStorage.Haste;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -66,7 +65,7 @@ final class Compactor {
 
   private final StorageSettings settings;
   private final Loop worker;
-  private final ClusterVersion version;
+
   private final Reclaimer reclaimer;
   private final ColdFiles coldFiles;
   private final ColdReads reads;
@@ -96,7 +95,7 @@ final class Compactor {
 
   Compactor(Group.Shared node, Loop worker, Reclaimer reclaimer, ColdFiles files, Groups groups) {
     settings = node.settings();
-    version = node.version();
+
     reads = node.coldReads();
     room = node.room();
     this.worker = worker;
@@ -144,8 +143,7 @@ final class Compactor {
     long overdue = 0;
     var segments = reclaimer.unwanted();
     long inLog = segments.stream().mapToLong(file -> reclaimer.liveBytes(file.number())).sum();
-    isCrowded =
-        version.atLeast(ClusterVersion.V9) && inLog * CROWDED_DIVISOR > room.comfortableBytes();
+    isCrowded = inLog * CROWDED_DIVISOR > room.comfortableBytes();
     for (var files : List.of(segments, reclaimer.thinColdFiles())) {
       for (var file : files) {
         long live = reclaimer.liveBytes(file.number());
@@ -157,14 +155,14 @@ final class Compactor {
       }
     }
     reclaimableBytes = dead;
-    overdueBytes = version.atLeast(ClusterVersion.V9) ? overdue : 0;
+    overdueBytes = overdue;
     leastOverdueBytes = Math.min(leastOverdueBytes, overdueBytes);
     return sources;
   }
 
   /** Otherwise copies are made only for the room that they free. */
   private boolean sorts() {
-    return version.atLeast(ClusterVersion.V9) && !room.isShort();
+    return !room.isShort();
   }
 
   private boolean isDue(Source source) {
@@ -186,7 +184,7 @@ final class Compactor {
   }
 
   private boolean copiesGoCold() {
-    return version.atLeast(ClusterVersion.V9) && !room.isExhausted();
+    return !room.isExhausted();
   }
 
   private boolean isOld(Source source) {

@@ -106,7 +106,7 @@ final class Group implements GroupStorage {
   /** A full node has only the room that its log owns. */
   @Override
   public void copy(List<Bytes> bodies, Consumer<List<Location>> done) {
-    if (bodies.isEmpty() || !node.version.atLeast(ClusterVersion.V9) || node.room.isExhausted()) {
+    if (bodies.isEmpty() || node.room.isExhausted()) {
       done.accept(appendEach(bodies));
       return;
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The file that says that this directory was formatted, and what has happened to it since.
  *
  * @param version the newest that this node may have written or been sent, or {@link
- *     ClusterVersion#NONE}. That is stored as version 9 and a last byte, so earlier builds refuse
+ *     ClusterVersion#NONE}. That is stored as version 10 and a last byte, so earlier builds refuse
  *     it.
  * @param isOld whether the format is older than any that this build writes
  * @param condition stays as it is until it has been acknowledged
@@ -43,8 +43,10 @@ record Identity(int version, boolean isOld, long logId, Condition condition, boo
       long logId = in.fixed64();
       var condition = in.choice(Condition.values());
       boolean copied = !in.text().equals(disk.fingerprint(NAME));
-      boolean isOld = stored < ClusterVersion.V8;
-      boolean hasNone = isOld || (in.remaining() > 0 && in.bool());
+      boolean isFlagged = stored >= ClusterVersion.V9 && in.remaining() > 0 && in.bool();
+      // With that flag 0.4.0 wrote the forms of version 8.
+      boolean isOld = stored < (isFlagged ? ClusterVersion.V10 : ClusterVersion.V9);
+      boolean hasNone = isOld || isFlagged;
       return new Identity(hasNone ? ClusterVersion.NONE : stored, isOld, logId, condition, copied);
     }
   }
@@ -52,7 +54,7 @@ record Identity(int version, boolean isOld, long logId, Condition condition, boo
   /** Replaces the file, atomically and durably. */
   static Identity save(Disk disk, int version, long logId, Condition condition) {
     boolean hasNone = version == ClusterVersion.NONE;
-    var out = new Encoder(64).fixed32(MAGIC).fixed32(hasNone ? ClusterVersion.V9 : version);
+    var out = new Encoder(64).fixed32(MAGIC).fixed32(hasNone ? ClusterVersion.V10 : version);
     out.fixed64(logId).choice(condition);
     Format.replace(disk, NAME, DRAFT, () -> out.text(disk.fingerprint(DRAFT)).bool(hasNone));
     return new Identity(version, false, logId, condition, false);

@@ -3,7 +3,7 @@ package com.tidewell.tideq.storage;
 import com.tidewell.tideq.base.disk.Disk;
 
 /**
- * Lets this build run on data from before format 8, which it reads as it is. Only the identity
+ * Lets this build run on data from before format 9, which it reads as it is. Only the identity
  * changes, in one atomic step: earlier builds then refuse the directory, and the node has {@link
  * com.tidewell.tideq.base.ClusterVersion#NONE no version} until its cluster gives it one.
  */

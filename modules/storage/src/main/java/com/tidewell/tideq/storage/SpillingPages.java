@@ -2,7 +2,6 @@ package com.tidewell.tideq.storage;
 
 import com.google.common.collect.Iterables;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.NoSpaceException;
@@ -85,7 +84,7 @@ final class SpillingPages implements PageDatabase {
   /** Does what {@link #flush} does, in room that the node owns. Returns whether it could. */
   boolean spill() {
     var head = CheckpointHead.load(this);
-    if (head.version() < ClusterVersion.V9 || !hold(List.of())) return false;
+    if (!hold(List.of())) return false;
     files.save(base, head, Invariant.present(held, "the held changes"));
     return true;
   }

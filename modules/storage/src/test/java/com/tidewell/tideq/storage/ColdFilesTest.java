@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -100,36 +99,6 @@ class ColdFilesTest {
     assertThat(after.logBytes()).isLessThan(before.logBytes() * 55 / 100);
     assertThat(after.evacuatedBytes()).isEqualTo(before.evacuatedBytes());
     assertIntact(staying);
-  }
-
-  @Test
-  void dataOfVersion8StaysInTheLogUntilTheVersionRises() {
-    node = new TestNode(1, SETTINGS);
-    try (var disk = node.mount()) {
-      NodeStorage.format(disk, ClusterVersion.V8);
-    }
-    node.start();
-    var shelf = new Shelf(node.group(1), history);
-    for (int i = 0; i < 600; i++) {
-      shelf.add();
-      node.churn(2, i < 50 ? 20_000 : 4_000);
-    }
-    node.simulation.runFor(SETTLED_MILLIS);
-    assertThat(node.storage.stats().evacuatedBytes()).isPositive();
-    assertThat(coldFiles()).isEmpty();
-    assertThat(node.storage.roomForMovesBytes()).isPositive();
-
-    node.await(done -> node.storage.raiseVersion(ClusterVersion.V9, done));
-    node.simulation.runFor(1_000);
-    var cold = node.storage.stats().cold();
-    assertThat(cold.bytes()).isPositive();
-    assertThat(cold.overdueMillis()).isBetween(2_000L, 10_000L);
-
-    node.simulation.runFor(SETTLED_MILLIS);
-    var stats = node.storage.stats();
-    assertThat(stats.cold().overdueBytes()).isZero();
-    assertThat(stats.logBytes()).isLessThan(stats.liveBytes() * 11 / 10);
-    assertIntact(shelf);
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.storage.Storage.Condition;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,7 +16,7 @@ class MigrationTest {
   private TestNode node;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 5, 6, 7})
+  @ValueSource(ints = {1, 5, 6, 7, 8})
   void oldDataIsRefusedUnchangedAndOpensOnceMigrated(int format) {
     storeIn(format, 1);
     long steps = node.disk.steps();
@@ -63,13 +64,24 @@ class MigrationTest {
   }
 
   @Test
-  void formatEightNeedsNoneAndKeepsItsMark() {
-    storeIn(ClusterVersion.V8, 1);
+  void formatNineNeedsNoneAndKeepsItsMark() {
+    storeIn(ClusterVersion.V9, 1);
 
     assertThat(Migration.run(node.mount())).isFalse();
     node.start();
 
-    assertThat(node.storage.version().active()).isEqualTo(ClusterVersion.V8);
+    assertThat(node.storage.version().active()).isEqualTo(ClusterVersion.V9);
+  }
+
+  @Test
+  void dataThatTheLastReleaseMigratedAndNeverFinalizedIsMigratedAgain() {
+    storeIn(7, 1);
+    mark(9, out -> out.bool(true));
+
+    assertThatThrownBy(node::start).hasMessageContaining("migrated");
+    assertThat(Migration.run(node.mount())).isTrue();
+
+    assertOpensWhole();
   }
 
   @Test
@@ -98,14 +110,19 @@ class MigrationTest {
 
   private void formatAs(int format, long seed) {
     node = new TestNode(seed, StorageSettings.tiny());
-    NodeStorage.format(node.mount(), Math.max(format, ClusterVersion.NONE));
+    NodeStorage.format(node.mount(), format < ClusterVersion.V9 ? ClusterVersion.NONE : format);
   }
 
   /** Writes the identity as the earlier releases did. */
   private void markAs(int format) {
+    mark(format, UnaryOperator.identity());
+  }
+
+  private void mark(int format, UnaryOperator<Encoder> end) {
     var disk = node.mount();
     var out = new Encoder(64).fixed32(0x54514944).fixed32(format);
     out.fixed64(Identity.load(disk).logId()).choice(Condition.SOUND);
-    Format.replace(disk, Identity.NAME, "draft", () -> out.text(disk.fingerprint("draft")));
+    Format.replace(
+        disk, Identity.NAME, "draft", () -> end.apply(out.text(disk.fingerprint("draft"))));
   }
 }

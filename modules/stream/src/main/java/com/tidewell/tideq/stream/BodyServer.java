@@ -1,6 +1,5 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.storage.LentRecords;
 import com.tidewell.tideq.storage.Location;
 import java.util.ArrayList;
@@ -88,8 +87,6 @@ final class BodyServer {
     if (context.index().isReleased(ref.subject(), ref.sequence()))
       return BodyMessage.Answer.RELEASED;
     boolean isAwaited = filling.isUnderWay() || !context.index().holds(ref);
-    return isAwaited && context.version().atLeast(ClusterVersion.V9)
-        ? BodyMessage.Answer.NOT_YET
-        : BodyMessage.Answer.LACKING;
+    return isAwaited ? BodyMessage.Answer.NOT_YET : BodyMessage.Answer.LACKING;
   }
 }

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.retry.DedupRows;
 import com.tidewell.tideq.stream.retry.KeyClock;
@@ -34,33 +33,26 @@ final class NamedSends {
     this.replica = replica;
   }
 
-  /**
-   * Before version 9 a dedup ID has the tag of an unnumbered attempt. If that is refused, its
-   * numbered retry is answered.
-   */
-  boolean mayBeDedupId(long attempt) {
-    return attempt == AttemptTag.NAMED
-        || (attempt == AttemptTag.ANY && !replica.version().atLeast(ClusterVersion.V9));
-  }
-
   /** Whether the five minutes of the message that it has matched may have been over. */
   boolean isInDoubt(long subject, Stream.Key key, long sequence, long arrivedMillis) {
-    if (!mayBeDedupId(key.attempt())) return false;
+    if (key.attempt() != AttemptTag.NAMED) return false;
     var keys = context.state().sendKeys();
     for (var entry : keys.entriesOf(subject, key, replica.appliedTimeMillis())) {
       if (entry.sequence() == sequence) return mayHaveEnded(entry, arrivedMillis);
     }
-    return key.attempt() == AttemptTag.NAMED;
+    return true;
   }
 
   /** The same ahead of the log, for a batch, whose later messages must not overtake this one. */
   boolean willBeInDoubt(Append append, long arrivedMillis) {
-    if (context.isClosed() || !mayBeDedupId(append.attempt)) return false;
+    if (context.isClosed() || append.attempt != AttemptTag.NAMED) return false;
     var state = context.state();
     if (!state.dedup().mayHave(append)) return false;
-    long sinceMillis = append.attempt == AttemptTag.NAMED ? append.sinceMillis : 0;
+
     var entry =
-        state.sendKeys().findNamed(append.subject, append.key(), sinceMillis, replica.timeMillis());
+        state
+            .sendKeys()
+            .findNamed(append.subject, append.key(), append.sinceMillis, replica.timeMillis());
     return entry != null && mayHaveEnded(entry, arrivedMillis + BATCH_MARGIN_MILLIS);
   }
 

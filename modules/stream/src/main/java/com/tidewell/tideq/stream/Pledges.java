@@ -1,6 +1,5 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -42,7 +41,7 @@ final class Pledges {
   void ask(LongConsumer pledged, Runnable refused) {
     var pledgers = pledgersFor.apply(context.peers().self());
     open = null;
-    if (pledgers.size() != 2 || !context.version().atLeast(ClusterVersion.V9)) refused.run();
+    if (pledgers.size() != 2) refused.run();
     else new Question(pledgers, pledged, refused).send();
   }
 

@@ -2,7 +2,6 @@ package com.tidewell.tideq.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.raft.Terms;
 import com.tidewell.tideq.raft.election.Succession.Fitness;
 import java.util.List;
@@ -228,14 +227,6 @@ class VoteFirstTest {
     cluster.nodes.restart(other);
     cluster.simulation.runFor(3_000);
     assertThat(cluster.nodes.storage(other).stats().damagedSegments()).isOne();
-
-    assertIsRebuiltWholeOrNotAtAll();
-  }
-
-  @Test
-  void clusterThatIsNotFinalizedIsNotAsked() {
-    cluster.nodes.foundAgain(ClusterVersion.V8);
-    gather();
 
     assertIsRebuiltWholeOrNotAtAll();
   }

@@ -21,11 +21,11 @@ record Hello(Protocols protocols, int from, int to, int thread, Bytes greeting, 
     /** Cluster version 6 came with protocol 8, and each since has had the next. */
     private static final int ABOVE_VERSION = 2;
 
-    static final Protocols OF_BUILD = from(ClusterVersion.V8);
+    static final Protocols OF_BUILD = from(ClusterVersion.V9);
 
     static Protocols from(int activeVersion) {
       return new Protocols(
-          Math.max(activeVersion, ClusterVersion.V8) + ABOVE_VERSION,
+          Math.max(activeVersion, ClusterVersion.V9) + ABOVE_VERSION,
           ClusterVersion.CURRENT + ABOVE_VERSION);
     }
 
@@ -38,7 +38,7 @@ record Hello(Protocols protocols, int from, int to, int thread, Bytes greeting, 
       from(activeVersion).requireOverlap(this);
       if (activeVersion == ClusterVersion.NONE && oldest < OF_BUILD.oldest)
         throw new MalformedException(
-            "the peer runs the last release, on an empty disk or in a format older than 8. If that lasts, run that release's 'tideq upgrade finalize', or stop every node and run 'tideq migrate' on each");
+            "the peer runs the last release, on an empty disk or in a format older than 9. If that lasts, run that release's 'tideq upgrade finalize', or stop every node and run 'tideq migrate' on each");
     }
 
     void requireOverlap(Protocols peers) {

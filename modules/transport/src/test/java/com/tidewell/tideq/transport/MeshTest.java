@@ -278,27 +278,26 @@ class MeshTest {
 
   @Test
   void aNodeWithNoVersionMeetsTheLastReleaseOnlyOnceThatIsFinalized() {
-    new Hello.Protocols(10, 10).requireFitFor(ClusterVersion.NONE);
+    new Hello.Protocols(11, 11).requireFitFor(ClusterVersion.NONE);
     Hello.Protocols.from(ClusterVersion.NONE).requireFitFor(ClusterVersion.NONE);
 
-    for (var unfinalized : List.of(new Hello.Protocols(8, 10), new Hello.Protocols(9, 10)))
-      assertThatThrownBy(() -> unfinalized.requireFitFor(ClusterVersion.NONE))
-          .hasMessageContaining("tideq migrate");
+    assertThatThrownBy(() -> new Hello.Protocols(10, 11).requireFitFor(ClusterVersion.NONE))
+        .hasMessageContaining("tideq migrate");
   }
 
   @Test
   void anEmptyDiskOfTheLastReleaseIsGreetedUntilTheUpgradeIsFinalized() {
-    new Hello.Protocols(8, 10).requireFitFor(ClusterVersion.V8);
+    new Hello.Protocols(10, 11).requireFitFor(ClusterVersion.V9);
 
-    assertThatThrownBy(() -> new Hello.Protocols(8, 10).requireFitFor(ClusterVersion.V9))
+    assertThatThrownBy(() -> new Hello.Protocols(10, 11).requireFitFor(ClusterVersion.V10))
         .hasMessageEndingWith("upgrade the peer");
   }
 
   @Test
   void aNodeOfTheCurrentVersionRefusesTheLastReleaseAndSaysWhich() {
-    var lastRelease = new Hello.Protocols(10, 10);
+    var lastRelease = new Hello.Protocols(11, 11);
 
-    Hello.Protocols.from(ClusterVersion.V8).requireOverlap(lastRelease);
+    Hello.Protocols.from(ClusterVersion.V9).requireOverlap(lastRelease);
     assertThatThrownBy(
             () -> Hello.Protocols.from(ClusterVersion.CURRENT).requireOverlap(lastRelease))
         .hasMessageEndingWith("upgrade the peer");

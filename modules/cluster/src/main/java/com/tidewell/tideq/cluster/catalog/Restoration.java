@@ -1,7 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import com.tidewell.tideq.raft.Outcomes;
 import com.tidewell.tideq.raft.Proposal;
@@ -58,7 +57,7 @@ public final class Restoration {
     int donor = CopyStamp.bestOf(copies);
     var best = copies.getOrDefault(donor, CopyStamp.NONE);
     long newest = copies.values().stream().mapToLong(CopyStamp::revision).max().orElse(0);
-    boolean recordsBequests = server.replica().version().atLeast(ClusterVersion.V9);
+
     var survived = server.survived();
     boolean keeps =
         donor == 0
@@ -72,10 +71,10 @@ public final class Restoration {
     } else if (keeps) {
       LOG.warn("Reopening the catalog from its survivor, at revision {}", server.revision());
       long confirmed = survived == null ? 0 : survived.confirmedBy(best);
-      propose(new Command.Resume(losses, confirmed, newest, recordsBequests), done, done);
+      propose(new Command.Resume(losses, confirmed, newest, true), done, done);
     } else {
       LOG.warn("Restoring the catalog from node {}, at revision {}", donor, best.revision());
-      var resume = new Command.Resume(losses, best.revision(), newest, recordsBequests);
+      var resume = new Command.Resume(losses, best.revision(), newest, true);
       copyAfter(Bytes.EMPTY, donor, best.revision(), () -> propose(resume, done, done), done);
     }
   }

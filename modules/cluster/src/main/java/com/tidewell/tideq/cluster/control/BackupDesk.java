@@ -2,7 +2,6 @@ package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.SavedQueue;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -63,10 +62,6 @@ public final class BackupDesk {
   }
 
   void replace(Job<Boolean> job, Bytes seen, Bytes next) {
-    if (!catalog.version().atLeast(ClusterVersion.V9)) {
-      job.reject("Messages cannot be backed up yet. %s", ClusterVersion.REMEDY);
-      return;
-    }
     catalog.sync(
         job,
         () -> {

@@ -2,7 +2,6 @@ package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Member;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.cluster.catalog.Addition;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -54,10 +53,6 @@ final class ShardAdder {
 
   /** As {@link Admin#addShards}. */
   void raiseTo(Job<Integer> job, int total) {
-    if (!catalog.version().atLeast(ClusterVersion.V9)) {
-      job.reject("No shard can be added yet. %s", ClusterVersion.REMEDY);
-      return;
-    }
     catalog.sync(job, () -> control.surveyAll(job, survey -> decide(job, total, survey)));
   }
 

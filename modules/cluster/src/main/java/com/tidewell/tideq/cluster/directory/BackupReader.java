@@ -5,7 +5,6 @@ import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
@@ -53,8 +52,7 @@ final class BackupReader {
             ? new Backups.Cursor(revision, -1, "")
             : new Backups.Cursor(revision, tenants.getLast().tenant().account(), null);
     var page = new BackupPage(catalog.copyRevision(), tenants, List.of());
-    if (afterAccount == Backups.Cursor.START.account()
-        && catalog.version().atLeast(ClusterVersion.V9))
+    if (afterAccount == Backups.Cursor.START.account())
       page = page.withMasterKeys(ImmutableSortedMap.copyOfSorted(tables.masterKeys.sorted()));
     return new Backups.Saved(page, next, stale);
   }

@@ -12,7 +12,6 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.topic.QueueLink;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
@@ -171,10 +170,6 @@ final class LaneBackups implements Backups {
         Legacies.of(tenant, tables, settings -> screen.favours(settings, tenant.account()));
     if (!isFree(tenant.name(), tenant.account())) {
       job.reject("Another tenant has its name or its account.");
-    } else if (!catalog.version().atLeast(ClusterVersion.V9) && needsVersion9(saved)) {
-      job.reject(
-          "It has usage, roles, keys of its own making or a quota of bytes a second. %s",
-          ClusterVersion.REMEDY);
     } else if (legacy.isPresent()) {
       job.reject("%s", legacy.get());
     } else if (rehearsal) {
@@ -197,14 +192,8 @@ final class LaneBackups implements Backups {
     }
   }
 
-  private static boolean needsVersion9(BackupPage.SavedTenant saved) {
-    return !saved.usage().isEmpty()
-        || saved.tenant().needsVersion9()
-        || saved.keys().stream().anyMatch(key -> !key.traits().equals(TenantKey.Traits.NONE));
-  }
-
   private void restoreUsage(Job<Verdict> job, BackupPage.SavedTenant saved, Verdict verdict) {
-    if (saved.usage().isEmpty() || !catalog.version().atLeast(ClusterVersion.V9)) {
+    if (saved.usage().isEmpty()) {
       job.succeed(verdict);
       return;
     }

@@ -2,7 +2,6 @@ package com.tidewell.tideq.cluster.directory;
 
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.LastUse;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.PeriodicTask;
@@ -33,9 +32,7 @@ final class LastUses {
   }
 
   void note(String keyId, LastUse use) {
-    if (!catalog.version().atLeast(ClusterVersion.V9)
-        || !isNews(keyId, use)
-        || gathered.size() == MOST_PER_WRITE) return;
+    if (!isNews(keyId, use) || gathered.size() == MOST_PER_WRITE) return;
     if (gathered.isEmpty()) loop.schedule(GATHER_MILLIS, this::writeGathered);
     gathered.put(keyId, use);
   }

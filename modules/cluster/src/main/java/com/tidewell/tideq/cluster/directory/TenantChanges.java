@@ -5,7 +5,6 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.retry.CallStamp;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.retry.ChangeAttempt;
@@ -167,8 +166,8 @@ final class TenantChanges {
       Job<?> job, long asOf, Tenant tenant, ChangeAttempt attempt, LongConsumer next) {
     var edits = new ArrayList<>(List.of(tables.tenants.remove(tenant.name())));
     rows.keysOf(tenant.account()).forEach(key -> edits.add(rows.removal(key, attempt)));
-    if (catalog.version().atLeast(ClusterVersion.V9))
-      edits.add(tables.usageEnds.put(tenant.account(), UsageRows.KEPT_SECONDS));
+
+    edits.add(tables.usageEnds.put(tenant.account(), UsageRows.KEPT_SECONDS));
     var removed = tenant.with(Tenant.State.REMOVED);
     holds.outdateRoutes(
         job, tenant.account(), () -> rows.write(job, asOf, removed, edits, attempt, next));

@@ -2,7 +2,6 @@ package com.tidewell.tideq.cluster.rate;
 
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.rate.Rates;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
@@ -90,7 +89,6 @@ public final class RateExchange {
     isReporting = false;
     var report = RateReport.drain(rates, shares.arbiter(), nodes(), roundMillis(nodes()));
     if (report.uses().isEmpty() && shares.isEmpty()) return;
-    if (!catalog.version().atLeast(ClusterVersion.V9)) return;
     if (!shares.isEmpty()) reportSoon();
     int node = chooseArbiter();
     exchange.ask(

@@ -2,7 +2,6 @@ package com.tidewell.tideq.cluster.recovery;
 
 import com.google.common.collect.ImmutableSet;
 import com.tidewell.tideq.api.Owner;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.Tables;
@@ -23,7 +22,7 @@ public record Bequests(Catalog catalog) {
   /** What is to be written together with the orphan's entry. */
   List<Edit> record(long heir, @Nullable Owner former) {
     long account = former == null ? ANY_ACCOUNT : former.account();
-    if (account == heir || !catalog.version().atLeast(ClusterVersion.V9)) return List.of();
+    if (account == heir) return List.of();
     var accounts = ImmutableSet.<Long>builder().addAll(to(heir)).add(account).build().asList();
     return List.of(catalog.tables().bequests.put(heir, accounts));
   }
@@ -37,7 +36,7 @@ public record Bequests(Catalog catalog) {
 
   /** Names the latest loss by the end of its gap. The earliest releases recorded no gaps. */
   public static long lossMark(Catalog catalog) {
-    if (!catalog.topology().hasGaps() || !catalog.version().atLeast(ClusterVersion.V9)) return 0;
+    if (!catalog.topology().hasGaps()) return 0;
     var gaps = catalog.tables().gaps.sorted();
     return gaps.isEmpty() ? 1 : gaps.lastKey();
   }

@@ -3,7 +3,6 @@ package com.tidewell.tideq.cluster.usage;
 import com.google.common.base.Suppliers;
 import com.tidewell.tideq.api.usage.Counts;
 import com.tidewell.tideq.api.usage.UsageBook;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
@@ -99,7 +98,6 @@ public final class UsageMeter {
 
   private void tick() {
     home.onNextBeat(TICK_MILLIS, this::tick);
-    if (!catalog.version().atLeast(ClusterVersion.V9)) return;
     if (calls == null) calls = new CallBatches(storage, home);
     calls.save();
     if (!isInRound && catalog.isInTouch() && home.nowMillis() >= nextRoundMillis) round(calls);

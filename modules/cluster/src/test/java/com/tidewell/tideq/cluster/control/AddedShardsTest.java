@@ -132,8 +132,5 @@ class AddedShardsTest {
 
     cluster.kill(3);
     assertThatThrownBy(() -> raiseTo(5)).hasMessageContaining("Nodes [3] do not answer");
-
-    cluster = TestCluster.unfinalized(5, 3, 4);
-    assertThatThrownBy(() -> raiseTo(5)).hasMessageContaining("upgrade finalize");
   }
 }

@@ -12,15 +12,12 @@ import org.junit.jupiter.api.Test;
 class CapacityTest {
   private static final int SHARDS = 12;
 
-  private final TestCluster cluster = TestCluster.unfinalized(3, 3, SHARDS);
+  private final TestCluster cluster = new TestCluster(3, 3, SHARDS);
 
   @Test
-  void aCutWaitsForTheUpgradeAndIsTakenBackByTheCatalogsNextLeader() {
+  void aCutIsTakenBackByTheCatalogsNextLeader() {
     var traffic = new Traffic(cluster);
-    lagFor(60);
-    assertThat(capacities()).isEqualTo(Capacities.ALL_FULL);
 
-    cluster.finalizeUpgrade();
     lagFor(45);
     traffic.stopAndCheck();
     assertThat(capacities().percents()).containsOnlyKeys(1);

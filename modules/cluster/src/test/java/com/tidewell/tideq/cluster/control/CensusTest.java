@@ -91,7 +91,7 @@ class CensusTest {
 
   @Test
   void upgradeIsFinalizedWithNoNodeNamed() {
-    var cluster = withSlowHandshakes(ClusterVersion.V8);
+    var cluster = withSlowHandshakes(ClusterVersion.V9);
 
     List<Integer> unaware = cluster.on(ASKER, node -> node.admin().finalizeUpgrade(Set.of()));
 

@@ -44,18 +44,6 @@ class RateExchangeTest {
     assertThat(flood(cluster, cluster.running(), 5)).isBetween(0.8, 1.2);
   }
 
-  @Test
-  void untilAnUpgradeIsFinalizedItHoldsForEachNode() {
-    var cluster = TestCluster.unfinalized(1, 3, 2);
-    var _ = flood(cluster, cluster.running(), 3);
-    assertThat(flood(cluster, cluster.running(), 5)).isBetween(2.9, 3.1);
-
-    cluster.finalizeUpgrade();
-    var _ = flood(cluster, cluster.running(), 3);
-
-    assertThat(flood(cluster, cluster.running(), 5)).isBetween(0.8, 1.2);
-  }
-
   /** Asks each node for twice the quota, and gives what all let through, in quotas. */
   private static double flood(TestCluster cluster, List<Integer> nodes, int seconds) {
     int admitted = 0;

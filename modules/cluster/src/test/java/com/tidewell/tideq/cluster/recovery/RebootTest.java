@@ -90,9 +90,9 @@ class RebootTest {
     assertAllServe(1);
   }
 
-  /** No run of the last release has left a mark, and its cluster has no witnesses. */
+  /** No mark counts on a migrated disk. */
   @ParameterizedTest
-  @ValueSource(ints = {ClusterVersion.V8, ClusterVersion.V9})
+  @ValueSource(ints = {ClusterVersion.NONE, ClusterVersion.CURRENT})
   void norDoRollingRebootsWhichStopNoShard(int version) {
     cluster = TestCluster.onVersion(version, 1, 3, 3);
     queues = cluster.queueOnEachShard(1);

@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReusedDedupIdTest {
   private static final long HOUR_MILLIS = 3_600_000;
 
-  private TestCluster cluster = new TestCluster(1, 3, 1);
-  private Queue queue = cluster.create(1, "jobs");
+  private final TestCluster cluster = new TestCluster(1, 3, 1);
+  private final Queue queue = cluster.create(1, "jobs");
   private long tag = AttemptTag.NAMED;
   private long sentMillis;
 
@@ -221,36 +221,22 @@ class ReusedDedupIdTest {
   }
 
   @Test
-  void beforeFinalizingALateSendIsRefusedAndItsKeyCountsAfterwards() {
-    useUnfinalizedCluster();
-    long first = sendFirst();
-    waitUntil(200_000);
-    var other = new DedupKey(9, 9, AttemptTag.ANY);
-    long second = send("second", other);
+  void anOldIdLastsFiveMinutes() {
+    tag = AttemptTag.ANY;
+    long first = sendAsBeforeFormat9();
+
     waitUntil(299_000);
     assertThat(send("resend")).isEqualTo(first);
     waitUntil(301_000);
-    assertThat(cluster.refusal(begin("next"))).isEqualTo(Refusal.OVERTAKEN);
-
-    cluster.finalizeUpgrade();
-    tag = AttemptTag.NAMED;
-
-    assertThat(send("resend", new DedupKey(9, 9, tag))).isEqualTo(second);
-    assertThat(send("next")).isEqualTo(second + 1);
+    assertThat(send("next")).isEqualTo(first + 1);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "restart, false", "majority, false", "pause, false",
-    "restart, true", "majority, true", "pause, true"
-  })
-  void anIdFromBeforeFinalizingThatExpiredInAnOutageIsRefused(String outage, boolean finalizes) {
-    useUnfinalizedCluster();
-    sendFirst();
-    if (finalizes) {
-      cluster.finalizeUpgrade();
-      tag = AttemptTag.NAMED;
-    }
+  @ValueSource(strings = {"restart", "majority", "pause"})
+  void anOldIdThatExpiredInAnOutageIsRefused(String outage) {
+    tag = AttemptTag.ANY;
+    sendAsBeforeFormat9();
+
     suffer(outage, 330_000);
 
     for (int leader = 1; leader <= 3; leader++) {
@@ -265,9 +251,9 @@ class ReusedDedupIdTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"restart", "majority", "pause"})
-  void beforeFinalizingAnOutageNeitherRefusesAResendNorHidesItsEnd(String outage) {
-    useUnfinalizedCluster();
-    long first = sendFirst();
+  void withAnOldIdAnOutageNeitherRefusesAResendNorHidesItsEnd(String outage) {
+    tag = AttemptTag.ANY;
+    long first = sendAsBeforeFormat9();
     cluster.simulation.runFor(15_000);
     suffer(outage, 200_000);
     var other = new DedupKey(9, 9, tag);
@@ -283,9 +269,9 @@ class ReusedDedupIdTest {
 
   /** A start sets a wall clock right, so its log's date makes the stop seem an hour long. */
   @Test
-  void beforeFinalizingAWallClockThatWasBehindAtARestartRefusesNoResend() {
-    useUnfinalizedCluster();
-    long first = sendFirst();
+  void withAnOldIdAWallClockThatWasBehindAtARestartRefusesNoResend() {
+    tag = AttemptTag.ANY;
+    long first = sendAsBeforeFormat9();
     restartWithAWallClockBehind(cluster::kill);
 
     assertThat(send("resend")).isEqualTo(first);
@@ -294,9 +280,9 @@ class ReusedDedupIdTest {
   @Test
   @KnownBug(
       "Until an upgrade is finalized, resends can get 503 for five minutes if clocks that were behind are put right across a leader's restart")
-  void beforeFinalizingMostClocksThatWereBehindAtARestartRefuseNoResend() {
-    useUnfinalizedCluster();
-    long first = sendFirst();
+  void withAnOldIdMostClocksThatWereBehindAtARestartRefuseNoResend() {
+    tag = AttemptTag.ANY;
+    long first = sendAsBeforeFormat9();
     cluster.process(2).jumpWallClock(-HOUR_MILLIS);
     cluster.simulation.runFor(3_000);
     restartWithAWallClockBehind(id -> {
@@ -312,9 +298,9 @@ class ReusedDedupIdTest {
 
   /** A reboot loses the machine's mark, but the replica has saved its own notes. */
   @Test
-  void beforeFinalizingARebootWithAWallClockBehindRefusesNoResend() {
-    useUnfinalizedCluster();
-    long first = sendFirst();
+  void withAnOldIdARebootWithAWallClockBehindRefusesNoResend() {
+    tag = AttemptTag.ANY;
+    long first = sendAsBeforeFormat9();
     restartWithAWallClockBehind(id -> {
       cluster.cutPower(id);
       cluster.kill(id);
@@ -326,9 +312,9 @@ class ReusedDedupIdTest {
 
   @ParameterizedTest
   @CsvSource({"restart, restart", "restart, majority", "majority, restart", "pause, restart"})
-  void beforeFinalizingASecondRestartDoesNotHideAnOutage(String outage, String second) {
-    useUnfinalizedCluster();
-    sendFirst();
+  void withAnOldIdASecondRestartDoesNotHideAnOutage(String outage, String second) {
+    tag = AttemptTag.ANY;
+    sendAsBeforeFormat9();
     suffer(outage, 330_000);
     var other = new DedupKey(9, 9, tag);
     long later = send("later", other);
@@ -343,12 +329,12 @@ class ReusedDedupIdTest {
   }
 
   @Test
-  void beforeFinalizingALeaderThatGotTheKeyAfterAFullStopRefusesIt() {
-    useUnfinalizedCluster();
+  void withAnOldIdALeaderThatGotTheKeyAfterAFullStopRefusesIt() {
+    tag = AttemptTag.ANY;
     cluster.passLead(0, 1);
     cluster.kill(3);
     cluster.simulation.runFor(30_000);
-    sendFirst();
+    sendAsBeforeFormat9();
     cluster.kill(1, 2);
     cluster.simulation.runFor(330_000);
     cluster.start(1, 2, 3);
@@ -361,14 +347,14 @@ class ReusedDedupIdTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10_000, 330_000})
-  void beforeFinalizingASnapshotNeitherHidesAnOutageNorRefusesAResend(int outageMillis) {
-    useUnfinalizedCluster();
+  void withAnOldIdASnapshotNeitherHidesAnOutageNorRefusesAResend(int outageMillis) {
+    tag = AttemptTag.ANY;
     cluster.raftSettings = cluster.raftSettings.withWindow(16, 1 << 20);
     suffer("restart", 1_000);
     cluster.passLead(0, 1);
     cluster.kill(3);
     cluster.simulation.runFor(30_000);
-    long first = sendFirst();
+    long first = sendAsBeforeFormat9();
     cluster.process(2).pause();
     cluster.simulation.runFor(outageMillis);
     cluster.process(2).resume();
@@ -385,15 +371,15 @@ class ReusedDedupIdTest {
 
   @ParameterizedTest
   @CsvSource({"kill, 0", "kill, 2000", "pause, 0", "pause, 2000"})
-  void beforeFinalizingALeaderThatGotTheKeyAfterAPauseOfAllRefusesIt(String away, int millis) {
-    useUnfinalizedCluster();
+  void withAnOldIdALeaderThatGotTheKeyAfterAPauseOfAllRefusesIt(String away, int millis) {
+    tag = AttemptTag.ANY;
     cluster.passLead(0, 1);
     send("other", new DedupKey(9, 9, tag));
     cluster.simulation.runFor(1_000);
     if (away.equals("kill")) cluster.kill(3);
     else cluster.process(3).pause();
     cluster.simulation.runFor(5_000);
-    sendFirst();
+    sendAsBeforeFormat9();
     cluster.simulation.runFor(millis);
     List.of(1, 2).forEach(id -> cluster.process(id).pause());
     cluster.simulation.runFor(330_000);
@@ -420,9 +406,9 @@ class ReusedDedupIdTest {
   }
 
   @Test
-  void beforeFinalizingTwoShortRestartsRefuseNoResend() {
-    useUnfinalizedCluster();
-    long first = sendFirst();
+  void withAnOldIdTwoShortRestartsRefuseNoResend() {
+    tag = AttemptTag.ANY;
+    long first = sendAsBeforeFormat9();
     suffer("restart", 10_000);
     suffer("restart", 10_000);
 
@@ -431,9 +417,9 @@ class ReusedDedupIdTest {
 
   @Test
   @KnownBug("Until an upgrade is finalized, a dedup ID can outlive an outage")
-  void beforeFinalizingAnEmptiedReplicaDoesNotHideAnOutage() {
-    useUnfinalizedCluster();
-    sendFirst();
+  void withAnOldIdAnEmptiedReplicaDoesNotHideAnOutage() {
+    tag = AttemptTag.ANY;
+    sendAsBeforeFormat9();
     suffer("restart", 330_000);
     cluster.wipe(3);
     cluster.start(3);
@@ -497,10 +483,11 @@ class ReusedDedupIdTest {
     cluster.passLead(0, 1);
   }
 
-  private void useUnfinalizedCluster() {
-    cluster = TestCluster.unfinalized(1, 3, 1);
-    queue = cluster.create(1, "jobs");
-    tag = AttemptTag.ANY;
+  /** Such a key has no reading of the clocks. The sends after it come through this build. */
+  private long sendAsBeforeFormat9() {
+    long first = sendFirst();
+    tag = AttemptTag.NAMED;
+    return first;
   }
 
   private void suffer(String outage, long millis) {

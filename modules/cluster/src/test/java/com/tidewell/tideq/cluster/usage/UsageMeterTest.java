@@ -122,19 +122,6 @@ class UsageMeterTest {
     assertThat(catalog.tables().usageEnds.sorted()).isEmpty();
   }
 
-  @Test
-  void nothingIsKeptBeforeFinalizing() {
-    var old = withATenant(TestCluster.unfinalized(1, 3, 1));
-    old.send(1, old.create(1, "jobs"), "an order");
-    old.on(1, node -> node.directory().delete(ACCOUNT, "jobs"));
-    old.simulation.runFor(SETTLING_MILLIS);
-
-    var tables = old.node(1).catalog().tables();
-    assertThat(
-            List.of(tables.openUsage, tables.usageMarks, tables.usageBatches, tables.deletedParts))
-        .allMatch(table -> table.sorted().isEmpty());
-  }
-
   private static TestCluster withATenant(TestCluster cluster) {
     var key = new TenantKey("KEY", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
     cluster.on(1, node -> node.tenants().create(new Tenant("orders", ACCOUNT), key));

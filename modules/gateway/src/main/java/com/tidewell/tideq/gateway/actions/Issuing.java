@@ -1,11 +1,9 @@
 package com.tidewell.tideq.gateway.actions;
 
 import com.google.common.base.Ascii;
-import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Params;
 import java.util.List;
@@ -51,16 +49,6 @@ public final class Issuing {
     return scope.rights().isEmpty()
         ? List.of(WATCH)
         : scope.rights().stream().map(Issuing::word).toList();
-  }
-
-  /** Throws unless the cluster can store keys' traits and usage. */
-  public static void checkVersion(Exchange exchange) {
-    checkVersion(exchange, exchange.action() + " cannot be served");
-  }
-
-  public static void checkVersion(Exchange exchange, String refusal) {
-    if (!exchange.backend().version().atLeast(ClusterVersion.V9))
-      throw new RejectedException(refusal + " yet. " + ClusterVersion.REMEDY);
   }
 
   private static String word(Scope.Right right) {

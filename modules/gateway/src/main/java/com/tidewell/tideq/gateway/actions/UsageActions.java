@@ -48,7 +48,6 @@ public final class UsageActions {
 
   private static CompletableFuture<UsageBook.Page> read(
       Exchange exchange, @Nullable String tenant, long afterAccount) {
-    Issuing.checkVersion(exchange);
     long fromHour = hour(exchange.params(), "from", 0);
     long toHour = hour(exchange.params(), "to", Long.MAX_VALUE);
     if (toHour <= fromHour) throw Params.invalid("to", "It must be later than 'from'.");

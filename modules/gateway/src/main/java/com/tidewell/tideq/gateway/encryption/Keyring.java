@@ -39,6 +39,8 @@ public final class Keyring {
 
   /** The keys at one moment. */
   public static final class Held {
+    public static final Held NONE = new Held(List.of());
+
     private final List<MasterKey> keys;
     private final Bytes ids;
 

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.gateway.filter;
 
 import com.google.common.collect.ImmutableSet;
-import com.tidewell.tideq.base.ClusterVersion;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,22 +43,15 @@ public final class Filter {
     return new Filter(policy, paths);
   }
 
-  /**
-   * Throws {@link FilterException} unless it may be set. New rules go here alone.
-   *
-   * @param isFinalized whether the cluster is on version 9. An earlier build cannot read a filter
-   *     of more than {@link #MAX_CONDITIONS}.
-   */
-  public static void check(JsonNode policy, boolean isOnBodies, boolean isFinalized) {
+  /** Throws {@link FilterException} unless it may be set. New rules go here alone. */
+  public static void check(JsonNode policy, boolean isOnBodies) {
     var paths = isOnBodies ? FieldPaths.inBodies() : FieldPaths.inAttributes();
     var filter = of(policy, paths);
     if (filter.longestPath > FieldPaths.MAX_DEPTH) throw tooDeep();
-    if (filter.conditions > MAX_CONDITIONS) {
-      String limit = "It may have at most " + MAX_CONDITIONS + " conditions";
-      if (combinations(policy) > MAX_CONDITIONS)
-        throw new FilterException(limit + ", or as many combinations of its keys' conditions.");
-      if (!isFinalized) throw new FilterException(limit + ". " + ClusterVersion.REMEDY);
-    }
+    if (filter.conditions > MAX_CONDITIONS && combinations(policy) > MAX_CONDITIONS)
+      throw new FilterException(
+          "It may have at most %d conditions, or as many combinations of its keys' conditions."
+              .formatted(MAX_CONDITIONS));
     for (var pattern : policy.findValues("wildcard")) {
       if (ESCAPE.matcher(pattern.stringValueOpt().orElse("")).find())
         throw new FilterException(

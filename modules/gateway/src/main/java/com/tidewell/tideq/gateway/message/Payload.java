@@ -61,9 +61,6 @@ public final class Payload implements Encodable {
   /** Whether one that has been read was sent by the account that it was encrypted for. */
   public boolean isFromOwner;
 
-  /** Whether to write it in the form of version 9. See {@link Payloads#LEAN}. */
-  public boolean isLean;
-
   /** See {@code Admin#lossMark}. Only an encrypted payload keeps it. */
   public long lossMark;
 
@@ -98,7 +95,7 @@ public final class Payload implements Encodable {
   /** Returns the end of its head, which holds all but the body, and that or its digest. */
   private int encodePlain(Encoder out, boolean needsSender) {
     int formatAt = out.size();
-    int format = isLean ? leanFormat(needsSender) : 0;
+    int format = leanFormat(needsSender);
     out.u8(0);
     if (!leavesOut(format, WITHOUT_MD5)) out.value(bodyMd5);
     out.number(sentWallMillis);

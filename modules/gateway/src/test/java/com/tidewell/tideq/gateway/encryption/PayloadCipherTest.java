@@ -34,7 +34,6 @@ class PayloadCipherTest {
   @Test
   void aLeanPayloadKeepsItsSenderUnlessThatIsTheOwner() {
     var payload = payload("a body");
-    payload.isLean = true;
     payload.sentWallMillis = 1L << 40;
     payload.sender = 111122223333L;
     var own = encrypt(cipher(new JdkGcm()), payload);
@@ -57,7 +56,6 @@ class PayloadCipherTest {
     assertThat(bodies)
         .map(body -> {
           var payload = payload("");
-          payload.isLean = true;
           payload.body.set(body, 0, body.length);
           return salt(encrypt(cipher(new JdkGcm()), payload));
         })

@@ -80,26 +80,23 @@ class FilterTest {
         "{'$or': ['x']}"
       })
   void aPolicyOnAttributesThatMakesNoSenseIsRefused(String policy) {
-    assertThatThrownBy(() -> Filter.check(json(policy), false, true))
-        .isInstanceOf(FilterException.class);
+    assertThatThrownBy(() -> Filter.check(json(policy), false)).isInstanceOf(FilterException.class);
   }
 
   @Test
-  void keysMultiplyAsInSnsOnceEveryNodeCanReadSuchAFilter() {
+  void keysMultiplyAsInSns() {
     String many = "'a': [" + "1,".repeat(149) + "2]";
     String half = "{'a': [" + "1,".repeat(74) + "2], 'b': [1]}";
 
     for (String policy :
         List.of("{" + many + ", 'b': [1]}", "{'$or': [" + half + "," + half + "]}")) {
-      Filter.check(json(policy), false, true);
+      Filter.check(json(policy), false);
       assertThat(passes(policy, "{'a': 2, 'b': 1}")).isTrue();
-      assertThatThrownBy(() -> Filter.check(json(policy), false, false))
-          .hasMessageContaining("finalize");
     }
-    assertThatThrownBy(() -> Filter.check(json("{" + many + ", 'b': [1, 2]}"), false, true))
+    assertThatThrownBy(() -> Filter.check(json("{" + many + ", 'b': [1, 2]}"), false))
         .hasMessageContaining("150");
     // The product is too large, but such a filter was always taken.
-    Filter.check(json("{'a': [X], 'b': [X]}".replace("X", "1,".repeat(74) + "2")), false, false);
+    Filter.check(json("{'a': [X], 'b': [X]}".replace("X", "1,".repeat(74) + "2")), false);
   }
 
   @Test
@@ -115,8 +112,7 @@ class FilterTest {
     String key = "a" + ".a".repeat(3_000);
     String policy = "{'" + key + "': [1]}";
 
-    assertThatThrownBy(() -> Filter.check(json(policy), true, true))
-        .hasMessageContaining("16 levels");
+    assertThatThrownBy(() -> Filter.check(json(policy), true)).hasMessageContaining("16 levels");
     assertThat(passes(policy, "{'" + key + "': 1}")).isTrue();
     assertThat(passes(policy, "{'" + key + ".a': 1}")).isFalse();
   }

@@ -62,7 +62,6 @@ class PayloadTest {
   @Test
   void aLeanPayloadLeavesOutEmptyLabelsAndAShortBodysDigest() {
     var payload = carrying(Slice.utf8("picked up"));
-    payload.isLean = true;
 
     var read = decode(payload.toBytes());
 
@@ -74,7 +73,6 @@ class PayloadTest {
   @Test
   void aLeanPayloadOfALongBodyComesBackWholeWithLabelsOrWithout() {
     var payload = carrying(EVENTS);
-    payload.isLean = true;
     for (String group : List.of("", "north")) {
       payload.groupId.set(new Encoder(0).raw(Bytes.utf8(group)));
 

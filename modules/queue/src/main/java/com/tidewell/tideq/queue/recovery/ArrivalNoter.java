@@ -1,7 +1,6 @@
 package com.tidewell.tideq.queue.recovery;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.stream.Inbox;
@@ -66,8 +65,7 @@ public final class ArrivalNoter implements Stream.Listener {
 
   /** A batch is about to be appended. */
   public void expect() {
-    if (!inbox.listsUnnoted() && stores.stream().replica().version().atLeast(ClusterVersion.V9))
-      inbox.clearUnnoted(0, _ -> {});
+    if (!inbox.listsUnnoted()) inbox.clearUnnoted(0, _ -> {});
   }
 
   /** Before version 9 only the batch's caller knows what it has brought, and tries once. */

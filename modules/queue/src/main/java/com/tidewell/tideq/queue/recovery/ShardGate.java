@@ -45,7 +45,7 @@ public final class ShardGate implements LostSends {
   @Override
   public @Nullable Refusal unlessFound(long subject, long attempt) {
     if (isOpenToAll || !shard.recall().mayLackKey(subject, attempt)) return null;
-    return shard.recall().refusalOfLostKey();
+    return Refusal.KEY_MAY_BE_LOST;
   }
 
   private Standing standingOf(long subject) {

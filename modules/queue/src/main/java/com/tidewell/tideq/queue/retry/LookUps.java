@@ -65,7 +65,7 @@ public final class LookUps {
                 outcomes -> {
                   if (isOfFormer) answer(exchange, Lists.transform(outcomes, LookUps::asLookUp));
                   else if (mayBeLost(exchange, call.keys(), outcomes))
-                    exchange.refuse(exchange.shard().recall().refusalOfLostKey());
+                    exchange.refuse(Refusal.KEY_MAY_BE_LOST);
                   else answer(exchange, outcomes);
                 });
     if (isOfFormer) lookUp.accept(exchange.streamDeadlineMillis());

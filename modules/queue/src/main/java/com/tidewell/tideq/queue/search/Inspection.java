@@ -7,7 +7,6 @@ import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.SleepTag;
 import com.tidewell.tideq.queue.Shard;
 import com.tidewell.tideq.queue.ShardExchange;
@@ -67,14 +66,10 @@ public final class Inspection {
                 long here = inFlight - arrived.size();
                 oldest.finishBy(
                     stores.loop().nowMillis() + LongWalk.PATIENCE_MILLIS,
-                    () -> {
-                      if (oldest.isThrough()
-                          || stores.state().replica().version().atLeast(ClusterVersion.V9))
+                    () ->
                         exchange.answer(
                             new Reply.Counts(
-                                visible, here, delayed, oldest.ageMillis(), chargedBytes));
-                      else exchange.retry();
-                    });
+                                visible, here, delayed, oldest.ageMillis(), chargedBytes)));
               });
         });
   }

@@ -8,7 +8,8 @@ enum Age {
   /** It holds all that the node has promised. */
   CURRENT,
   /**
-   * The machine has rebooted, or the disk may last have run elsewhere or under the last release.
+   * The machine has rebooted, or the disk may last have run elsewhere or under a build with no
+   * marks.
    */
   UNKNOWN,
   /** It lacks something that the node has promised. */
@@ -18,7 +19,8 @@ enum Age {
     if (!mark.isNeeded()) return CURRENT;
     boolean hasPromised = mark.run() != Mark.NONE && mark.run() != Mark.FORMATTED;
     long last = history.previousBoot();
-    // The last release keeps no mark. It may have rebuilt the disk since, or written past it.
+    // Data with no version may have run under a build that keeps no mark. That may have rebuilt the
+    // disk since, or written past it.
     boolean marksAllRuns = version.atLeast(ClusterVersion.V9);
     if (!marksAllRuns && last > mark.nextRun()) return UNKNOWN;
     if (hasPromised && history.rankIfForgotten(new Sighting(mark.run(), mark.address())) != 0)

@@ -4,7 +4,6 @@ import static com.tidewell.tideq.raft.recovery.Notebook.DOUBTS;
 import static com.tidewell.tideq.raft.recovery.Notebook.GROUP_DOUBTS;
 import static com.tidewell.tideq.raft.recovery.Notebook.WENT_BACK;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
 import java.util.List;
 import java.util.Map;
@@ -73,9 +72,9 @@ final class DoubtLedger {
   }
 
   /** The mark tells it only once, since this run or a reboot replaces that. */
-  void noteWentBack(ClusterVersion version) {
+  void noteWentBack() {
     int copies = doubts.copies();
-    if (version.atLeast(ClusterVersion.V9)) notebook.write(WENT_BACK, out -> out.number(copies));
+    notebook.write(WENT_BACK, out -> out.number(copies));
     wentBackAtCopies = copies;
   }
 

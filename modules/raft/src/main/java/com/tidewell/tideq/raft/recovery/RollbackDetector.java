@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class RollbackDetector implements Greeter {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
 
-  private final Storage storage;
   private final Loop loop;
   private final Sightings sightings;
   private final Witnesses witnesses;
@@ -35,7 +34,6 @@ public final class RollbackDetector implements Greeter {
   private final Runs runs;
 
   public RollbackDetector(Storage storage, Loop loop) {
-    this.storage = storage;
     this.loop = loop;
     long recoveredAddress = storage.syncedAddress();
     var notebook = new Notebook(storage, loop);
@@ -66,13 +64,13 @@ public final class RollbackDetector implements Greeter {
               + " nodes have shown that it is current");
       ledger.raise(Doubts::afterCopy);
     }
-    if (age == Age.OLD) ledger.noteWentBack(storage.version());
+    if (age == Age.OLD) ledger.noteWentBack();
     runs.start();
   }
 
   /** Call it on the housekeeping loop. It is given the nodes that are to watch this one. */
   public void startWitnesses(Peers peers, Supplier<List<Integer>> choice) {
-    witnesses.start(peers, storage.version(), choice);
+    witnesses.start(peers, choice);
   }
 
   /** Takes an operator's word that the disk is current. What is known to be old stays so. */

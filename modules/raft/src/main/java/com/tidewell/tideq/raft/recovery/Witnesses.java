@@ -1,6 +1,5 @@
 package com.tidewell.tideq.raft.recovery;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -109,16 +108,15 @@ final class Witnesses {
     saved = null;
   }
 
-  void start(Peers peers, ClusterVersion version, Supplier<List<Integer>> choice) {
+  void start(Peers peers, Supplier<List<Integer>> choice) {
     stampedMillis = loop.nowMillis();
     watchedMillis = stampedMillis - 1;
     new Testimony(loop, peers, this::onAnswer).listen();
-    call(peers, version, choice);
+    call(peers, choice);
   }
 
-  private void call(Peers peers, ClusterVersion version, Supplier<List<Integer>> choice) {
-    loop.onNextBeat(CALL_MILLIS, () -> call(peers, version, choice));
-    if (!version.atLeast(ClusterVersion.V9)) return;
+  private void call(Peers peers, Supplier<List<Integer>> choice) {
+    loop.onNextBeat(CALL_MILLIS, () -> call(peers, choice));
     offer(choice.get());
     long now = loop.nowMillis();
     if (stamp != detector.stamp()) {

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.raft.replication;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.raft.log.RaftLog;
 import com.tidewell.tideq.raft.membership.Membership;
 import com.tidewell.tideq.raft.message.Message.Awaits;
@@ -11,8 +10,8 @@ import java.util.TreeMap;
 
 /**
  * Keeps the entries that a member which is catching up will need next. A leader knows its
- * followers' needs. But any member may lead next, so from version 9 the one that lags tells them
- * all. See journal/catching-up-under-changing-leaders.md.
+ * followers' needs. But any member may lead next, so the one that lags tells them all. See
+ * journal/catching-up-under-changing-leaders.md.
  */
 public final class LogPin {
   /** It outlasts an election, and a pause of the one that lags. */
@@ -32,7 +31,6 @@ public final class LogPin {
 
   /** Asks the other members to keep the entries after that index. Repeat it at each tick. */
   public void ask(Membership membership, long index) {
-    if (!group.node.version().atLeast(ClusterVersion.V9)) return;
     for (int member : membership.seats().keySet()) {
       if (member != group.self) group.send(member, new Awaits(index));
     }

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.raft.replication;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.raft.Terms;
 import com.tidewell.tideq.raft.election.Succession;
@@ -192,7 +191,7 @@ final class Replication {
 
   /** Only the follower sees all of its groups, so it shares out its room: {@link CatchUpLine}. */
   private void tellOwed(Progress follower) {
-    if (!retainsCommands || !group.node.version().atLeast(ClusterVersion.V9)) return;
+    if (!retainsCommands) return;
     boolean whole = !isFedFromLog(follower);
     if (!whole && follower.nextIndex > log.appliedIndex()) return;
     long bytes =

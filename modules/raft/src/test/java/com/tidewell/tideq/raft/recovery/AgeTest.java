@@ -1,6 +1,6 @@
 package com.tidewell.tideq.raft.recovery;
 
-import static com.tidewell.tideq.base.ClusterVersion.V8;
+import static com.tidewell.tideq.base.ClusterVersion.NONE;
 import static com.tidewell.tideq.base.ClusterVersion.V9;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,16 +29,16 @@ class AgeTest {
   void markSaysNothingOfADiskThatTheLastReleaseHasRunSince() {
     var underTheLastRelease = start(snapshot, 3_000);
 
-    assertThat(ageAtStart(underTheLastRelease, V8)).isEqualTo(Age.UNKNOWN);
+    assertThat(ageAtStart(underTheLastRelease, NONE)).isEqualTo(Age.UNKNOWN);
   }
 
   @Test
   void diskStaysOldThroughRunsOfThisRelease() {
-    assertThat(ageAtStart(snapshot, V8)).isEqualTo(Age.OLD);
+    assertThat(ageAtStart(snapshot, NONE)).isEqualTo(Age.OLD);
     var again = start(snapshot, 3_000);
     mark.begin(again.boot());
 
-    assertThat(ageAtStart(again, V8)).isEqualTo(Age.OLD);
+    assertThat(ageAtStart(again, NONE)).isEqualTo(Age.OLD);
   }
 
   /** A fast clock can make an earlier run look later. */

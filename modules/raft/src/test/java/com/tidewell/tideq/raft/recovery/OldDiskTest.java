@@ -194,11 +194,11 @@ class OldDiskTest {
     assertThat(trio.read(2)).isEqualTo(numbers(1, 5));
   }
 
-  /** The last release keeps no mark, so the machine's is still that of the snapshot's moment. */
+  /** Builds before 0.4.0 keep no mark, so the machine's is still that of the snapshot's moment. */
   @Story
-  void soDoesOneThatTheLastReleaseMayHaveRunSinceItsMark(long seed) {
+  void soDoesAMigratedOneThatAnOldBuildMayHaveRunSinceItsMark(long seed) {
     var trio = new Trio(seed);
-    trio.nodes.foundAgain(ClusterVersion.V8);
+    trio.nodes.foundAgain(ClusterVersion.NONE);
     trio.write(1, 5);
     trio.simulation.runFor(1_000);
     int old = trio.follower(0);

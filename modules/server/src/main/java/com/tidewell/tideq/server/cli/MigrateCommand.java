@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "migrate",
     description =
-        "Let this release run on a stopped node's data from before format 8. After that the node cannot go back.")
+        "Let this release run on a stopped node's data from before format 9. After that the node cannot go back.")
 final class MigrateCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NODE_DIR", description = "Holds data/.")
   private Path dir = Path.of("");

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
@@ -163,11 +162,6 @@ final class TenantCommand extends Subcommand {
     UserException.require(!now || graceSeconds == null, "give either --now or --grace-seconds.");
     var grace = now ? Integer.valueOf(0) : graceSeconds;
     boolean isAtOnce = Objects.equals(grace, 0);
-    // A node of the last release would ignore the grace period.
-    UserException.require(
-        isAtOnce || isFinalized(),
-        "add --now, or suspend the tenant: none can be removed later yet. "
-            + ClusterVersion.REMEDY);
     var queues = tideq().admin("DescribeTenant", Map.of("name", name)).path("queueCount").asInt();
     confirmation.require(
         (isAtOnce ? "" : "suspends and later ")
@@ -179,14 +173,6 @@ final class TenantCommand extends Subcommand {
     var request =
         grace == null ? Map.of("name", name) : Map.of("name", name, "graceSeconds", grace);
     everyNode.run(tideq(), "RemoveTenant", request, output, TenantCommand::summary);
-  }
-
-  private boolean isFinalized() {
-    return tideq()
-        .admin("Status", Map.of())
-        .path("nodes")
-        .valueStream()
-        .anyMatch(node -> node.path("version").asInt(0) >= ClusterVersion.V9);
   }
 
   private static Table summary(JsonNode tenant) {

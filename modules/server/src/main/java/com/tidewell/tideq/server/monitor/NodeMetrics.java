@@ -78,15 +78,12 @@ final class NodeMetrics {
     ProcessMetrics.builder().register(jvm);
   }
 
-  /** Before version 9 a zone may run the last release, which would not say that it is there. */
   private void zones(Families out) {
     var isOwn = new TreeMap<Labels, Integer>();
-    if (storage.version().atLeast(ClusterVersion.V9)) {
-      int self = admin.self().id();
-      for (var node : admin.nodes()) {
-        var member = node.member();
-        isOwn.merge(Labels.of("zone", member.zone()), member.id() == self ? 1 : 0, Math::max);
-      }
+    int self = admin.self().id();
+    for (var node : admin.nodes()) {
+      var member = node.member();
+      isOwn.merge(Labels.of("zone", member.zone()), member.id() == self ? 1 : 0, Math::max);
     }
     out.gauges(
         "tideq_in_zone",

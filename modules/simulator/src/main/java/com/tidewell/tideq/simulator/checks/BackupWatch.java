@@ -60,7 +60,6 @@ public final class BackupWatch {
     keepMillis = dice.between(1, 30) * everyMillis;
   }
 
-  /** On an earlier version it is refused, until that is finalized. */
   public void start() {
     times.start();
     surely(() -> {

@@ -112,7 +112,7 @@ final class DataLoss {
     }
     // The worst case: the bystander returns just as one that could repair them both goes.
     var helper = dice.anyOf(world.machines());
-    // Before finalizing, a restart beside a node that stays down waits for an operator.
+    // With no version, a restart beside a node that stays down waits for an operator.
     boolean wouldWait =
         victim.isPetitioning() && !helper.boot().storage().version().atLeast(ClusterVersion.V9);
     if (!helper.equals(victim) && !helper.equals(bystander) && !wouldWait) {

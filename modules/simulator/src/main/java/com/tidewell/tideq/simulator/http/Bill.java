@@ -26,7 +26,7 @@ final class Bill {
 
   private int sends;
 
-  /** The cluster must be sound, and on version 9. */
+  /** The cluster must be sound. */
   Bill(World world, Sdk sdk, AccessKey key) {
     this.world = world;
     this.sdk = sdk;

@@ -23,7 +23,7 @@ final class Flood {
   private boolean isOpen;
   private int served;
 
-  /** The cluster must be sound, and on version 9. */
+  /** The cluster must be sound. */
   Flood(World world, Sdk sdk, String tenant, AccessKey key) {
     this.world = world;
     this.sdk = sdk;

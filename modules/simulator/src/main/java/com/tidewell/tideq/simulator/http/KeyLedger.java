@@ -41,7 +41,7 @@ final class KeyLedger {
   private final long wallOriginMillis;
   private final List<Credential> all = new ArrayList<>();
 
-  /** The cluster must be sound, and on version 9. */
+  /** The cluster must be sound. */
   KeyLedger(World world, Sdk sdk, String tenant, AccessKey maker) {
     this.world = world;
     this.sdk = sdk;

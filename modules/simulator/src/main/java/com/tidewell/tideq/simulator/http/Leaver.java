@@ -17,7 +17,7 @@ final class Leaver {
   private @Nullable Call removal;
   private @Nullable Call resumption;
 
-  /** The cluster must be sound, and on version 9. */
+  /** The cluster must be sound. */
   Leaver(World world, Sdk sdk, String tenant, AccessKey key) {
     this.world = world;
     this.sdk = sdk;

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.simulator.http;
 
 import com.tidewell.tideq.api.AccessKey;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.simulator.http.QueueLedger.Message;
 import com.tidewell.tideq.simulator.http.QueueLedger.Policy;
 import com.tidewell.tideq.simulator.world.Dice;
@@ -28,10 +27,10 @@ public final class Shop {
   private final Sdk sdk;
   private final AccessKey owner;
   private final AccessKey guest;
-  private final @Nullable Bill bill;
-  private final @Nullable KeyLedger keys;
+  private final Bill bill;
+  private final KeyLedger keys;
   private final @Nullable Flood flood;
-  private final @Nullable Leaver leaver;
+  private final Leaver leaver;
   private final List<QueueLedger> queues = new ArrayList<>();
   private final List<Message> publishes = new ArrayList<>();
   private int messages;
@@ -43,17 +42,10 @@ public final class Shop {
     sdk = new Sdk(world);
     owner = createTenant(OWNER);
     guest = createTenant(GUEST);
-    boolean isFinalized =
-        world.machines().stream()
-            .allMatch(
-                machine -> machine.boot().node().backend(0).version().atLeast(ClusterVersion.V9));
-    bill = isFinalized ? new Bill(world, sdk, createTenant(BILLED)) : null;
-    keys = isFinalized ? new KeyLedger(world, sdk, "t" + KEYED, createTenant(KEYED)) : null;
-    leaver = isFinalized ? new Leaver(world, sdk, "t" + LEAVING, createTenant(LEAVING)) : null;
-    flood =
-        isFinalized && dice.oneIn(3)
-            ? new Flood(world, sdk, "t" + FLOODING, createTenant(FLOODING))
-            : null;
+    bill = new Bill(world, sdk, createTenant(BILLED));
+    keys = new KeyLedger(world, sdk, "t" + KEYED, createTenant(KEYED));
+    leaver = new Leaver(world, sdk, "t" + LEAVING, createTenant(LEAVING));
+    flood = dice.oneIn(3) ? new Flood(world, sdk, "t" + FLOODING, createTenant(FLOODING)) : null;
   }
 
   /** The time by which requests are signed. */
@@ -77,10 +69,10 @@ public final class Shop {
     }
 
     sdk.isRough = true;
-    if (bill != null) bill.open();
-    if (keys != null) keys.open();
+    bill.open();
+    keys.open();
     if (flood != null) flood.open();
-    if (leaver != null) leaver.open();
+    leaver.open();
     keep(this::publish);
     keep(() -> send(shared, guest));
     for (var queue : queues) keep(() -> send(queue, owner));
@@ -99,10 +91,10 @@ public final class Shop {
   /** Empties the queues of a mended cluster, and holds each to its ledger. */
   public void judge() {
     sdk.awaitQuiet();
-    if (keys != null) keys.judge();
-    if (leaver != null) leaver.judge();
+    keys.judge();
+    leaver.judge();
     if (flood != null) flood.judge();
-    if (bill != null) bill.judge();
+    bill.judge();
     publishes.forEach(QueueLedger::judgeIds);
     // For the topic's last copies.
     world.simulation.runFor(15_000);

@@ -30,13 +30,13 @@ public record Shape(
   /** Lower seeds are left as they were, so that those which once failed keep their course. */
   public static final long FIRST_WEIGHED_SEED = 2_000_000;
 
-  /** A million seeds from here begin on version 8, or if odd with none, as after a migration. */
+  /** A million seeds from here begin on version 9, or if odd with none, as after a migration. */
   public static final long FIRST_UPGRADED_SEED = 4_000_000;
 
   /** A million seeds from here have topics. */
   public static final long FIRST_TOPIC_SEED = 5_000_000;
 
-  /** A million seeds from here begin on version 8 too. The odd ones have topics. */
+  /** A million seeds from here begin on version 9 too. The odd ones have topics. */
   public static final long FIRST_UPGRADED_TOPIC_SEED = 7_000_000;
 
   /** From here on a cluster has the nodes and shards for two cells, or has once one joins. */
@@ -54,8 +54,8 @@ public record Shape(
 
   private static int foundingVersion(long seed) {
     if (isIn(FIRST_UPGRADED_SEED, seed))
-      return seed % 2 == 0 ? ClusterVersion.V8 : ClusterVersion.NONE;
-    return isIn(FIRST_UPGRADED_TOPIC_SEED, seed) ? ClusterVersion.V8 : ClusterVersion.CURRENT;
+      return seed % 2 == 0 ? ClusterVersion.V9 : ClusterVersion.NONE;
+    return isIn(FIRST_UPGRADED_TOPIC_SEED, seed) ? ClusterVersion.V9 : ClusterVersion.CURRENT;
   }
 
   private static boolean isIn(long firstOfMillion, long seed) {

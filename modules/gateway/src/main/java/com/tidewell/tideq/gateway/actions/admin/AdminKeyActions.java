@@ -54,7 +54,7 @@ final class AdminKeyActions {
                 .findAny()
                 .orElseThrow(
                     () -> Params.invalid("role", "It must be watch, backup, tenants or all."));
-    if (duty != Duty.ALL) Issuing.checkVersion(exchange);
+
     return duty;
   }
 

@@ -9,7 +9,6 @@ import com.tidewell.tideq.api.Role;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.gateway.actions.Exchange;
-import com.tidewell.tideq.gateway.actions.Issuing;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.federation.Issuer;
 import com.tidewell.tideq.gateway.wire.Params;
@@ -28,7 +27,6 @@ final class RoleActions {
   private RoleActions() {}
 
   static CompletableFuture<Result> create(Exchange exchange) {
-    Issuing.checkVersion(exchange);
     var role = role(exchange.params());
     var scope = TenantActions.scope(exchange.params());
     var traits = new TenantKey.Traits("", TenantKey.NEVER, role);

@@ -13,7 +13,6 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.Trace;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.actions.Audit;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.Issuing;
@@ -88,8 +87,8 @@ final class TenantActions {
   private static Result withBytes(Exchange exchange, Tenant tenant, Map<Long, Long> stored) {
     return out -> {
       show(exchange, tenant).write(out);
-      if (exchange.backend().version().atLeast(ClusterVersion.V9))
-        out.number("storedBytes", stored.getOrDefault(tenant.account(), 0L));
+
+      out.number("storedBytes", stored.getOrDefault(tenant.account(), 0L));
     };
   }
 
@@ -130,9 +129,6 @@ final class TenantActions {
     String name = exchange.params().text("name");
     int grace =
         exchange.params().integer("graceSeconds", 0, MOST_REMOVAL_SECONDS, USUAL_REMOVAL_SECONDS);
-    if (grace > 0)
-      Issuing.checkVersion(
-          exchange, "Give a grace period of 0, or suspend the tenant: none can be removed later");
     var removal =
         grace == 0
             ? tenants(exchange).remove(name, exchange.stamp(name, ""))
@@ -153,8 +149,6 @@ final class TenantActions {
                 params.integer("bytesPerSecond", 0, Integer.MAX_VALUE, old.bytesPerSecond()));
     // A bad value is refused here, since the change itself must not throw.
     var asked = change.apply(Quotas.DEFAULT);
-    if (asked.bytesPerSecond() != 0)
-      Issuing.checkVersion(exchange, "No quota of bytes a second can be set");
     String details = asked.toString();
     return update(exchange, details, tenant -> tenant.with(change.apply(tenant.quotas())));
   }

@@ -118,7 +118,7 @@ final class Warnings {
       return Stream.empty();
     var old = cluster.nodesThat(node -> node.up() && node.buildVersion() < ClusterVersion.CURRENT);
     boolean isMigrated =
-        cluster.nodes.stream().noneMatch(node -> node.version() == ClusterVersion.V8);
+        cluster.nodes.stream().noneMatch(node -> node.version() == ClusterVersion.V9);
     return old.isEmpty()
         ? Stream.of(
             "The upgrade is not finalized%s. To finish it, run 'tideq upgrade finalize'."

@@ -52,7 +52,6 @@ final class OwnKeys {
 
   private static CompletableFuture<Result> create(Exchange exchange, Scope scope) {
     checkCaller(exchange);
-    Issuing.checkVersion(exchange);
     var clear = Credentials.forTenant(exchange.account());
     var key =
         exchange
@@ -98,7 +97,6 @@ final class OwnKeys {
     String status = exchange.params().text("Status");
     if (!status.equals(ACTIVE) && !status.equals(INACTIVE))
       throw Params.invalid("Status", "It must be Active or Inactive.");
-    Issuing.checkVersion(exchange);
     return change(
         exchange,
         status,

@@ -7,7 +7,6 @@ import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.QueueRoute;
-import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.ReceiveFrame;
 import com.tidewell.tideq.api.Recipient;
 import com.tidewell.tideq.api.Refusal;
@@ -16,7 +15,6 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.actions.Fetching;
@@ -29,8 +27,6 @@ import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +51,8 @@ final class Receive extends MessageAction {
   private long stamp;
   private boolean replay;
 
-  /** The keys that it has named to its shard. Null before version 9, when it names none. */
-  private Keyring.@Nullable Held keys;
+  /** The keys that it has named to its shard. */
+  private Keyring.Held keys = Keyring.Held.NONE;
 
   private boolean isWary;
 
@@ -65,9 +61,6 @@ final class Receive extends MessageAction {
 
   /** Whether a part of its wide queue has had only messages that cannot be decrypted. */
   private boolean hasMetUnreadable;
-
-  /** See {@link ProvisionalClaims}. */
-  private boolean isProvisional;
 
   /** Whether it is known to be a retry, or has a name that must bring the same messages back. */
   private boolean needsEveryPart;
@@ -110,10 +103,10 @@ final class Receive extends MessageAction {
     var exchange = exchange();
     checkKey(route);
     var context = exchange.context();
-    keys = context.backend().version().atLeast(ClusterVersion.V9) ? context.keyring().held() : null;
+    keys = context.keyring().held();
     hasMetUnreadable = false;
     isWary = context.keyring().hasMetUnreadable(exchange.wallMillis());
-    isProvisional = keys == null && ProvisionalClaims.areNeeded(askedSeconds(), context.backend());
+
     if (!triedBefore) cameDuringStop = exchange.isNodeStopping();
     exchange.noteWait(wholeWaitMillis());
     var call = exchange.invocation();
@@ -279,8 +272,8 @@ final class Receive extends MessageAction {
       show(askFurther(found.neededBytes()));
       return false;
     }
-    boolean isOpen = found.next() && !isProvisional && tryToOpen(found, null) == null;
-    if (isProvisional || (!isOpen && found.count() > 0)) {
+    boolean isOpen = found.next() && tryToOpen(found, null) == null;
+    if (!isOpen && found.count() > 0) {
       var part = route.queue().parts().get(firstPart());
       var claimed = (Reply.Messages) Reply.decode(reply);
       show(completedFuture(new WideReceive.Found(part, claimed)));
@@ -336,7 +329,7 @@ final class Receive extends MessageAction {
     wanted.clear();
     triedBefore = false;
     hasOpenedFirst = false;
-    keys = null;
+    keys = Keyring.Held.NONE;
   }
 
   @Override
@@ -367,7 +360,7 @@ final class Receive extends MessageAction {
         Allowance.ANY,
         hurried,
         stamp,
-        keys == null ? null : new Recipient(route().account(), keys.ids(), isWary));
+        new Recipient(route().account(), keys.ids(), isWary));
   }
 
   /** The attempt picks the part that is asked first, so that none of them starves. */
@@ -376,10 +369,6 @@ final class Receive extends MessageAction {
   }
 
   private int hideSeconds() {
-    return isProvisional ? ProvisionalClaims.SECONDS : askedSeconds();
-  }
-
-  private int askedSeconds() {
     return visibilitySeconds == QUEUES_OWN ? route().visibilitySeconds() : visibilitySeconds;
   }
 
@@ -409,11 +398,7 @@ final class Receive extends MessageAction {
   private void show(CompletableFuture<WideReceive.Found> search) {
     await(
         search
-            .thenCompose(found ->
-                isProvisional
-                    ? ProvisionalClaims.release(
-                        exchange().backend(), queue(), found, readable(found))
-                    : askPastAltered(found))
+            .thenCompose(this::askPastAltered)
             .thenAccept(found -> {
               subject = found.part().subject();
               keep(found.reply().toBytes());
@@ -422,7 +407,7 @@ final class Receive extends MessageAction {
 
   /** If it can show none of these, it hands them back, and has its shards authenticate the rest. */
   private CompletableFuture<WideReceive.Found> askPastAltered(WideReceive.Found found) {
-    if (keys == null || isWary) return completedFuture(found);
+    if (isWary) return completedFuture(found);
     Unreadable unreadable = null;
     for (var message = open(found); message.next(); ) {
       unreadable = tryToOpen(message, unreadable);
@@ -443,26 +428,14 @@ final class Receive extends MessageAction {
         workspace.decoder.borrow(frame.array(), frame.offset(), frame.length()));
   }
 
-  private List<Receipt> readable(WideReceive.Found found) {
-    var readable = new ArrayList<Receipt>();
-    var message = open(found);
-    Unreadable unreadable = null;
-    while (message.next()) {
-      var failed = tryToOpen(message, unreadable);
-      if (failed == null) readable.add(new Receipt(message.sequence(), message.claim()));
-      else unreadable = failed;
-    }
-    return readable;
-  }
-
   /** Null if the message can be shown. If not, it has joined the others that cannot. */
   private @Nullable Unreadable tryToOpen(
       MessagesFrame.Reader message, @Nullable Unreadable others) {
     // It may be of the same group, and must not overtake.
     if (others != null && route().isFifo()) return others.add(message, Call.Change.UNSEEN);
     try {
-      var held = keys != null ? keys : exchange().context().keyring().held();
-      workspace.messageWriter.open(message, route().account(), held, exchange());
+
+      workspace.messageWriter.open(message, route().account(), keys, exchange());
       return null;
     } catch (SqsException reason) {
       return (others == null ? new Unreadable(reason) : others)

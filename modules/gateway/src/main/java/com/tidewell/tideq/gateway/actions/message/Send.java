@@ -9,7 +9,6 @@ import com.tidewell.tideq.api.SentTag;
 import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
@@ -114,7 +113,7 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
     draft.tag = SentTag.of(group, delaySeconds(draft, route));
     payload.sentWallMillis = exchange.wallMillis();
     payload.sender = exchange.account();
-    payload.isLean = exchange.backend().version().atLeast(ClusterVersion.V9);
+
     payload.lossMark = exchange.admin().lossMark();
     draft.settleDedupId(dedupsByContent(route));
     if (payload.dedupId.isEmpty()) setUnnamedKey(entry, route.subject(0));
@@ -164,9 +163,7 @@ sealed class Send extends EntryAction<SendEntry> permits Publish {
 
   private void setNamedKey(Draft draft, long firstSubject, boolean perGroup, SendKey into) {
     var context = exchange().context();
-    context
-        .keys()
-        .namedSend(firstSubject, draft.payload, perGroup, context.backend().version(), into);
+    context.keys().namedSend(firstSubject, draft.payload, perGroup, into);
   }
 
   private void setUnnamedKey(SendEntry entry, long firstSubject) {

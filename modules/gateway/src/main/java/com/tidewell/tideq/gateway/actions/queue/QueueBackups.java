@@ -5,7 +5,6 @@ import com.tidewell.tideq.api.SavedQueue;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.actions.Exchange;
-import com.tidewell.tideq.gateway.actions.Issuing;
 import com.tidewell.tideq.gateway.actions.QueueAccess;
 import com.tidewell.tideq.gateway.search.PayloadOpener;
 import com.tidewell.tideq.gateway.settings.Permission;
@@ -29,7 +28,6 @@ final class QueueBackups {
   private QueueBackups() {}
 
   static CompletableFuture<Result> read(Exchange exchange) {
-    Issuing.checkVersion(exchange, "Messages cannot be backed up");
     var params = exchange.params();
     var name = exchange.queueName();
     exchange.checkPrefix(name);

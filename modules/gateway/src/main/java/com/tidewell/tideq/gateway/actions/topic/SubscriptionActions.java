@@ -57,10 +57,7 @@ final class SubscriptionActions {
                 current -> {
                   var existing = Subscriptions.ofQueue(current, name);
                   if (existing.isEmpty())
-                    return Subscriptions.put(
-                        current,
-                        wanted.replacing(null, exchange.context().backend().version()),
-                        queues);
+                    return Subscriptions.put(current, wanted.replacing(null), queues);
                   if (existing.get().has(attributes)) return current;
                   throw SnsErrors.invalid(
                       "Attributes", "Subscription already exists with different attributes");
@@ -136,8 +133,7 @@ final class SubscriptionActions {
                 details,
                 current -> {
                   var old = findOwn(exchange, arn, current);
-                  var changed =
-                      old.with(attribute).replacing(old, exchange.context().backend().version());
+                  var changed = old.with(attribute).replacing(old);
                   return Subscriptions.put(current, changed, queues);
                 }))
         .thenApply(_ -> Result.NONE);
