@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 
 class PayloadCipherTest {
   private static final String STORED =
+      "0400000000400348a973c0d0a0772a3238d7af15ac2bd4fc5fe5a19afb9d0390ac11ebbad80a8f1be77c921caf452d4a1e90e0a40bd4ea70";
+  private static final String STORED_IN_FORMAT_8 =
       "0400000000bdd2d2fad2ffb9f464c012b9137381eb2bd4fc5fe5a19afb9d03c2bca8e0fdb43dbb5567741bd5583921a07125d6b80ff54bb56ab7522546c99b5e23fdd00e3e3499145f969c34";
 
   private final Keyring keyring = new Keyring(Bytes.utf8("a secret for tests"));
@@ -29,6 +31,15 @@ class PayloadCipherTest {
         .isEqualTo(STORED);
     assertThat(decrypt(Bytes.wrap(HexFormat.of().parseHex(STORED))))
         .isEqualTo(payload("a body").toBytes());
+  }
+
+  @Test
+  void whatFormat8StoredStaysReadable() {
+    var read = new Payload(new Compression());
+    read.read(new Decoder(decrypt(Bytes.wrap(HexFormat.of().parseHex(STORED_IN_FORMAT_8)))), new Encoder(0));
+
+    assertThat(read.body.toBytes().asUtf8()).isEqualTo("a body");
+    assertThat(read.bodyMd5.toBytes()).isEqualTo(Bytes.wrap(new byte[16]));
   }
 
   @Test

@@ -58,6 +58,8 @@ class HandlePropertiesTest {
     payload.groupId.set(new Encoder(0).raw(Bytes.utf8("group")));
     payload.traceHeader.set(new Encoder(0).raw(Bytes.utf8("trace")));
     payload.attributes.set(attributes);
+    // A short body is stored with no digest.
+    if (body.length <= 256) payload.bodyMd5.set(new byte[0]);
     PayloadTest.assertComesBack(payload);
   }
 

@@ -33,7 +33,7 @@ class DiagnosisTest {
               """
                   .replace("GROUP", GROUP)
                   .replace(
-                      "LIVE", "\"up\": true, \"vitals\": {\"version\": 9, \"buildVersion\": 9}"))
+                      "LIVE", "\"up\": true, \"vitals\": {\"version\": 10, \"buildVersion\": 10}"))
           .asObject();
 
   @Test
@@ -292,13 +292,13 @@ class DiagnosisTest {
 
   @Test
   void anUnfinishedUpgradeIsAWarningThatSaysWhatIsLeft() {
-    status.path("nodes").forEach(node -> node.withObject("/vitals").put("version", 8));
+    status.path("nodes").forEach(node -> node.withObject("/vitals").put("version", 9));
     assertThat(inZones().warnings())
         .singleElement()
         .asString()
         .startsWith("The upgrade is not finalized");
 
-    status.withObject("/nodes/2/vitals").put("buildVersion", 8);
+    status.withObject("/nodes/2/vitals").put("buildVersion", 9);
     assertThat(inZones().warnings())
         .map(DiagnosisTest::headline)
         .containsExactly("Still on the last release: node 3");
