@@ -66,6 +66,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [One CloudWatch call stopped a node](bugs/cbor-grew-before-it-was-checked.md)
 - [A drained leader left its stream before its state, and a send waited](bugs/drained-leader-left-its-stream-first.md)
 - [A node stopped while it noted keys' last uses](bugs/view-changed-while-it-was-copied.md)
 - [CloudWatch counted sends that were never made](bugs/wide-counts-were-scaled.md)

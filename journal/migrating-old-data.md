@@ -51,3 +51,12 @@ With the gates gone, 31 tests of `cluster` failed, all because they made old for
 They now start on simulated disks that `641eee0c` wrote (`MakeOldDisks`, 1.7 MB). Tests of the gates themselves were deleted. So was the simulator's excuse for replicas that diverged before version 8.
 
 `MigrateTest` runs a migrated and an emptied node beside real processes of `641eee0c` on versions 6 and 7. The scenario `rolling-upgrade` empties a disk under each release.
+
+## With format 10
+
+The same rules moved up by one: the build writes 9 and 10, format 8 is migrated, and version 9 never originates in it. About 50 gates went, and with them the receive's provisional claims.
+
+- 0.4.0 stored "no version" as 9 with the flag, and wrote the forms of 8 under it. Such a directory counts as old, or a node of it would roll to this build beside peers that may still go back. The flag now goes with 10.
+- `Age` keeps its gate. Migrated data may have run under a build that keeps no mark, so until it has a version every restart counts as a reboot.
+- `UnreadKeys` stays, for dedup IDs of the five minutes before a migration. To call all of them doubtful would have deleted 160 lines, but a resend would then get 503 until its ID expired, and be stored again.
+- Tests of the gates were deleted, with the planted bug `cold-file-before-finalizing`. The tests of old dedup IDs now store their first send with the old tag.

@@ -27,7 +27,8 @@ class StoredBackupTest {
   @TempDir private Path dir;
 
   static List<Path> keptBackups() throws IOException {
-    try (var archives = Files.list(DevCluster.ROOT.resolve("modules/acceptance/src/test/backups"))) {
+    try (var archives =
+        Files.list(DevCluster.ROOT.resolve("modules/acceptance/src/test/backups"))) {
       return archives.sorted().toList();
     }
   }
@@ -60,13 +61,15 @@ class StoredBackupTest {
     for (int i = 0; i < NODES; i++)
       hosts.append("  - {host: 127.0.0.1, port: %d, memoryMb: 256}\n".formatted(port + i));
     var site = dir.resolve("new");
-    backup("restore", "--hosts", Files.writeString(dir.resolve("hosts.yaml"), hosts), "--dir", site);
+    backup(
+        "restore", "--hosts", Files.writeString(dir.resolve("hosts.yaml"), hosts), "--dir", site);
     return new DevCluster(DevCluster.LAUNCHER, site, NODES, port);
   }
 
   private String backup(String action, Object... options) throws Exception {
     var command = new ArrayList<Object>(List.of(DevCluster.LAUNCHER, "backup", action));
-    command.addAll(List.of("--from", dir.resolve("store"), "--founding", dir.resolve("founding.yaml")));
+    command.addAll(
+        List.of("--from", dir.resolve("store"), "--founding", dir.resolve("founding.yaml")));
     command.addAll(List.of(options));
     return Program.run(command.toArray()).succeeds();
   }

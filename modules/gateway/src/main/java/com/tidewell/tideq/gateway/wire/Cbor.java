@@ -1,6 +1,8 @@
 package com.tidewell.tideq.gateway.wire;
 
-import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.databind.json.JsonMapper;
@@ -9,10 +11,13 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** Turns a request in CBOR into the same in JSON, so that one parser holds both to its rules. */
 final class Cbor {
+  /** What a request becomes is in no budget, so it must stay small. */
+  private static final int MOST_BYTES = 1 << 20;
+
   private static final int MOST_TOKENS = 40_000;
   private static final int MOST_DEPTH = 16;
 
-  /** Texts grow the most, and only control characters by more than this. */
+  /** Only control characters and references to earlier texts grow by more than this. */
   private static final int MOST_GROWTH = 2;
 
   private static final int SLACK_BYTES = 1_024;
@@ -27,10 +32,32 @@ final class Cbor {
                       .build())
               .build());
 
+  /** Fails the write that would pass its size. */
+  private static final class Room extends OutputStream {
+    final ByteBuffer bytes;
+
+    Room(int size) {
+      bytes = ByteBuffer.allocate(size);
+    }
+
+    @Override
+    public void write(int one) throws IOException {
+      write(new byte[] {(byte) one}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] array, int start, int length) throws IOException {
+      if (length > bytes.remaining()) throw new IOException("no room");
+      bytes.put(array, start, length);
+    }
+  }
+
   private Cbor() {}
 
   static Slice toJson(Slice body) {
-    var json = new ByteArrayOutputStream();
+    if (body.length() > MOST_BYTES)
+      throw SqsError.MALFORMED_REQUEST.because("A request in CBOR may have at most 1 MiB.");
+    var json = new Room(MOST_GROWTH * body.length() + SLACK_BYTES);
     try (var in = MAPPER.createParser(body.array(), body.start(), body.length());
         var out = JsonMapper.shared().createGenerator(json)) {
       if (in.nextToken() != null) out.copyCurrentStructure(in);
@@ -38,8 +65,7 @@ final class Cbor {
     } catch (JacksonException _) {
       throw malformed();
     }
-    if (json.size() > MOST_GROWTH * body.length() + SLACK_BYTES) throw Params.tooComplex();
-    return new Slice().set(json.toByteArray(), 0, json.size());
+    return new Slice().set(json.bytes.array(), 0, json.bytes.position());
   }
 
   private static SqsException malformed() {

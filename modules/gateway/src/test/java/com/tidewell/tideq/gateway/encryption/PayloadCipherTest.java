@@ -36,9 +36,11 @@ class PayloadCipherTest {
   @Test
   void whatFormat8StoredStaysReadable() {
     var read = new Payload(new Compression());
-    read.read(new Decoder(decrypt(Bytes.wrap(HexFormat.of().parseHex(STORED_IN_FORMAT_8)))), new Encoder(0));
+    read.read(
+        new Decoder(decrypt(Bytes.wrap(HexFormat.of().parseHex(STORED_IN_FORMAT_8)))),
+        new Encoder(0));
 
-    assertThat(read.body.toBytes().asUtf8()).isEqualTo("a body");
+    assertThat(read.body.toBytes()).isEqualTo(Slice.utf8("a body").toBytes());
     assertThat(read.bodyMd5.toBytes()).isEqualTo(Bytes.wrap(new byte[16]));
   }
 

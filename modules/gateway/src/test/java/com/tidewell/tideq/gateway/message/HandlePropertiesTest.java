@@ -59,7 +59,7 @@ class HandlePropertiesTest {
     payload.traceHeader.set(new Encoder(0).raw(Bytes.utf8("trace")));
     payload.attributes.set(attributes);
     // A short body is stored with no digest.
-    if (body.length <= 256) payload.bodyMd5.set(new byte[0]);
+    if (body.length <= 256) payload.bodyMd5.clear();
     PayloadTest.assertComesBack(payload);
   }
 

@@ -103,7 +103,7 @@ class PayloadTest {
 
   private static List<Object> fields(Payload payload) {
     return List.of(
-        payload.bodyMd5.toBytes(),
+        payload.bodyMd5.isEmpty() ? Bytes.EMPTY : payload.bodyMd5.toBytes(),
         payload.sentWallMillis,
         payload.sender,
         payload.groupId.toBytes(),

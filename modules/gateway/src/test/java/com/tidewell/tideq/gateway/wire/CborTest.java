@@ -1,14 +1,20 @@
 package com.tidewell.tideq.gateway.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.management.ThreadMXBean;
+import java.io.ByteArrayOutputStream;
+import java.lang.management.ManagementFactory;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CborTest {
@@ -33,6 +39,34 @@ class CborTest {
       })
   void whatIsNoWholeMapIsRefused(String hex) {
     assertThatThrownBy(() -> read(HexFormat.of().parseHex(hex))).isInstanceOf(SqsException.class);
+  }
+
+  /** One text, and 30,000 references to it: 3 GB as JSON. */
+  @Test
+  void referencesAreRefusedBeforeTheyHaveGrown() {
+    var hex = HexFormat.of();
+    var body = new ByteArrayOutputStream();
+    body.writeBytes(hex.parseHex("d90100a161619f7a000186a0"));
+    body.writeBytes("x".repeat(100_000).getBytes(UTF_8));
+    body.writeBytes(hex.parseHex("d81900".repeat(30_000) + "ff"));
+
+    assertIsRefusedCheaply(body.toByteArray(), "too many values");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, too many values", "6000000, at most 1 MiB"})
+  void soAreControlCharactersWhichGrowSixfold(int length, String cause) {
+    assertIsRefusedCheaply(Cbor.MAPPER.writeValueAsBytes(Map.of("a", "\1".repeat(length))), cause);
+  }
+
+  private void assertIsRefusedCheaply(byte[] body, String cause) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    var refusal = catchThrowable(() -> read(body));
+    long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+
+    assertThat(refusal).isInstanceOf(SqsException.class).hasMessageContaining(cause);
+    assertThat(allocated).isLessThan(16 << 20);
   }
 
   @Test
