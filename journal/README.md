@@ -121,6 +121,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Cells](cells.md)
 - [Adding shards to a running cluster](added-shards.md)
 - [Feeding Lambda handlers](lambda-handlers.md)
+- [Leases in `tideq forward`](leases-in-forward.md)
 - [Nine nodes in three zones on one machine](nine-nodes-on-one-machine.md)
 - [Faults and overload: three runs of each release](stress-old-against-new.md)
 - [Finding a shard's leader](finding-the-leader.md)

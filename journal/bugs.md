@@ -67,6 +67,11 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 ## Fixed
 
 - [One CloudWatch call stopped a node](bugs/cbor-grew-before-it-was-checked.md)
+- [`tideq forward` ran a job twice beside a hung node](bugs/forward-waited-for-a-hung-node.md)
+- [A quota starved deletes, so finished jobs ran again](bugs/quota-starved-deletes.md)
+- [`tideq forward` posted jobs that were purged](bugs/forward-posted-purged-jobs.md)
+- [`tideq forward` brought failed jobs back too early](bugs/forward-retried-too-early.md)
+- [`tideq forward` posted events over Lambda's size](bugs/forward-event-too-large.md)
 - [A drained leader left its stream before its state, and a send waited](bugs/drained-leader-left-its-stream-first.md)
 - [A node stopped while it noted keys' last uses](bugs/view-changed-while-it-was-copied.md)
 - [CloudWatch counted sends that were never made](bugs/wide-counts-were-scaled.md)

@@ -13,4 +13,6 @@
 | Workers | One by default | Lambda gives an instance one event at a time, and handlers rely on that. |
 | The lease | 60 s, renewed each 20, whatever the queue's timeout | Lambda's advice is a timeout of six times the function's, which would hide a dead command's batch for up to 90 minutes. |
 
+The two rows on renewals and the lease proved wrong: see [Leases in `tideq forward`](leases-in-forward.md).
+
 Not built: waiting for a batch to fill, batches over ten, and filters.

@@ -173,6 +173,68 @@ class ForwardTest {
     assertThat(printed()).contains("Handled 1 message, with 0 failures.");
   }
 
+  @Test
+  void handlersOwnTimeoutStandsThroughRenewalsAndAFailure() throws Exception {
+    String url = tenant.createQueue("jobs", "VisibilityTimeout", "0");
+    for (String body : List.of("backs off", "fails"))
+      tenant.sqs().sendMessage(send -> send.queueUrl(url).messageBody(body));
+    serve(batch -> {
+      if (records.size() > 2) return DONE;
+      String receipt = batch.at("/0/receiptHandle").asString();
+      tenant
+          .sqs()
+          .changeMessageVisibility(
+              change -> change.queueUrl(url).receiptHandle(receipt).visibilityTimeout(600));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+      return new Answer(500, "");
+    });
+
+    forward("jobs", "--visibility-seconds", "12");
+
+    DevCluster.await(
+        "only the one that backs off is left",
+        () -> records.size() > 2 && tenant.counts(url).equals(List.of(0, 1, 0)));
+    assertThat(records)
+        .map(record -> record.path("body").asString())
+        .containsExactly("backs off", "fails", "fails");
+  }
+
+  @Test
+  void handlersShorterTimeoutStandsToo() throws Exception {
+    String url = tenant.createQueue("jobs", "VisibilityTimeout", "3600");
+    tenant.sqs().sendMessage(send -> send.queueUrl(url).messageBody("job"));
+    serve(batch -> {
+      if (records.size() > 1) return DONE;
+      String receipt = batch.at("/0/receiptHandle").asString();
+      tenant
+          .sqs()
+          .changeMessageVisibility(
+              change -> change.queueUrl(url).receiptHandle(receipt).visibilityTimeout(2));
+      return new Answer(500, "");
+    });
+
+    forward("jobs", "--visibility-seconds", "3600");
+
+    awaitEmpty(url);
+    assertThat(records).hasSize(2);
+  }
+
+  @Test
+  void jobThatIsPurgedWhileItsHandlerIsDownIsNeverPosted() throws Exception {
+    String url = tenant.createQueue("jobs");
+    tenant.sqs().sendMessage(send -> send.queueUrl(url).messageBody("wrong"));
+    forward("jobs");
+    DevCluster.await("it waits", () -> printed().contains("takes no connection"));
+
+    tenant.sqs().purgeQueue(purge -> purge.queueUrl(url));
+    tenant.sqs().sendMessage(send -> send.queueUrl(url).messageBody("right"));
+    DevCluster.await("it takes the next", () -> tenant.counts(url).equals(List.of(0, 1, 0)));
+    serve(_ -> DONE);
+
+    awaitEmpty(url);
+    assertThat(records).map(record -> record.path("body").asString()).containsExactly("right");
+  }
+
   private void serve(Function<JsonNode, Answer> handler) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());

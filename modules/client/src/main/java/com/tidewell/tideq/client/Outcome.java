@@ -71,7 +71,7 @@ public sealed interface Outcome {
     @Override
     public boolean isRetryable() {
       return switch (status) {
-        case 429, 500, 502, 503, 504 -> true;
+        case 408, 429, 500, 502, 503, 504 -> true;
         default -> errorCode.equals("RequestThrottled") || errorCode.startsWith("Throttling");
       };
     }

@@ -82,6 +82,11 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   }
 
   @Override
+  public boolean usesReceipts() {
+    return exchange.usesReceipts();
+  }
+
+  @Override
   public void countConnection(ConnectionCount open, int max) {
     call.countConnection(open, max);
   }

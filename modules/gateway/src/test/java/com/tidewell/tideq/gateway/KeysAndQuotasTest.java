@@ -15,6 +15,7 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
+import java.net.URLEncoder;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -323,6 +324,43 @@ class KeysAndQuotasTest {
 
     node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(100, 100, 100, 0, 3_000)));
     assertThat(call(TENANT, "ListQueues", "{}").code()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 100, 0", "100, 1, 0", "100, 100, 10"})
+  void noQuotaKeepsAWorkerFromFinishingItsJob(int requests, int connections, int bytes) {
+    call(TENANT, "SendMessage", SEND);
+    String receipt =
+        call(TENANT, "ReceiveMessage", POLL).json().at("/Messages/0/ReceiptHandle").asString();
+    node.loop.runFor(1_000);
+    node.tenants.change(
+        TENANT, tenant -> tenant.with(new Quotas(requests, connections, 100, 0, bytes)));
+    node.shards.holding = true;
+    node.connect().write(node.request("ReceiveMessage", POLL));
+    node.shards.holding = false;
+    assertThat(call(TENANT, "ReceiveMessage", POLL).code()).isEqualTo("RequestThrottled");
+
+    String use = "{'QueueUrl':'app-jobs','ReceiptHandle':'" + receipt + "','VisibilityTimeout':9}";
+    assertThat(call(TENANT, "ChangeMessageVisibility", use).code()).isEmpty();
+    assertThat(call(TENANT, "DeleteMessage", use).code()).isEmpty();
+    String form =
+        "Action=DeleteMessage&QueueUrl=app-jobs&ReceiptHandle=" + URLEncoder.encode(receipt, UTF_8);
+    assertThat(node.query(form).status()).isEqualTo(200);
+    assertThat(call(TENANT, "SendMessage", SEND).code()).isEqualTo("RequestThrottled");
+  }
+
+  @Test
+  void aFloodOfDeletesGetsOneBurstAndThenTheQuota() {
+    node.loop.runFor(1_000);
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(1, 100, 100, 0)));
+    String delete = "{'QueueUrl':'app-jobs','ReceiptHandle':'x'}";
+    long endMillis = node.loop.nowMillis() + 100_000;
+    int admitted = 0;
+    while (node.loop.nowMillis() < endMillis && admitted < 1_000) {
+      if (!call(TENANT, "DeleteMessage", delete).code().equals("RequestThrottled")) admitted++;
+    }
+
+    assertThat(admitted).isBetween(100, 112);
   }
 
   @ParameterizedTest

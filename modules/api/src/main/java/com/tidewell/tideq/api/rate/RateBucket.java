@@ -29,6 +29,11 @@ public final class RateBucket extends Allotment {
     return false;
   }
 
+  /** Whether its debt, if it has any, will be paid within that time. */
+  public boolean owesLessThan(long millis, long nowMillis) {
+    return paidUntilNanos.get() < brimOf(nowMillis + millis);
+  }
+
   /**
    * Takes the units even if that leaves a debt. Returns how many more it has taken, which the
    * caller's loop may then use without coming here. It takes none ahead into debt.

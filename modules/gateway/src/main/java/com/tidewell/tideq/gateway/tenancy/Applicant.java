@@ -9,6 +9,9 @@ import com.tidewell.tideq.gateway.http.ConnectionCount;
 public interface Applicant {
   int bodyBytes();
 
+  /** Whether it is a delete or a change of visibility. It may have to parse the body to tell. */
+  boolean usesReceipts();
+
   /**
    * Counts its connection among a tenant's, or closes it after the answer if there are too many.
    */

@@ -45,12 +45,15 @@ public final class Permit {
     return caller;
   }
 
-  /** Counts the call as the tenant's until it ends. Returns whether that is within its quota. */
-  boolean countCall() {
+  /** Counts the call as the tenant's until it ends. Returns by how many that passes its quota. */
+  long countCall() {
     isCounted = true;
     isMetered = ++caller.usage.openCalls > caller.fewConnections;
-    return !isMetered
-        || caller.meter.beginCall() <= caller.meter.callsLevel.limit(caller.maxConnections);
+    return isMetered ? caller.meter.beginCall() - mostCalls() : 0;
+  }
+
+  long mostCalls() {
+    return caller.meter.callsLevel.limit(caller.maxConnections);
   }
 
   /** Counts the body of its request or answer in the tenant's bytes a second. */

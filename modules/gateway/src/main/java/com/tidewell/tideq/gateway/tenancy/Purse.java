@@ -23,6 +23,10 @@ class Purse {
     return (prepaid > 0 && prepaidQuota == quota) || bucket.admits(quota, loop.nowMillis());
   }
 
+  final boolean owesLessThan(long millis, Loop loop) {
+    return bucket.owesLessThan(millis, loop.nowMillis());
+  }
+
   final void spend(long units, long quota, Loop loop) {
     long unpaid = units - (prepaidQuota == quota ? prepaid : 0);
     prepaid = unpaid <= 0 ? -unpaid : bucket.spend(unpaid, quota, loop.nowMillis());

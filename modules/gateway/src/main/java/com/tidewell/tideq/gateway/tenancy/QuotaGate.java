@@ -24,6 +24,12 @@ public final class QuotaGate {
 
   private static final double BUSY_LOAD = 0.85;
 
+  /** A second's receives can bring ten times as many messages, each with a delete of its own. */
+  private static final long RECEIPTS_CREDIT_MILLIS = 10_000;
+
+  /** Ten receipts with the longest IDs fit, in any protocol. */
+  private static final int MOST_RECEIPTS_BYTES = 8 << 10;
+
   private final SqsException overRate =
       SqsError.THROTTLED.because("The tenant is over its quota of requests a second.");
   private final SqsException overBytes =
@@ -62,18 +68,34 @@ public final class QuotaGate {
         meter.connections() < caller.fewConnections
             ? caller.maxConnections
             : meter.connectionsLevel.limit(caller.maxConnections));
-    if (!permit.countCall()) {
-      throttle(permit, overConnections);
-    } else if (!caller.usage.admits(caller.requestsPerSecond, loop)) {
-      throttle(permit, overRate);
-    } else if (caller.bytesPerSecond != 0
-        && !caller.usage.bytes.admits(caller.bytesPerSecond, loop)) {
-      throttle(permit, overBytes);
-    } else {
-      caller.usage.spend(1, caller.requestsPerSecond, loop);
-      permit.spendBytes(permit.bodyBytes);
-      applicant.admit(permit);
+    long excessCalls = permit.countCall();
+    var excess = excessCalls > 0 ? overConnections : excessOfRate(caller);
+    if (excess != null && !mayFinishJobs(permit, excessCalls)) {
+      throttle(permit, excess);
+      return;
     }
+    caller.usage.spend(1, caller.requestsPerSecond, loop);
+    permit.spendBytes(permit.bodyBytes);
+    applicant.admit(permit);
+  }
+
+  private @Nullable SqsException excessOfRate(Caller caller) {
+    if (!caller.usage.admits(caller.requestsPerSecond, loop)) return overRate;
+    return caller.bytesPerSecond == 0 || caller.usage.bytes.admits(caller.bytesPerSecond, loop)
+        ? null
+        : overBytes;
+  }
+
+  /**
+   * A worker that cannot renew or delete has its job run twice. So those calls go before all
+   * others, on credit that the others then wait to repay. They have as many connections again as
+   * polls can take. A debt of bytes does not stop them, since receives can run up any.
+   */
+  private boolean mayFinishJobs(Permit permit, long excessCalls) {
+    return permit.bodyBytes <= MOST_RECEIPTS_BYTES
+        && excessCalls <= permit.mostCalls()
+        && permit.caller.usage.owesLessThan(RECEIPTS_CREDIT_MILLIS, loop)
+        && permit.applicant.usesReceipts();
   }
 
   /**

@@ -1,8 +1,12 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.tidewell.tideq.client.CallFailedException;
+import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.forward.Forwarder;
-import com.tidewell.tideq.server.forward.Handler;
+import com.tidewell.tideq.server.forward.HttpHandler;
+import com.tidewell.tideq.server.forward.HttpLine;
 import com.tidewell.tideq.server.transfer.Crew;
 import java.io.IOException;
 import java.net.URI;
@@ -53,7 +57,7 @@ final class ForwardCommand extends Subcommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "Hide a batch for this long at a time, so that it returns if this command dies (${DEFAULT-VALUE}).")
-  private int visibilitySeconds = 60;
+  private int visibilitySeconds = 90;
 
   @Mixin private Output output = new Output();
 
@@ -75,10 +79,8 @@ final class ForwardCommand extends Subcommand implements Callable<Integer> {
     var crew = new Crew(workers, output::progress);
     var ended = new CompletableFuture<Void>();
     try (var session = new TenantSession(tideq());
-        var source =
-            session.remote(
-                queue, TransferCommand.CALL_TIMEOUT.plusSeconds(Forwarder.POLL_SECONDS));
-        var handler = new Handler(url, Duration.ofSeconds(timeoutSeconds))) {
+        var source = awaitLine(session);
+        var handler = new HttpHandler(url, Duration.ofSeconds(timeoutSeconds))) {
       crew.stopAtExit(ended);
       var forwarder = new Forwarder(source, handler, batchSize, visibilitySeconds, output::note);
       output.note("Forwarding %s to %s.".formatted(source.url(), url));
@@ -96,6 +98,19 @@ final class ForwardCommand extends Subcommand implements Callable<Integer> {
       return 0;
     } finally {
       ended.complete(null);
+    }
+  }
+
+  /** It waits out a quota or a failover, but not an endpoint that may be mistyped. */
+  private HttpLine awaitLine(TenantSession session) {
+    for (boolean isFirst = true; ; isFirst = false) {
+      try {
+        return session.line(queue);
+      } catch (CallFailedException e) {
+        if (!(e.outcome() instanceof Outcome.Answered answer) || !answer.isRetryable()) throw e;
+        if (isFirst) output.note(e.getMessage() + " Waiting for it.");
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.client.Endpoints;
 import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.server.forward.HttpLine;
 import com.tidewell.tideq.server.transfer.RemoteQueue;
 import java.io.IOException;
 import java.net.URI;
@@ -50,6 +51,11 @@ final class TenantSession implements AutoCloseable {
         String.valueOf(on(queue).get("QueueUrl")),
         key,
         () -> new BlockingClient(endpoints, trust, timeout));
+  }
+
+  /** The queue, for calls that must not wait for a node that hangs. */
+  HttpLine line(String queue) {
+    return new HttpLine(String.valueOf(on(queue).get("QueueUrl")), key, endpoints, trust);
   }
 
   /**

@@ -9,7 +9,21 @@ import tools.jackson.databind.node.ObjectNode;
 final class LambdaEvent {
   private static final int REGION_IN_ARN = 3;
 
+  /** Lambda's limit. Its emulator cuts a longer event off. */
+  private static final int MOST_BYTES = 6 << 20;
+
   private LambdaEvent() {}
+
+  /** How many messages from the start fit in one event. The largest message fits alone. */
+  static int countFitting(String queueArn, List<JsonNode> messages) {
+    long bytes = 0;
+    for (int i = 0; i < messages.size(); i++) {
+      var alone = of(queueArn, List.of(messages.get(i)));
+      bytes += JsonMapper.shared().writeValueAsBytes(alone).length;
+      if (i > 0 && bytes > MOST_BYTES) return i;
+    }
+    return messages.size();
+  }
 
   static ObjectNode of(String queueArn, List<JsonNode> messages) {
     var event = JsonMapper.shared().createObjectNode();

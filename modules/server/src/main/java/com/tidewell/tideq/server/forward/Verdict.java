@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -13,9 +14,15 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param reason why any failed
  */
-record Verdict(List<JsonNode> done, List<JsonNode> failed, String reason) {
+record Verdict(
+    List<JsonNode> done, List<JsonNode> failed, String reason, boolean hasReachedHandler) {
   static Verdict failure(List<JsonNode> batch, String reason) {
-    return new Verdict(List.of(), batch, reason);
+    return new Verdict(List.of(), batch, reason, true);
+  }
+
+  /** The handler has seen nothing of the batch. */
+  static Verdict unreached(List<JsonNode> batch, String reason) {
+    return new Verdict(List.of(), batch, reason, false);
   }
 
   /** For the body of an answer whose status was a success. */
@@ -47,13 +54,18 @@ record Verdict(List<JsonNode> done, List<JsonNode> failed, String reason) {
     var done = new ArrayList<JsonNode>();
     var failed = new ArrayList<JsonNode>();
     for (var message : batch) {
-      var attributes = message.path("Attributes");
-      String group = attributes.path("MessageGroupId").asString("");
+      String group = fifoGroupOf(message);
       boolean fails = named.contains(idOf(message)) || stoppedGroups.contains(group);
-      if (fails && attributes.has("SequenceNumber")) stoppedGroups.add(group);
+      if (fails && group != null) stoppedGroups.add(group);
       (fails ? failed : done).add(message);
     }
-    return new Verdict(done, failed, "the handler said so");
+    return new Verdict(done, failed, "the handler said so", true);
+  }
+
+  /** Null in a standard queue, where groups have no order. */
+  static @Nullable String fifoGroupOf(JsonNode message) {
+    var attributes = message.path("Attributes");
+    return attributes.has("SequenceNumber") ? attributes.path("MessageGroupId").asString("") : null;
   }
 
   static String idOf(JsonNode message) {
