@@ -72,6 +72,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`tideq forward` posted jobs that were purged](bugs/forward-posted-purged-jobs.md)
 - [`tideq forward` brought failed jobs back too early](bugs/forward-retried-too-early.md)
 - [`tideq forward` posted events over Lambda's size](bugs/forward-event-too-large.md)
+- [`can-stop` let the last good copy go beside missing files](bugs/missing-files-passed-for-a-copy.md)
+- [A rebuilt replica skipped live bodies on the word of a diverged node](bugs/diverged-node-withheld-bodies.md)
 - [A drained leader left its stream before its state, and a send waited](bugs/drained-leader-left-its-stream-first.md)
 - [A node stopped while it noted keys' last uses](bugs/view-changed-while-it-was-copied.md)
 - [CloudWatch counted sends that were never made](bugs/wide-counts-were-scaled.md)

@@ -189,6 +189,12 @@ public final class SimDisk {
     return directory.under(name);
   }
 
+  /** 0 for a file that is not there. */
+  public int size(String file) {
+    var found = directory.files().get(file);
+    return found == null ? 0 : found.size();
+  }
+
   /** The length of the stretch of a file that has ever been written. */
   public int usedBytes(String file) {
     return directory.get(file).usedBytes();

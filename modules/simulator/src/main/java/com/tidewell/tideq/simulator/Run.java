@@ -7,6 +7,7 @@ import com.tidewell.tideq.harness.check.Checker;
 import com.tidewell.tideq.simulator.checks.Audit;
 import com.tidewell.tideq.simulator.checks.BackupWatch;
 import com.tidewell.tideq.simulator.checks.CopyAudit;
+import com.tidewell.tideq.simulator.checks.CopyWatch;
 import com.tidewell.tideq.simulator.checks.RaftWatch;
 import com.tidewell.tideq.simulator.checks.StallBound;
 import com.tidewell.tideq.simulator.clients.ForgottenQueues;
@@ -72,6 +73,7 @@ final class Run {
   private void play() {
     world.found();
     raftWatch.start();
+    new CopyWatch(world).start();
     recover();
     if (dice.oneIn(4)) {
       nemesis.addShard();

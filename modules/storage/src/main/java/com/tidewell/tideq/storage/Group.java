@@ -290,8 +290,8 @@ final class Group implements GroupStorage {
   }
 
   @Override
-  public boolean retainsDamagedFile() {
-    return node.reclaimer.isAnyDamaged(segment -> liveBytes.in(segment) > 0);
+  public List<Long> damagedFiles() {
+    return node.reclaimer.damagedAmong(segment -> liveBytes.in(segment) > 0);
   }
 
   @Override

@@ -149,8 +149,8 @@ public interface GroupStorage {
   /** The size of the records that are retained. */
   long retainedBytes();
 
-  /** Whether some of them lie in a file that is missing, cut short or has failed a read. */
-  boolean retainsDamagedFile();
+  /** The files with some of them that are missing, cut short or have failed a read, in order. */
+  List<Long> damagedFiles();
 
   /**
    * Asks that the log from this address on be kept while there is room, for lagging peers. Cold

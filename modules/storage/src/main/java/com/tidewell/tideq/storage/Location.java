@@ -12,6 +12,15 @@ public record Location(long address, int length) {
     return address + length;
   }
 
+  /** The name of its file on the disk. */
+  public String file() {
+    return Segments.name(Addresses.segment(address));
+  }
+
+  public int offsetInFile() {
+    return Addresses.offset(address);
+  }
+
   public boolean isCold() {
     return Addresses.isCold(Addresses.segment(address));
   }

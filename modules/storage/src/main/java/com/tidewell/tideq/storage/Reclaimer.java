@@ -115,8 +115,8 @@ final class Reclaimer {
   }
 
   /** Safe for any thread. */
-  boolean isAnyDamaged(LongPredicate among) {
-    return damaged.stream().anyMatch(among::test);
+  List<Long> damagedAmong(LongPredicate wanted) {
+    return damaged.isEmpty() ? List.of() : damaged.stream().filter(wanted::test).toList();
   }
 
   int damagedSegments() {

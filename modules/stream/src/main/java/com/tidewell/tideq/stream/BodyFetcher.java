@@ -13,13 +13,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gets bodies from the other replicas, checks them against the index, and stores them here. */
+/**
+ * Gets bodies from the other replicas, checks them against the index, and stores them here.
+ *
+ * <p>Invariant: <b>only the leader's word ends the search for a body, and only this replica's own
+ * log ends its gap.</b> Any other replica may have diverged without knowing it, and its releases
+ * then never happened.
+ */
 final class BodyFetcher {
   /**
    * What came of asking each replica once.
    *
    * @param onlyBody what was fetched, if just one was wanted
-   * @param missing those that were neither fetched nor found to be released
+   * @param missing those that were neither fetched nor released by the leader
+   * @param saidReleased how many of them the last to answer has released all the same
    * @param lackingNodes the nodes that answered, and do not have the missing ones
    * @param wasTurnedAway whether some replica was too busy to look
    * @param showsDamage whether one of those that lack them should have had them all
@@ -27,10 +34,11 @@ final class BodyFetcher {
   record Result(
       @Nullable Bytes onlyBody,
       List<BodyRef> missing,
+      int saidReleased,
       List<Integer> lackingNodes,
       boolean wasTurnedAway,
       boolean showsDamage) {
-    static final Result NOTHING_MISSING = new Result(null, List.of(), List.of(), false, false);
+    static final Result NOTHING_MISSING = new Result(null, List.of(), 0, List.of(), false, false);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(BodyFetcher.class);
@@ -115,6 +123,11 @@ final class BodyFetcher {
     return !context.isClosed() && !context.index().isReleased(ref.subject(), ref.sequence());
   }
 
+  /** The index that a snapshot is about to replace says nothing of that snapshot's bodies. */
+  private boolean isReleasedHere(BodyRef ref) {
+    return !context.isPreparingSnapshot() && !isLive(ref);
+  }
+
   private boolean isWanted(BodyRef ref) {
     return isLive(ref) && context.bodies().lacks(ref);
   }
@@ -158,6 +171,7 @@ final class BodyFetcher {
     private List<BodyRef> missing;
     private @Nullable Bytes onlyBody;
     private int asked;
+    private int saidReleased;
     private boolean stores = true;
 
     /** Whether it leaves {@link #helpfulNode} as it is. */
@@ -186,7 +200,8 @@ final class BodyFetcher {
       if (asked == 1 || (asked == 0 && ends)) afterFirst.run();
       asked++;
       if (ends) {
-        done.accept(new Result(onlyBody, missing, lackingNodes, wasTurnedAway, showsDamage));
+        done.accept(
+            new Result(onlyBody, missing, saidReleased, lackingNodes, wasTurnedAway, showsDamage));
         return;
       }
       int node = nodes.next();
@@ -207,6 +222,8 @@ final class BodyFetcher {
         askNext();
         return;
       }
+      int leader = context.replica().leader();
+      saidReleased = 0;
       var stillMissing = new ArrayList<BodyRef>();
       var refs = new ArrayList<BodyRef>(answers.size());
       var bodies = new ArrayList<Bytes>(answers.size());
@@ -217,15 +234,16 @@ final class BodyFetcher {
           refs.add(ref);
           bodies.add(answer.body());
           if (!isAside) helpfulNode = node;
-        } else if (answer.status() == BodyMessage.Status.RELEASED) {
-          // That is committed, however far behind this replica is.
-          context.bodies().gaps().forget(ref.subject(), ref.sequence());
-        } else {
+        } else if (answer.status() != BodyMessage.Status.RELEASED) {
           stillMissing.add(ref);
+        } else if (node != leader && !isReleasedHere(ref)) {
+          stillMissing.add(ref);
+          saidReleased++;
         }
       }
       missing = stillMissing;
-      lackingNodes.add(node);
+      // With no leader to deny the release, such a body must not be called lost.
+      if (saidReleased == 0 || leader != 0) lackingNodes.add(node);
       showsDamage |=
           answers.stream().noneMatch(each -> each.status() == BodyMessage.Status.NOT_YET);
       var only = wantsOne && !bodies.isEmpty() ? Bytes.wrap(bodies.getFirst().toArray()) : null;

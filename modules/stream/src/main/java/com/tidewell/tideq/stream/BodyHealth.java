@@ -6,9 +6,10 @@ import com.tidewell.tideq.base.Encoder;
 import java.util.List;
 
 /**
- * What one replica is known to lack.
+ * What one replica is known to lack. It is the only evidence of whether that is a full copy.
  *
- * @param missing the live bodies of which it has no good and durable copy
+ * @param missing the live bodies of which it has no good and durable copy. All those in a damaged
+ *     file count, until each has been read.
  * @param lost the same number once every other replica has said that it lacks them too, or else 0
  * @param lackingNodes the other replicas that have said so, of every missing body
  */
@@ -18,6 +19,11 @@ public record BodyHealth(long missing, long lost, List<Integer> lackingNodes) im
   /** Whether that node may have a body that this replica lacks. */
   public boolean needs(int node) {
     return missing > 0 && !lackingNodes.contains(node);
+  }
+
+  /** Whether it has every live body. */
+  public boolean isWhole() {
+    return missing == 0;
   }
 
   /** Whether it has every body of which a copy may be left. */

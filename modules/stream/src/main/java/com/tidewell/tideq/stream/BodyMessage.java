@@ -21,7 +21,7 @@ sealed interface BodyMessage extends Encodable {
   /** What a replica has to say about one body. */
   enum Status {
     HERE,
-    /** Its release is applied there, and so is committed. */
+    /** Its release is applied there. That proves nothing unless the sender leads. */
     RELEASED,
     LACKING,
     /** It lacks the body only since it is behind or {@link Filling}. From version 9. */

@@ -28,6 +28,7 @@ final class BodyRepair {
   private final BodyFetcher fetcher;
   private final BooleanSupplier isFilling;
   private final Gaps gaps;
+  private final DamagedFiles damagedFiles;
 
   private List<Runnable> waiters = new ArrayList<>();
   private boolean passing;
@@ -54,11 +55,24 @@ final class BodyRepair {
     this.fetcher = fetcher;
     this.isFilling = isFilling;
     gaps = context.bodies().gaps();
+    damagedFiles = new DamagedFiles(context);
   }
 
   /** Call it at the start, and when a snapshot may have left gaps. */
   void resume() {
     if (gaps.count() > 0) hurry();
+    noticeDamage();
+  }
+
+  /** Call it now and then, since a file may also fail a read that is not this stream's. */
+  void noticeDamage() {
+    if (damagedFiles.unreadBodies() > 0) hurry();
+  }
+
+  /** The new index may list bodies in a damaged file that the old one did not. */
+  void snapshotLoaded() {
+    damagedFiles.readAllAgain();
+    resume();
   }
 
   /** Takes note that a body could not be read here. Returns false if it is not live anyway. */
@@ -107,7 +121,7 @@ final class BodyRepair {
 
   /** A power cut would undo a repair that no checkpoint has, so such a body is still missing. */
   private long missingCount() {
-    return gaps.count() + gaps.filledCount() - durableFilled;
+    return gaps.count() + gaps.filledCount() - durableFilled + damagedFiles.unreadBodies();
   }
 
   private void hurry() {
@@ -141,6 +155,10 @@ final class BodyRepair {
     saveWhilePassing();
     var ownWaiters = waiters;
     waiters = new ArrayList<>();
+    damagedFiles.read(() -> askForGaps(ownWaiters));
+  }
+
+  private void askForGaps(List<Runnable> ownWaiters) {
     long openedBefore = gaps.openedCount();
     // It grows with the pause, or a slow link would never get a batch through.
     long timeoutMillis = Math.max(LEAST_TIMEOUT_MILLIS, pauseMillis);
@@ -153,7 +171,8 @@ final class BodyRepair {
           Runnable end =
               () -> {
                 endPass(outcome, openedBefore);
-                ownWaiters.forEach(Runnable::run);
+                if (damagedFiles.unreadBodies() > 0) waiters.addAll(ownWaiters);
+                else ownWaiters.forEach(Runnable::run);
               };
           if (outcome.wasCutShort()) end.run();
           else save(end);
@@ -199,7 +218,8 @@ final class BodyRepair {
     lackingNodes = lacking == null ? List.of() : List.copyOf(lacking);
     lackingAsOfOpened = openedBefore;
     logLoss(outcome.example());
-    boolean hasNews = gaps.openedCount() != openedBefore || !waiters.isEmpty();
+    boolean hasNews =
+        gaps.openedCount() != openedBefore || !waiters.isEmpty() || damagedFiles.unreadBodies() > 0;
     if (hasNews) passAfter(LEAST_PAUSE_MILLIS);
     else if (missingCount() > 0) passAfter(Math.min(2 * pauseMillis, MOST_PAUSE_MILLIS));
   }

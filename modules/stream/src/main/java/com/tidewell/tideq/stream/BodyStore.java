@@ -186,6 +186,10 @@ final class BodyStore {
     return pages.get(id.subject(), id.number());
   }
 
+  long bodiesIn(long segment) {
+    return manifest.bodiesIn(segment);
+  }
+
   void addPagesIn(long segment, Set<PageId> pages) {
     manifest.addPagesIn(segment, pages);
   }

@@ -191,6 +191,9 @@ final class Evacuation {
     // Fetched for a snapshot that is not loaded yet, so the record is a bare copy.
     if (record != null && !context.index().isReleased(subject, sequence)) return record.body();
     context.bodies().drop(PageId.of(subject, sequence), 1L << PageId.slotOf(sequence));
+    // That snapshot may have passed it as fetched already.
+    if (context.isPreparingSnapshot() && !context.index().isReleased(subject, sequence))
+      context.bodies().gaps().open(subject, sequence);
     return null;
   }
 

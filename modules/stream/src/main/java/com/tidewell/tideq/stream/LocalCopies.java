@@ -1,6 +1,7 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.storage.Location;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -70,6 +71,13 @@ public final class LocalCopies {
     for (long slots = found.getValue(); slots != 0; slots &= slots - 1)
       sequences.add(found.getKey().sequenceOf(SlotPage.firstOf(slots)));
     return new Lost(found.getKey().subject(), sequences);
+  }
+
+  /** Where this node has put that body, if anywhere. */
+  public @Nullable Location locate(long subject, long sequence) {
+    var page = context.bodies().peek(PageId.of(subject, sequence));
+    int slot = PageId.slotOf(sequence);
+    return page.has(slot) ? page.location(slot) : null;
   }
 
   /** Reads this node's copy from its disk. Null if that is bad or absent; no peer is asked. */

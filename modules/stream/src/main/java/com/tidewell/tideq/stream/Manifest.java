@@ -79,6 +79,10 @@ final class Manifest {
     segments.changed(segment);
   }
 
+  long bodiesIn(long number) {
+    return segments.peek(number, 0).bodies;
+  }
+
   /** Adds every page that points into that segment, and some that no longer do. */
   void addPagesIn(long number, Set<PageId> pages) {
     var segment = segments.peek(number, 0);

@@ -75,8 +75,7 @@ final class Pledges {
         && status.term() == question.term()
         && !status.suspect()
         && !context.isPreparingSnapshot()
-        && !context.storage().retainsDamagedFile()
-        && bodyRepair.health().missing() == 0;
+        && bodyRepair.health().isWhole();
   }
 
   private final class Question {

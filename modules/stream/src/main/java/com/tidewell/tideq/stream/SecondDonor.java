@@ -71,7 +71,7 @@ final class SecondDonor {
         TIMEOUT_MILLIS,
         result -> {
           window.end(batch, context.loop().nowMillis() - beganMillis);
-          if (!result.missing().isEmpty()) {
+          if (result.missing().size() > result.saidReleased()) {
             node = 0;
             probeDueMillis = context.loop().nowMillis() + PROBE_EVERY_MILLIS;
           }

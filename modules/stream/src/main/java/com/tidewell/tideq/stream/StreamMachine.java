@@ -62,7 +62,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
       context.setPreparingSnapshot(false);
       context.unreadKeys.applied(context.appliedTimeMillis(), /* isLate= */ true);
       pruner.start();
-      bodyRepair.resume();
+      bodyRepair.snapshotLoaded();
       listeners.forEach(Stream.Listener::reloaded);
     } else {
       pruner.resume();

@@ -254,8 +254,8 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
-  public boolean retainsDamagedFile() {
-    return real.retainsDamagedFile();
+  public List<Long> damagedFiles() {
+    return real.damagedFiles();
   }
 
   @Override

@@ -82,9 +82,7 @@ public final class SetAsideWatch {
                 ANSWER_MILLIS,
                 answer ->
                     whole.accept(
-                        answer != null
-                            && answer.checked() != null
-                            && answer.health().missing() == 0)),
+                        answer != null && answer.checked() != null && answer.health().isWhole())),
         whole -> done.accept(whole.contains(true)));
   }
 
