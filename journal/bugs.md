@@ -72,6 +72,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`tideq forward` posted jobs that were purged](bugs/forward-posted-purged-jobs.md)
 - [`tideq forward` brought failed jobs back too early](bugs/forward-retried-too-early.md)
 - [`tideq forward` posted events over Lambda's size](bugs/forward-event-too-large.md)
+- [One file that could not be opened stopped its node at every start](bugs/unopenable-file-stopped-its-node.md)
 - [`can-stop` let the last good copy go beside missing files](bugs/missing-files-passed-for-a-copy.md)
 - [A rebuilt replica skipped live bodies on the word of a diverged node](bugs/diverged-node-withheld-bodies.md)
 - [A drained leader left its stream before its state, and a send waited](bugs/drained-leader-left-its-stream-first.md)

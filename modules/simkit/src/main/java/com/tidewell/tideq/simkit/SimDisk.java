@@ -246,6 +246,11 @@ public final class SimDisk {
     directory.get(file).failReadsOf(position);
   }
 
+  /** As with a bad inode or a wrong owner. The file can still be renamed and deleted. */
+  public void setOpensFail(String file, boolean fail) {
+    directory.get(file).failsToOpen = fail;
+  }
+
   public void mendSectors() {
     directory.files().values().forEach(file -> file.failReadsOf(-1));
   }

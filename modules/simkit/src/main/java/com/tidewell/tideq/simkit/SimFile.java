@@ -24,6 +24,8 @@ final class SimFile {
   private int syncedSize;
   private int unreadablePosition = -1;
 
+  boolean failsToOpen;
+
   /** Unknown, and so as late as can be, in a file that another build has left. */
   long writtenWallMillis = Long.MAX_VALUE;
 

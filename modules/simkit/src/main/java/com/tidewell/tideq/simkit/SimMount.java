@@ -7,6 +7,8 @@ import com.tidewell.tideq.base.disk.DiskFile;
 import com.tidewell.tideq.base.disk.Mark;
 import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.base.disk.PageDatabase;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,7 @@ final class SimMount implements Disk {
   @Override
   public @Nullable DiskFile openToRead(String name) {
     var file = disk.directory().files().get(name);
-    return file == null ? null : new OpenFile(file);
+    return file == null ? null : open(name, file);
   }
 
   @Override
@@ -48,7 +50,12 @@ final class SimMount implements Disk {
       step();
       disk.directory().put(name, new SimFile(disk.newInode()));
     }
-    return new OpenFile(disk.directory().get(name));
+    return open(name, disk.directory().get(name));
+  }
+
+  private DiskFile open(String name, SimFile file) {
+    if (file.failsToOpen) throw new UncheckedIOException(new IOException(name + " will not open"));
+    return new OpenFile(file);
   }
 
   @Override

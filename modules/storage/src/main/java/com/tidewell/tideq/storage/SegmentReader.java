@@ -3,6 +3,7 @@ package com.tidewell.tideq.storage;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
+import com.tidewell.tideq.base.disk.UnreadableException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
@@ -12,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads and checks batches and records of one segment. A missing file reads as an empty one. */
+/**
+ * Reads and checks batches and records of one segment. A missing file reads as an empty one. So
+ * does one that cannot be opened, which is also a {@link #failure}.
+ */
 final class SegmentReader implements AutoCloseable {
   /** A record and its place. */
   record Found(Location location, Frame frame) {}
@@ -32,17 +36,25 @@ final class SegmentReader implements AutoCloseable {
   private @Nullable UncheckedIOException failure;
 
   SegmentReader(Disk disk, long logId, long number) {
-    this(disk.openToRead(Segments.name(number)), logId, number);
+    this(disk, logId, number, /* isCached= */ true);
   }
 
   static SegmentReader uncached(Disk disk, long logId, long number) {
-    return new SegmentReader(disk.openToReadUncached(Segments.name(number)), logId, number);
+    return new SegmentReader(disk, logId, number, /* isCached= */ false);
   }
 
-  private SegmentReader(@Nullable DiskFile file, long logId, long number) {
+  private SegmentReader(Disk disk, long logId, long number, boolean isCached) {
     this.logId = logId;
     this.number = number;
-    this.file = file;
+    String name = Segments.name(number);
+    DiskFile opened = null;
+    try {
+      opened = isCached ? disk.openToRead(name) : disk.openToReadUncached(name);
+    } catch (UncheckedIOException e) {
+      LOG.warn("Cannot open {}: {}", name, e.getMessage());
+      failure = new UnreadableException(String.valueOf(e.getMessage()), e);
+    }
+    file = opened;
   }
 
   /** Has it read into that array, so that each record lasts only until the next is asked for. */

@@ -56,14 +56,14 @@ final class Segments {
       inUse.put(number, new Segment(number, size(disk, name(number)), worker.nowMillis()));
     }
     for (long number : numbers(disk, "spare")) {
-      spares.add(found(spareName(number), /* isNew= */ false));
+      keepSpare(spareName(number), /* isNew= */ false);
     }
     for (var name : disk.list(Reserve.DIRECTORY)) {
       Long number =
           name.startsWith(NEW_SPARE) ? Longs.tryParse(name.substring(NEW_SPARE.length())) : null;
       if (number == null) continue;
       lastNewSpare.accumulateAndGet(number, Math::max);
-      spares.add(found(name, /* isNew= */ true));
+      keepSpare(name, /* isNew= */ true);
     }
   }
 
@@ -147,14 +147,11 @@ final class Segments {
     if (segment.number <= lastSuspect
         || size(disk, name) != settings.segmentBytes()
         || !tryToRename(name, spareName(segment.number))) {
-      disk.delete(name);
+      Shredder.delete(disk, name);
       return;
     }
     if (disk.freeBytes() < settings.segmentBytes()) disk.syncDirectory(DIRECTORY);
-    var spare = found(spareName(segment.number), /* isNew= */ false);
-    synchronized (this) {
-      spares.add(spare);
-    }
+    keepSpare(spareName(segment.number), /* isNew= */ false);
   }
 
   /** Only on the housekeeping worker, which goes on with it in the background. */
@@ -171,7 +168,7 @@ final class Segments {
   /** Whether the file is there, and as long as it was made. It reads only files of an odd size. */
   boolean isWhole(long number, long logId) {
     var segment = inUse.get(number);
-    if (segment == null) return false;
+    if (segment == null || segment.bytes == 0) return false;
     if (segment.bytes == settings.segmentBytes()) return true;
     try (var reader = new SegmentReader(disk, logId, number)) {
       var first = reader.header(Addresses.start(number));
@@ -217,9 +214,16 @@ final class Segments {
   }
 
   /** It may have holes, or have been half shrunk. */
-  private Spare found(String name, boolean isNew) {
+  private void keepSpare(String name, boolean isNew) {
+    if (!Shredder.opensToWrite(disk, name)) {
+      Shredder.delete(disk, name);
+      return;
+    }
     Reserve.allocate(disk, name, settings.segmentBytes());
-    return new Spare(name, size(disk, name), isNew);
+    var spare = new Spare(name, size(disk, name), isNew);
+    synchronized (this) {
+      spares.add(spare);
+    }
   }
 
   /** A new name can take a block of the directory. */
@@ -267,9 +271,12 @@ final class Segments {
         .toList();
   }
 
+  /** A file that cannot be opened counts as empty, as a missing one does. */
   static long size(Disk disk, String name) {
     try (var file = disk.openToRead(name)) {
       return file == null ? 0 : file.size();
+    } catch (UncheckedIOException _) {
+      return 0;
     }
   }
 }

@@ -124,7 +124,7 @@ final class TestNode {
   }
 
   static String file(Location location) {
-    return Segments.name(Addresses.segment(location.address()));
+    return location.file();
   }
 
   static Bytes body(String head, int length) {

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
-/** The device failed a read of an open file. That may be a bad sector, or an error that passes. */
+/**
+ * A read failed, or the opening of a file of the log. That may be a bad sector, or an error that
+ * passes.
+ */
 public final class UnreadableException extends UncheckedIOException {
   public UnreadableException(String message, @Nullable Throwable cause) {
     super(message, new IOException(message, cause));
