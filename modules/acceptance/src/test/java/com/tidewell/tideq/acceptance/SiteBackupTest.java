@@ -177,7 +177,7 @@ class SiteBackupTest {
       Tenant.assertRefused("InvalidClientTokenId", stranger::listQueues);
       assertThat(site.admin("DescribeTenant", Map.of("name", name)).path("roles")).hasSize(1);
       assertThat(sentBy(site, name)).isOne();
-      assertThat(site.run("tenant", "resume", "--all").succeeds()).contains("Resumed 1 tenant.");
+      assertThat(site.run("tenant", "resume", "--all").succeeds()).contains("Resumed 2 tenants.");
     }
   }
 

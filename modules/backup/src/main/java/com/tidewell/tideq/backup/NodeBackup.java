@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Errands;
+import com.tidewell.tideq.backup.archive.Sequel;
 import com.tidewell.tideq.backup.cut.Coordinator;
 import com.tidewell.tideq.backup.cut.Participant;
 import com.tidewell.tideq.backup.cut.Session;
@@ -60,6 +61,8 @@ public final class NodeBackup {
   private final CompletableFuture<Boolean> firstLook = new CompletableFuture<>();
   private @Nullable IntFunction<Peers> peers;
   private volatile @Nullable Session session;
+  private @Nullable Setting setting;
+  private @Nullable Coordinator coordinator;
 
   public NodeBackup(Means means) {
     this.means = means;
@@ -87,7 +90,11 @@ public final class NodeBackup {
           participant.reset();
           var ended = session;
           if (ended != null) ended.end();
+          var left = setting;
+          setting = null;
           var begun = row == null ? null : open(home, row);
+          if (left != null && coordinator != null) leave(home, left, coordinator.writtenMillis());
+          coordinator = null;
           session = begun;
           node.backupDesk()
               .readQueuesFrom(begun == null ? null : readingsOf(home, begun.archive()));
@@ -96,7 +103,8 @@ public final class NodeBackup {
             if (isSealed) sealed.complete(true);
             firstLook.complete(true);
           });
-          new Coordinator(link.self(), node.catalog(), exchange, begun).start();
+          coordinator = new Coordinator(link.self(), node.catalog(), exchange, begun);
+          coordinator.start();
         };
     var table = node.catalog().tables().backup;
     table.listen((_, before, after) -> {
@@ -117,6 +125,29 @@ public final class NodeBackup {
     return firstLook;
   }
 
+  /**
+   * Tells a restore from the former place that this site no longer looks there. Only the node that
+   * has been storing the cuts says so, since a copy's word would mislead.
+   */
+  private void leave(Loop home, Setting left, long writtenMillis) {
+    var next = setting;
+    if (writtenMillis < 0 || (next != null && next.place().isSameStore(left.place()))) return;
+    var sequel =
+        next == null
+            ? Sequel.stopped(left.site(), writtenMillis)
+            : Sequel.movedTo(next.place(), next.chain(), next.site(), writtenMillis);
+    means.errands.run(
+        home,
+        () -> {
+          try (var store = means.stores.apply(left.place())) {
+            sequel.addTo(new Archive(store, means.envelope, left.chain()));
+          }
+          return true;
+        },
+        _ -> {},
+        problem -> LOG.warn("{} was not told that the backup has left: {}", left.place(), problem));
+  }
+
   private BackupDesk.@Nullable Standing standing() {
     var current = session;
     if (current == null) return null;
@@ -132,6 +163,7 @@ public final class NodeBackup {
   private @Nullable Session open(Loop home, Bytes row) {
     try {
       var setting = Setting.open(means.envelope, row);
+      this.setting = setting;
       LOG.info("Messages are backed up to {}", setting.place());
       var archive =
           new Archive(means.stores.apply(setting.place()), means.envelope, setting.chain());

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.backup.archive;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.tidewell.tideq.backup.store.Store;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -15,7 +16,8 @@ import java.util.regex.Pattern;
  * One <i>chain</i>: all that a site has stored since its backup was started. Every call blocks.
  *
  * <pre>
- * CHAIN/begun           shows that this is the store, and which site began the chain
+ * CHAIN/begun           its {@link Beginning}, which also shows that this is the store
+ * CHAIN/then/N          a {@link Sequel}
  * CHAIN/sealed          a restore has replaced the site, whose newest cut it names
  * CHAIN/cuts/TIME       a {@link Manifest}
  * CHAIN/purges/TIME     the purges whose messages that cut has, if there are any
@@ -32,8 +34,16 @@ public record Archive(Store store, Envelope envelope, String chain) {
   private static final Pattern CHAIN = Pattern.compile("chain-\\d{15}-[0-9a-f]{16}");
   private static final Pattern TIME = Pattern.compile("\\d{15}");
 
-  public static String newChain(long timeMillis, long random) {
-    return "chain-%s-%016x".formatted(digits(timeMillis), random);
+  /** One bad object must not make a chain pass for another cluster's. */
+  private static final int CUTS_TO_TRY = 4;
+
+  /** 0.4.0 gave the time of day for the number. */
+  public static String newChain(long number, long random) {
+    return "chain-%s-%016x".formatted(digits(number), random);
+  }
+
+  long number() {
+    return Long.parseLong(chain.substring(chain.indexOf('-') + 1, chain.lastIndexOf('-')));
   }
 
   /** Oldest first. */
@@ -46,6 +56,10 @@ public record Archive(Store store, Envelope envelope, String chain) {
 
   /** Also shows that the store can do all that a backup asks of it. It is safe to repeat. */
   public void begin(List<String> site) throws IOException {
+    begin(Beginning.first(site));
+  }
+
+  void begin(Beginning beginning) throws IOException {
     String probe = "probe-" + UUID.randomUUID();
     var first = Bytes.utf8("first");
     try {
@@ -56,21 +70,47 @@ public record Archive(Store store, Envelope envelope, String chain) {
     } finally {
       store.delete(path(probe));
     }
-    var _ = create(BEGUN, new Encoder(0).list(site, Encoder::text).toBytes());
+    var _ = create(BEGUN, beginning.toBytes());
     var _ = isSealed();
   }
 
-  /** Some addresses of the cluster that began it. Throws unless the chain is under this key. */
-  public List<String> site() throws IOException {
-    return new Decoder(read(BEGUN)).list(Decoder::text);
+  Beginning beginning() throws IOException {
+    return Beginning.decode(new Decoder(read(BEGUN)));
+  }
+
+  /** Whether it is this cluster's, which any one sound object shows. */
+  boolean isUnderItsKey() throws IOException {
+    if (opens(BEGUN) || opens(SEALED) || opens(Sequel.nameOf(1))) return true;
+    for (long time : Iterables.limit(cuts().reversed(), CUTS_TO_TRY)) {
+      if (opens(nameOfCut(time))) return true;
+    }
+    return false;
+  }
+
+  private boolean opens(String name) throws IOException {
+    try {
+      var _ = read(name);
+      return true;
+    } catch (BadObjectException _) {
+      return false;
+    }
   }
 
   /** Throws if the chain is not there, as when a directory is not mounted on this machine. */
   public boolean isSealed() throws IOException {
     var names = store.list(chain);
-    if (!names.contains(BEGUN))
-      throw new BadObjectException(
-          path(BEGUN) + " is missing. A directory must be mounted on every node, at the same path");
+    if (hasSeal(names)) return true;
+    if (names.contains(BEGUN)) return false;
+    throw new BadObjectException(
+        path(BEGUN) + " is missing. A directory must be mounted on every node, at the same path");
+  }
+
+  /** The same, for a chain that is known to be there. */
+  boolean hasSeal() throws IOException {
+    return hasSeal(store.list(chain));
+  }
+
+  private boolean hasSeal(List<String> names) throws IOException {
     if (!names.contains(SEALED)) return false;
     // Only the cluster's secret can stop it.
     var _ = read(SEALED);
@@ -93,22 +133,22 @@ public record Archive(Store store, Envelope envelope, String chain) {
   }
 
   public List<Long> cutsAfter(long timeMillis) throws IOException {
-    return timesIn(CUTS, timeMillis);
+    return numbersIn(CUTS, timeMillis);
   }
 
   /**
    * The times of the cuts that list purges, oldest first. Some of those may not have been stored.
    */
   public List<Long> cutsWithPurges() throws IOException {
-    return timesIn(PURGES, -1);
+    return numbersIn(PURGES, -1);
   }
 
   public List<PurgeNote> purges(long timeMillis) throws IOException {
     return new Decoder(read(nameOfPurges(timeMillis))).list(PurgeNote::decode);
   }
 
-  private List<Long> timesIn(String folder, long timeMillis) throws IOException {
-    return store.list(path(folder), timeMillis < 0 ? "" : digits(timeMillis)).stream()
+  List<Long> numbersIn(String folder, long after) throws IOException {
+    return store.list(path(folder), after < 0 ? "" : digits(after)).stream()
         .filter(TIME.asMatchPredicate())
         .map(Long::valueOf)
         .toList();

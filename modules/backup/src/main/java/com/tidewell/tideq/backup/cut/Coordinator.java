@@ -59,6 +59,11 @@ public final class Coordinator {
     home.onNextBeat(tickMillis(), this::tick);
   }
 
+  /** The time of the last cut that it may have stored, or -1 unless it is the chain's writer. */
+  public long writtenMillis() {
+    return tip.isOwn ? tip.triedMillis : -1;
+  }
+
   private long tickMillis() {
     return Math.max(1, session.terms.everyMillis() / TICKS_PER_CUT);
   }

@@ -6,6 +6,7 @@ import com.tidewell.tideq.backup.archive.Part;
 import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.archive.Shelf;
 import com.tidewell.tideq.cluster.catalog.CatalogImage;
+import com.tidewell.tideq.cluster.catalog.LaterAccess;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.io.IOException;
 import java.util.List;
@@ -19,11 +20,12 @@ public record Cut(Archive archive, Manifest manifest, CatalogImage catalog) {
     return new Cut(archive, manifest, new CatalogImage(pages.rows));
   }
 
-  /** It blocks. See {@link CatalogImage#withAccessOf}. */
-  public Cut withAccessOf(Shelf.Entry later) throws IOException {
-    if (later.timeMillis() <= manifest.timeMillis()) return this;
-    return new Cut(
-        archive, manifest, catalog.withAccessOf(read(later.archive(), later.timeMillis()).catalog));
+  /** It blocks. The cuts come in their order. See {@link LaterAccess}. */
+  public Cut withAccessOf(List<Shelf.Entry> later) throws IOException {
+    if (later.isEmpty()) return this;
+    var access = new LaterAccess(catalog);
+    for (var each : later) access.add(read(each.archive(), each.timeMillis()).catalog);
+    return new Cut(archive, manifest, catalog.with(access));
   }
 
   /** Those of the groups that the node was a member of. */

@@ -109,44 +109,6 @@ class ArchiveTest {
   }
 
   @Test
-  void aRestoreSealsTheOldSitesLaterChainsButItsRepeatSparesTheNewSite() throws IOException {
-    var later = begin(2, OWN);
-    assertThat(Shelf.in(store, OWN).seal(archive)).isTrue();
-    var ofNewSite = begin(3, OWN);
-
-    assertThat(Shelf.in(store, OWN).seal(archive)).isFalse();
-
-    assertThat(archive.isSealed()).isTrue();
-    assertThat(later.isSealed()).isTrue();
-    assertThat(ofNewSite.isSealed()).isFalse();
-  }
-
-  @Test
-  void anotherClustersChainIsNeitherRestoredNorSealed() throws IOException {
-    var other = begin(2, new Envelope("another cluster's key".getBytes(UTF_8)));
-    cut(archive, 100);
-    cut(other, 200);
-
-    var shelf = Shelf.in(store, OWN);
-    assertThat(shelf.seal(archive)).isTrue();
-
-    assertThat(shelf.cutAt(Long.MAX_VALUE).timeMillis()).isEqualTo(100);
-    assertThat(other.isSealed()).isFalse();
-  }
-
-  @Test
-  void aPlaceIsInUseOnlyWhileASiteAtOtherAddressesStoresCutsThere() throws IOException {
-    cut(archive, 100);
-    var shelf = Shelf.in(store, OWN);
-
-    assertThat(shelf.isInUseBeside(List.of("there"), 99)).isTrue();
-    assertThat(shelf.isInUseBeside(List.of("there"), 100)).isFalse();
-    assertThat(shelf.isInUseBeside(List.of("here", "there"), 99)).isFalse();
-    assertThat(shelf.seal(archive)).isTrue();
-    assertThat(shelf.isInUseBeside(List.of("there"), 99)).isFalse();
-  }
-
-  @Test
   void aDirectoryThatIsNotTheSharedOneIsFoundOut(@TempDir Path local) {
     var unmounted = new Archive(Place.directory(local.toString()).open(), OWN, archive.chain());
 

@@ -38,34 +38,11 @@ public final class CatalogImage {
     entries.forEach(tables::show);
   }
 
-  /**
-   * With the keys, roles and suspensions that its tenants have in a later catalog, and that one's
-   * admin keys. So nothing that was revoked between the two works again.
-   */
-  public CatalogImage withAccessOf(CatalogImage later) {
+  /** With those keys, roles and suspensions in place of its own. */
+  public CatalogImage with(LaterAccess access) {
     var changed = new TreeMap<>(pages);
     changed.keySet().removeIf(key -> tables.keys.holdsKey(key) || tables.adminKeys.holdsKey(key));
-    var edits = new ArrayList<>(tables.adminKeys.putAll(later.tables.adminKeys.sorted()));
-    later
-        .tables
-        .keys
-        .sorted()
-        .forEach((id, key) -> {
-          var tenant = tables.accounts.get(key.account());
-          if (tenant != null && tenant.state() != Tenant.State.REMOVED && later.has(tenant))
-            edits.add(tables.keys.put(id, key));
-        });
-    tables
-        .accounts
-        .sorted()
-        .forEach((account, tenant) -> {
-          var next = later.tables.accounts.get(account);
-          if (tenant.state() == Tenant.State.ACTIVE
-              && next != null
-              && later.has(tenant)
-              && next.state() == Tenant.State.SUSPENDED)
-            edits.add(tables.accounts.put(account, tenant.with(Tenant.State.SUSPENDED)));
-        });
+    var edits = access.edits();
     for (var edit : edits) {
       var page = pages.get(edit.key());
       boolean isSame =
@@ -99,12 +76,6 @@ public final class CatalogImage {
     var tables = new Tables();
     tables.show(CatalogEntry.decode(new Decoder(page)));
     return Iterables.getFirst(tables.accounts.sorted().values(), null);
-  }
-
-  /** A destroyed tenant's account may have gone to one of another name. */
-  private boolean has(Tenant earlier) {
-    var tenant = tables.accounts.get(earlier.account());
-    return tenant != null && tenant.name().equals(earlier.name());
   }
 
   /** For a replica of the catalog. */

@@ -11,6 +11,7 @@ import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Errands;
 import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.archive.Shelf;
+import com.tidewell.tideq.backup.archive.Trail;
 import com.tidewell.tideq.backup.store.Place;
 import com.tidewell.tideq.backup.store.Store;
 import com.tidewell.tideq.server.BackupRuntime;
@@ -20,12 +21,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,7 +44,6 @@ import tools.jackson.databind.json.JsonMapper;
 final class BackupCommand extends Subcommand {
   private static final Duration FIRST_CUT = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(250);
-  private static final Duration IN_USE = Duration.ofMinutes(5);
   private static final int READS_AT_ONCE = 8;
   private static final int MOST_HOURS = 24 * 30;
 
@@ -78,18 +81,17 @@ final class BackupCommand extends Subcommand {
     var place = options.placeAt(to);
     var before = Current.of(tideq());
     long nowMillis = System.currentTimeMillis();
-    var kept = chainAt(before, place);
     var site = site();
-    String chain =
-        kept.map(Setting::chain).orElse(Archive.newChain(nowMillis, new SecureRandom().nextLong()));
+    var here = settingAt(before, place);
     try (var store = place.open()) {
-      var archive = new Archive(store, before.envelope(), chain);
+      Archive archive;
       try {
-        if (kept.isEmpty()) requireUnused(store, before.envelope(), site);
-        archive.begin(site);
+        archive = chainIn(store, before.envelope(), site, here.orElse(null));
       } catch (IOException e) {
         throw new UserException("the store cannot be used: " + Errands.explain(e), e);
       }
+      String chain = archive.chain();
+      var kept = here.filter(setting -> setting.chain().equals(chain));
       long lastMillis = Iterables.getLast(archive.cuts(), -1L);
       var setting =
           new Setting(
@@ -169,7 +171,8 @@ final class BackupCommand extends Subcommand {
                   output.progress(
                       "Read %d of %d objects".formatted(read.incrementAndGet(), names.size())))
               .flatMap(Optional::stream)
-              .toList();
+              .collect(Collectors.toCollection(ArrayList::new));
+      faults.addAll(opened.shelf().faults());
       String time = BackupSource.timeOf(cut.timeMillis());
       long bytes = Run.bytesOf(manifest.runs());
       var answer = JsonMapper.shared().createObjectNode().put("time", time);
@@ -195,30 +198,33 @@ final class BackupCommand extends Subcommand {
   }
 
   /**
-   * A restore takes the newest cut of all chains, so a rehearsal must not store any beside its
-   * original.
+   * A restore takes the newest chain. So only that one goes on, and only the site that holds the
+   * backup may begin another.
    */
-  private static void requireUnused(Store store, Envelope envelope, List<String> site)
+  private static Archive chainIn(
+      Store store, Envelope envelope, List<String> site, @Nullable Setting here)
       throws IOException {
-    long sinceMillis = System.currentTimeMillis() - IN_USE.toMillis();
-    try {
-      UserException.require(
-          !Shelf.in(store, envelope).isInUseBeside(site, sinceMillis),
-          "this cluster at other addresses has stored a cut there within %d minutes. A copy needs a place of its own."
-              .formatted(IN_USE.toMinutes()));
-    } catch (BadObjectException _) {
-      // Only other clusters have chains there.
+    var shelf = Shelf.ownIn(store, envelope);
+    if (!shelf.chains().isEmpty()) {
+      var newest = shelf.chains().getLast();
+      if (here != null && here.chain().equals(newest.chain()) && shelf.faults().isEmpty()) {
+        newest.begin(site);
+        return newest;
+      }
+      try (var trail = Trail.from(shelf, Place::open)) {
+        UserException.require(
+            (here != null && !Collections.disjoint(here.site(), site)) || trail.isHeldBy(site),
+            "that place has the backup of this cluster at other addresses. A copy needs a place of its own.");
+      }
     }
+    return shelf.begin(store, envelope, site, new SecureRandom().nextLong());
   }
 
-  /** The setting so far, if its chain can go on in that place. */
-  private static Optional<Setting> chainAt(Current current, Place place) throws IOException {
+  /** The setting so far, if it names that place. */
+  private static Optional<Setting> settingAt(Current current, Place place) throws IOException {
     if (current.row().isEmpty()) return Optional.empty();
-    try (var store = place.open()) {
-      var setting = current.setting();
-      if (!setting.place().isSameStore(place)) return Optional.empty();
-      var _ = new Archive(store, current.envelope(), setting.chain()).site();
-      return Optional.of(setting);
+    try {
+      return Optional.of(current.setting()).filter(each -> each.place().isSameStore(place));
     } catch (BadObjectException _) {
       return Optional.empty();
     }

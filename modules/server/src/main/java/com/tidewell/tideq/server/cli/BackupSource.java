@@ -3,6 +3,7 @@ package com.tidewell.tideq.server.cli;
 import com.tidewell.tideq.backup.Setting;
 import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Shelf;
+import com.tidewell.tideq.backup.archive.Trail;
 import com.tidewell.tideq.backup.store.Place;
 import com.tidewell.tideq.backup.store.Store;
 import com.tidewell.tideq.base.Bytes;
@@ -28,6 +29,11 @@ final class BackupSource {
     static Opened at(Place place, Envelope envelope) throws IOException {
       var store = place.open();
       return new Opened(store, Shelf.in(store, envelope));
+    }
+
+    Trail trail() throws IOException {
+      if (shelf.chains().isEmpty()) throw new IOException("the store holds no cut of this cluster");
+      return Trail.from(shelf, Place::open);
     }
 
     @Override

@@ -1,7 +1,15 @@
 package com.tidewell.tideq.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
+import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.client.Endpoints;
+import com.tidewell.tideq.server.BackupRuntime;
 import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.UserException;
 import java.util.ArrayList;
@@ -23,8 +31,18 @@ import java.util.stream.Stream;
  */
 record NewSite(
     Founding founding, SortedMap<Integer, Hosts.Host> hosts, List<NodeConfig.Member> joined) {
-  /** The nodes take the hosts in the order of their IDs. */
-  static NewSite of(Founding old, Collection<Member> changed, Hosts planned) {
+  /**
+   * The nodes take the hosts in the order of their IDs.
+   *
+   * @param taken further addresses of the old site
+   * @param isRehearsal whether that serves on, so that nothing here may lead to it
+   */
+  static NewSite of(
+      Founding old,
+      Collection<Member> changed,
+      Hosts planned,
+      Collection<String> taken,
+      boolean isRehearsal) {
     var members = new TreeMap<Integer, Member>();
     old.founders().forEach(founder -> members.put(founder.id(), founder.toFounder().asMember()));
     changed.forEach(member -> members.put(member.id(), member));
@@ -37,8 +55,8 @@ record NewSite(
                 Terminal.counted(living.size(), "node"),
                 planned.nodes().size(),
                 living.stream().map(NewSite::describe).collect(Collectors.joining(", "))));
-    boolean isProxied =
-        planned.behindTlsProxy() || (planned.publicUrl() == null && old.behindTlsProxy());
+    boolean keepsUrl = planned.publicUrl() == null && !isRehearsal;
+    boolean isProxied = planned.behindTlsProxy() || (keepsUrl && old.behindTlsProxy());
     var hosts = new TreeMap<Integer, Hosts.Host>();
     var moved = new TreeMap<Integer, NodeConfig.Member>();
     for (var member : living) {
@@ -47,12 +65,17 @@ record NewSite(
       hosts.put(member.id(), host);
       moved.put(member.id(), host.member(member.id(), https));
     }
-    requireNewAddresses(members.values(), moved.values());
+    var former = new ArrayList<>(taken);
+    members.values().forEach(member -> former.addAll(List.of(member.peer(), member.endpoint())));
+    var wanted = new ArrayList<String>();
+    moved.values().forEach(member -> wanted.addAll(List.of(member.endpoint(), member.peer())));
+    if (isRehearsal && old.publicUrl() != null) former.add(old.publicUrl());
+    if (isRehearsal && planned.publicUrl() != null) wanted.add(planned.publicUrl());
+    requireNewAddresses(former, wanted);
     requireZonesKept(living, planned.nodes());
     var founders = new ArrayList<NodeConfig.Member>();
     for (var founder : old.founders()) {
-      // Nobody calls a removed founder, but its address must not be the old site's.
-      String nowhere = planned.nodes().getFirst().address(1);
+      String nowhere = nowhereBeside(planned.nodes().getFirst());
       var now = moved.remove(founder.id());
       founders.add(
           new NodeConfig.Member(
@@ -67,10 +90,12 @@ record NewSite(
             old.secret(),
             old.shards(),
             old.cellSize(),
-            planned.publicUrl() != null ? planned.publicUrl() : old.publicUrl(),
+            keepsUrl ? old.publicUrl() : planned.publicUrl(),
             old.tlsOnLoopback(),
             isProxied,
-            planned.trustedProxies() != null ? planned.trustedProxies() : old.trustedProxies(),
+            planned.trustedProxies() != null || isRehearsal
+                ? planned.trustedProxies()
+                : old.trustedProxies(),
             founders,
             old.authority());
     return new NewSite(founding, hosts, List.copyOf(moved.values()));
@@ -84,6 +109,11 @@ record NewSite(
     var host = hosts.get(node);
     if (host == null) throw new UserException("the cut has no node " + node);
     return host;
+  }
+
+  /** As the backup knows a site. */
+  List<String> addresses() {
+    return BackupRuntime.siteOf(founding.founders());
   }
 
   List<NodeConfig.Member> members() {
@@ -104,17 +134,31 @@ record NewSite(
         host.maxDiskMb());
   }
 
+  /** Nobody calls a removed founder, but no two sites may give it the same address. */
+  private static String nowhereBeside(Hosts.Host host) {
+    int hash = Hashing.sha256().hashString(host.address(host.linkPort()), UTF_8).asInt();
+    return NodeConfig.isLoopback(host.host())
+        ? InetAddresses.fromInteger(127 << 24 | hash >>> 8).getHostAddress() + ":1"
+        : "removed-%08x.invalid:1".formatted(hash);
+  }
+
   /** The two sites have one secret, and tell each other apart only by their addresses. */
-  private static void requireNewAddresses(
-      Collection<Member> old, Collection<NodeConfig.Member> now) {
-    for (var member : now) {
+  private static void requireNewAddresses(Collection<String> old, List<String> wanted) {
+    var taken = old.stream().map(NewSite::socketOf).collect(Collectors.toSet());
+    for (var address : wanted) {
       UserException.require(
-          old.stream()
-              .noneMatch(each ->
-                  each.peer().equals(member.peer()) || each.endpoint().equals(member.endpoint())),
-          "%s is an address of the old site, whose nodes may come back. Use another host name, or other ports."
-              .formatted(member.endpoint()));
+          !taken.contains(socketOf(address)),
+          "%s is an address of the old site, whose nodes may serve again. Use another host name, or other ports."
+              .formatted(address));
     }
+  }
+
+  /** One spelling of what a URL, or a host and port, leads to. */
+  private static String socketOf(String address) {
+    var url = Endpoints.parse(address.contains("://") ? address : "http://" + address);
+    int port = Endpoints.portOf(url);
+    String host = CharMatcher.is('.').trimTrailingFrom(Ascii.toLowerCase(url.getHost()));
+    return (host.equals("localhost") ? "127.0.0.1" : host) + ":" + port;
   }
 
   /**

@@ -1,13 +1,16 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.collect.Iterables;
+import com.tidewell.tideq.backup.archive.BadObjectException;
 import com.tidewell.tideq.backup.archive.Errands;
 import com.tidewell.tideq.backup.archive.Shelf;
+import com.tidewell.tideq.backup.archive.Trail;
 import com.tidewell.tideq.backup.restore.Cut;
 import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.server.BackupRuntime;
 import com.tidewell.tideq.server.MasterKeyFile;
 import com.tidewell.tideq.server.NodeConfig;
-import com.tidewell.tideq.server.PrivateFiles;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.YamlFiles;
 import java.io.IOException;
@@ -15,7 +18,9 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -34,10 +39,10 @@ import tools.jackson.databind.json.JsonMapper;
       "See docs/operations/site-is-gone.md."
     })
 final class RestoreSiteCommand implements Callable<Integer> {
-  /** Names the cut that a directory is filled from, so that a second run takes the same. */
-  private static final String NOTE = "restored-from";
-
   private static final int NODES_AT_ONCE = 3;
+  private static final int MOST_NAMED = 5;
+  private static final String IF_IT_IS_OFF =
+      "Stop its nodes yourself, and add --old-site-is-off. Keys that it revoked after its last cut here will work again.";
 
   @Option(
       names = "--from",
@@ -87,14 +92,18 @@ final class RestoreSiteCommand implements Callable<Integer> {
   @Option(
       names = "--rehearse",
       description =
-          "Leave the old site serving. Keep workers away from the new one, which has its cut's keys.")
+          "Leave the old site serving. Keep workers away from the new one, which takes the same keys.")
   private boolean rehearses;
 
   @Option(
       names = "--old-keys",
-      description =
-          "With --at: take that cut's keys and roles, though later cuts show them revoked.")
+      description = "Take the cut's own keys and roles, though later cuts may show them revoked.")
   private boolean takesOldKeys;
+
+  @Option(
+      names = "--old-site-is-off",
+      description = "You have stopped the old site yourself. Needed where a seal cannot stop it.")
+  private boolean isOldSiteOff;
 
   @Mixin private Output output = new Output();
 
@@ -104,27 +113,23 @@ final class RestoreSiteCommand implements Callable<Integer> {
         only == null || at != null,
         "--node needs --at, so that every host takes the same cut. See 'tideq backup list'.");
     UserException.require(
-        !Files.exists(dir.resolve("cluster.json")) || Files.exists(dir.resolve(NOTE)),
+        only == null || !rehearses || takesOldKeys,
+        "--node with --rehearse needs --old-keys, since the live site's keys may change between two hosts' runs.");
+    var begun = RestoreNote.in(dir);
+    UserException.require(
+        !Files.exists(dir.resolve("cluster.json")) || begun != null,
         dir + " already holds a cluster. Choose another --dir.");
     var old = YamlFiles.read(foundingFile, Founding.class);
     var hosts = YamlFiles.read(hostsFile, Hosts.class);
-    try (var opened = BackupSource.Opened.at(store.placeAt(from), old.envelope())) {
+    try (var opened = BackupSource.Opened.at(store.placeAt(from), old.envelope());
+        var trail = opened.trail()) {
       var shelf = opened.shelf();
-      // Whatever can be refused is refused before the old site is stopped.
-      var cut = read(choose(shelf));
-      var _ = plan(old, cut, hosts);
-      if (!rehearses) {
-        output.note(
-            shelf.seal(cut.archive())
-                ? "Sealed the backup. Nodes of the old site stop when they see that."
-                : "Warning: this cut is from before an earlier restore. The site which that made is NOT stopped: stop its nodes yourself.");
-        cut = read(choose(shelf));
-        if (!takesOldKeys) cut = cut.withAccessOf(shelf.cutAt(cut.archive().sealedMillis()));
-      }
-      var site = plan(old, cut, hosts);
-      String time = BackupSource.timeOf(cut.manifest().timeMillis());
-      if (!Files.exists(dir.resolve(NOTE)))
-        PrivateFiles.create(dir.resolve(NOTE), time + "\n" + keysChoice() + "\n");
+      shelf.faults().forEach(fault -> output.note("Warning: " + fault));
+      var note = begun != null ? begun : decide(shelf, trail, old, hosts);
+      var cut = withAccessOf(read(choose(shelf, note)), note.laterIn(trail));
+      var site = plan(old, cut, hosts, trail);
+      String time = note.time();
+      if (begun == null) note.write(dir);
       long lostBodies = restoreNodes(cut, site);
       writeOperatorsFiles(site);
       if (lostBodies > 0)
@@ -139,32 +144,113 @@ final class RestoreSiteCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Shelf.Entry choose(Shelf shelf) throws IOException {
-    if (!Files.exists(dir.resolve(NOTE))) return shelf.cutAt(BackupSource.millisOf(at));
-    var note = Files.readAllLines(dir.resolve(NOTE));
-    String begun = note.getFirst();
+  /** Whatever can be refused is refused before the old site is stopped. */
+  private RestoreNote decide(Shelf shelf, Trail trail, Founding old, Hosts hosts)
+      throws IOException {
+    var chosen = shelf.cutAt(BackupSource.millisOf(at));
+    if (!rehearses) {
+      var cut = read(chosen);
+      var site = plan(old, cut, hosts, trail);
+      var _ = withAccessOf(cut, laterThan(chosen, trail));
+      stopOldSite(trail, old, site);
+      chosen = shelf.cutAt(BackupSource.millisOf(at));
+    }
+    return RestoreNote.of(chosen, manner(), laterThan(chosen, trail));
+  }
+
+  private void stopOldSite(Trail trail, Founding old, NewSite site) throws IOException {
+    String doubt = trail.whyUnstoppable(site.addresses());
     UserException.require(
-        note.getLast().equals(keysChoice()),
-        "%s was begun %s. Run it in the same way, or choose another --dir."
-            .formatted(dir, note.getLast()));
-    var cut = shelf.cutAt(BackupSource.millisOf(at == null ? begun : at));
+        doubt.isEmpty() || isOldSiteOff,
+        "the old site may serve on: " + doubt + ". " + IF_IT_IS_OFF);
+    trail.sealFor(site.addresses());
+    output.note("Sealed the backup.");
+    if (isOldSiteOff) return;
+    var serving =
+        oldSite(trail, old, site)
+            .awaitStop(() -> output.progress("Waiting for the old site to see the seal"));
     UserException.require(
-        BackupSource.timeOf(cut.timeMillis()).equals(begun),
+        serving.isEmpty(),
+        "the old site serves on at %s. It cannot reach this store, or its backup has moved. %s"
+            .formatted(Iterables.limit(serving, MOST_NAMED), IF_IT_IS_OFF));
+  }
+
+  private OldSite oldSite(Trail trail, Founding old, NewSite site) throws IOException {
+    var endpoints = new TreeSet<URI>();
+    for (var address : oldAddresses(trail.allHolders(), old)) {
+      if (address.contains("://")) endpoints.add(URI.create(address));
+    }
+    site.members().forEach(member -> endpoints.remove(URI.create(member.endpoint())));
+    var file = oldClusterFile(old);
+    return new OldSite(
+        endpoints,
+        new Trust(old.authority().certificate()),
+        file.adminKey() == null ? old.admin() : file.admin());
+  }
+
+  private List<String> oldAddresses(List<String> holders, Founding old) throws IOException {
+    var addresses = new ArrayList<>(holders);
+    addresses.addAll(BackupRuntime.siteOf(old.founders()));
+    oldClusterFile(old).endpoints().forEach(endpoint -> addresses.add(endpoint.toString()));
+    return addresses;
+  }
+
+  private ClusterFile oldClusterFile(Founding old) throws IOException {
+    var file = foundingFile.resolveSibling("cluster.json");
+    return Files.exists(file) ? ClusterFile.read(file) : ClusterFile.of(old.admin(), List.of());
+  }
+
+  private List<Shelf.Entry> laterThan(Shelf.Entry cut, Trail trail) throws IOException {
+    try {
+      return takesOldKeys ? List.of() : trail.endsAfter(cut);
+    } catch (BadObjectException e) {
+      throw unknownAccess(e);
+    }
+  }
+
+  private static Cut withAccessOf(Cut cut, List<Shelf.Entry> later) throws IOException {
+    try {
+      return cut.withAccessOf(later);
+    } catch (BadObjectException e) {
+      throw unknownAccess(e);
+    }
+  }
+
+  private static UserException unknownAccess(BadObjectException cause) {
+    return new UserException(
+        "later cuts must show which keys were revoked, but %s. With --old-keys, all that worked at the cut work again."
+            .formatted(cause.getMessage()),
+        cause);
+  }
+
+  private Shelf.Entry choose(Shelf shelf, RestoreNote note) throws IOException {
+    UserException.require(
+        note.manner().equals(manner()),
+        "%s was begun as a %s. Run it in the same way, or choose another --dir."
+            .formatted(dir, note.manner()));
+    var cut = shelf.cutAt(BackupSource.millisOf(at == null ? note.time() : at));
+    UserException.require(
+        BackupSource.timeOf(cut.timeMillis()).equals(note.time()),
         "%s was begun from the cut of %s. For another cut, choose another --dir."
-            .formatted(dir, begun));
+            .formatted(dir, note.time()));
     return cut;
   }
 
-  private String keysChoice() {
-    return (takesOldKeys || rehearses ? "with" : "without") + " --old-keys or --rehearse";
+  private String manner() {
+    return (rehearses ? "rehearsal" : "restore")
+        + (takesOldKeys ? " with" : " without")
+        + " --old-keys";
   }
 
   private static Cut read(Shelf.Entry entry) throws IOException {
     return Cut.read(entry.archive(), entry.timeMillis());
   }
 
-  private NewSite plan(Founding old, Cut cut, Hosts hosts) {
-    var site = NewSite.of(old, cut.catalog().tables().members.sorted().values(), hosts);
+  private NewSite plan(Founding old, Cut cut, Hosts hosts, Trail trail) throws IOException {
+    var members = cut.catalog().tables().members.sorted().values();
+    // A restore may take the hosts of a site that it stops, and that is not the cut's.
+    var taken = rehearses ? oldAddresses(trail.holder(), old) : List.<String>of();
+    var site = NewSite.of(old, members, hosts, taken, rehearses);
     for (int node : nodesOf(site)) {
       var _ = site.config(node);
     }
@@ -235,9 +321,7 @@ final class RestoreSiteCommand implements Callable<Integer> {
                 new ClusterFile.Node(
                     each.id(), URI.create(each.endpoint()), nodeDir(each.id()).toString(), null))
             .toList();
-    var oldFile = foundingFile.resolveSibling("cluster.json");
-    var keys =
-        Files.exists(oldFile) ? ClusterFile.read(oldFile) : ClusterFile.of(founding.admin(), nodes);
+    var keys = oldClusterFile(founding);
     keys.withNodes(nodes).withAuthority(authority).write(clusterFile);
   }
 
