@@ -66,6 +66,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [Behind HAProxy, one odd request cut other tenants' calls](bugs/odd-request-cut-a-shared-connection.md)
+- [The balancer refused a stored send with a 408](bugs/balancer-refused-a-stored-send.md)
 - [One CloudWatch call stopped a node](bugs/cbor-grew-before-it-was-checked.md)
 - [`tideq forward` ran a job twice beside a hung node](bugs/forward-waited-for-a-hung-node.md)
 - [A quota starved deletes, so finished jobs ran again](bugs/quota-starved-deletes.md)

@@ -174,10 +174,55 @@ class HaproxyTest {
     }
   }
 
+  /** The node answers each itself, and none has come by the connection that tenants share. */
+  @Test
+  void oddRequestsKeepOffTheSharedConnectionAndAnUnfinishedOneGetsNo4xx() throws Exception {
+    keepOneNode();
+    addHeader("Node-Version %[res.ver]");
+    replace("timeout http-request 10s", "timeout http-request 3s");
+    int port = FreePorts.take(1);
+    try (var cluster = DevCluster.start(1, "--shards", "1", "--tls")) {
+      var sockets = cluster.file().trust().sslContext().getSocketFactory();
+      var haproxy = startHaproxy(cluster, port);
+      try {
+        DevCluster.await(
+            "it serves",
+            () -> catchThrowable(() -> get(sockets, "127.0.0.1", port, "/health/ready")) == null);
+        String rest = " HTTP/1.1\r\nHost: x\r\nX-Amz-Target: AmazonSQS.SendMessage\r\n";
+        String end = "Connection: close\r\nContent-Length: 0\r\n\r\n";
+
+        assertThat(exchange(sockets, "127.0.0.1", port, "POST /" + rest + end))
+            .contains("node-version: 2.0");
+        for (String odd :
+            List.of(
+                "P".repeat(200) + " /" + rest,
+                "POST " + "s".repeat(200) + "://x/" + rest,
+                "POST /" + rest + "Connection: upgrade\r\n",
+                "POST /" + rest + "A: b\r\n".repeat(80)))
+          assertThat(exchange(sockets, "127.0.0.1", port, odd + end)).contains("node-version: 1.1");
+
+        String unfinished = "POST /" + rest + "Content-Length: 9\r\n\r\n{";
+        assertThat(exchange(sockets, "127.0.0.1", port, unfinished)).isEmpty();
+        try (var cutOff = sockets.createSocket("127.0.0.1", port)) {
+          cutOff.getOutputStream().write(unfinished.getBytes(UTF_8));
+          cutOff.shutdownOutput();
+          assertThat(cutOff.getInputStream().readAllBytes()).isEmpty();
+        }
+      } finally {
+        haproxy.destroyForcibly().waitFor();
+      }
+    }
+  }
+
   private static String get(SocketFactory sockets, String host, int port, String target)
       throws IOException {
+    return exchange(
+        sockets, host, port, "GET " + target + " HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n");
+  }
+
+  private static String exchange(SocketFactory sockets, String host, int port, String request)
+      throws IOException {
     try (var socket = sockets.createSocket(host, port)) {
-      String request = "GET " + target + " HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }

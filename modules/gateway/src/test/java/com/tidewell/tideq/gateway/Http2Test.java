@@ -16,6 +16,7 @@ import com.tidewell.tideq.api.Reply;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -308,6 +309,34 @@ class Http2Test {
 
     assertThat(client.isOpen()).isFalse();
     assertThat(client.farewells).containsExactly(NO_ERROR, ENHANCE_YOUR_CALM);
+  }
+
+  @Test
+  void aResetOfAStreamThatWasNeverOpenedEndsNoOther() {
+    client.reset(101);
+
+    assertThat(client.call(send(TENANT, "a")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aHeadThatCannotBeDecodedLeavesNoCallInDoubt() {
+    node.shards.holding = true;
+    int served = client.begin(send(TENANT, "a"));
+    int unfinished = client.open(fieldsOf(send(TENANT, "b")));
+    client.sync();
+
+    // Its one field has the index 0, which no table has.
+    client.socket.write("\0\0\1\1\4\0\0\0\5\200");
+    client.data(unfinished, bodyOf(send(TENANT, "b")), true);
+    client.sync();
+    node.shards.held.getFirst().complete(new Reply.Sent(List.of(1L)));
+
+    assertThat(client.answer(served).status()).isEqualTo(200);
+    assertThat(client.resets).containsEntry(unfinished, Http2Error.REFUSED_STREAM);
+    assertThat(client.farewells).containsExactly(Http2Error.COMPRESSION_ERROR);
+    assertThat(node.shards.held).hasSize(1);
+    node.loop.runFor(10_000);
+    assertThat(client.isOpen()).isFalse();
   }
 
   @Test

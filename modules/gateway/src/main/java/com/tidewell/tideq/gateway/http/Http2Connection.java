@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It retires without failing a call. It sends GOAWAY, and still serves the streams that were on
  * their way. When none is left it sends a ping, whose answer shows that no more are coming and that
  * the client has read all answers.
+ *
+ * <p>After bytes that it cannot decode it understands no more, but still answers the calls that it
+ * has begun to serve. The others have had no effect, and are refused as such.
  */
 final class Http2Connection extends Connection {
   /**
@@ -68,6 +71,7 @@ final class Http2Connection extends Connection {
 
   private int placedStreamId;
   private boolean open = true;
+  private boolean isDeaf;
 
   Http2Connection(Connections connections, Channel channel) {
     super(connections, channel);
@@ -88,9 +92,9 @@ final class Http2Connection extends Connection {
     readMillis = connections.turnMillis();
     if (open && readMillis - earliestArrivalMillis() > MAX_BACKLOG_MILLIS) retire();
     try {
-      if (open) input.read(Invariant.present(context, "a connection's context"), bytes);
+      if (isReading()) input.read(Invariant.present(context, "a connection's context"), bytes);
     } catch (Http2Exception e) {
-      leave(e.error(), String.valueOf(e.getMessage()));
+      stopReading(e.error(), String.valueOf(e.getMessage()));
     }
     bytes.skipBytes(bytes.readableBytes());
     for (int i = 0; i < unfinished.size(); i++) unfinished.get(i).trackUpload();
@@ -104,6 +108,10 @@ final class Http2Connection extends Connection {
 
   boolean isOpen() {
     return open;
+  }
+
+  boolean isReading() {
+    return open && !isDeaf;
   }
 
   Http2Output output() {
@@ -152,12 +160,11 @@ final class Http2Connection extends Connection {
 
   /** Call it whenever a stream has ended. */
   void askIfDone() {
-    if (retiredMillis != NEVER && isEmpty()) output.ping(lastStreamId, false);
+    if (retiredMillis != NEVER && isEmpty() && !isDeaf) output.ping(lastStreamId, false);
   }
 
   void pingAnswered(long token) {
-    if (retiredMillis != NEVER && token == lastStreamId && isEmpty())
-      leave(Http2Error.NO_ERROR, "");
+    if (retiredMillis != NEVER && token == lastStreamId && isEmpty()) leave();
   }
 
   @Override
@@ -204,8 +211,7 @@ final class Http2Connection extends Connection {
         .forEach(Http2Stream::expire);
     output.expire(nowMillis);
     if (mustChangeLoops(nowMillis) || nowMillis - begunMillis >= MAX_IDLE_MILLIS) retire();
-    if (nowMillis - NOTICE_MILLIS > retiredMillis && isEmpty() && !output.isBusy())
-      leave(Http2Error.NO_ERROR, "");
+    if (nowMillis - NOTICE_MILLIS > retiredMillis && isEmpty() && !output.isBusy()) leave();
   }
 
   /** See {@link #MAX_MISPLACED_CALLS}. */
@@ -240,8 +246,17 @@ final class Http2Connection extends Connection {
         || nowMillis - placedMillis >= patienceMillis;
   }
 
-  private void leave(Http2Error error, String reason) {
+  private void stopReading(Http2Error error, String reason) {
+    isDeaf = true;
+    retiredMillis = Math.min(retiredMillis, connections.lastMillis());
+    input.dropUnfinished();
+    List.copyOf(streams.values()).forEach(Http2Stream::refuseIfUnfinished);
     output.goAway(lastStreamId, error, reason);
+    if (isEmpty() && !output.isBusy()) leave();
+  }
+
+  private void leave() {
+    if (!isDeaf) output.goAway(lastStreamId, Http2Error.NO_ERROR, "");
     output.flush();
     close();
   }

@@ -84,7 +84,7 @@ final class Http2Input extends Http2FrameAdapter {
 
   /** Takes all the bytes. Any error is the connection's, as the reader cannot go on after one. */
   void read(ChannelHandlerContext context, ByteBuf in) throws Http2Exception {
-    while (in.isReadable() && connection.isOpen()) {
+    while (in.isReadable() && connection.isReading()) {
       var kept = unfinished;
       if (kept == null && unitBytes(in) <= in.readableBytes()) {
         reader.readFrame(context, in.readSlice(unitBytes(in)), this);
@@ -155,6 +155,8 @@ final class Http2Input extends Http2FrameAdapter {
   @Override
   public void onRstStreamRead(ChannelHandlerContext c, int id, long error) throws Http2Exception {
     countIdleFrame();
+    // HAProxy resets a stream whose head it could not send.
+    if (connection.isNew(id)) return;
     var stream = connection.stream(id);
     if (stream != null) stream.abandon();
     else output.dropAnswer(id);

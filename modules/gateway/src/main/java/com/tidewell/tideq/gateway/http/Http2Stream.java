@@ -102,6 +102,11 @@ final class Http2Stream implements Carrier {
     else reset(Http2Error.CANCEL);
   }
 
+  /** The rest of its request will not come, so its client may send it elsewhere. */
+  void refuseIfUnfinished() {
+    if (phase == Phase.READING) reset(Http2Error.REFUSED_STREAM);
+  }
+
   /** Nobody will read its answer, so a long poll ends, and claims nothing. Safe to repeat. */
   void abandon() {
     if (phase == Phase.CLOSED) return;
