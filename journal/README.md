@@ -131,6 +131,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 ## Lost data and recovery
 
 - [Cuts: backing up a cluster that serves](cuts.md)
+- [Showing that a cut is whole](showing-a-cut-whole.md)
 - [Restoring a queue to just before its purge](undoing-a-purge.md)
 - [Suspect replicas](suspect-replicas.md)
 - [A strict roll call](strict-roll-call.md)

@@ -68,6 +68,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 - [Behind HAProxy, one odd request cut other tenants' calls](bugs/odd-request-cut-a-shared-connection.md)
 - [The balancer refused a stored send with a 408](bugs/balancer-refused-a-stored-send.md)
+- [A repack dropped a live message, and `verify` called the cuts whole](bugs/repack-dropped-the-last-send.md)
+- [An interrupted restore, run again, never served](bugs/interrupted-restore-never-served.md)
+- [While the backup's store was down, changed keys filled the heap](bugs/changed-keys-filled-the-heap.md)
 - [One CloudWatch call stopped a node](bugs/cbor-grew-before-it-was-checked.md)
 - [`tideq forward` ran a job twice beside a hung node](bugs/forward-waited-for-a-hung-node.md)
 - [A quota starved deletes, so finished jobs ran again](bugs/quota-starved-deletes.md)

@@ -2,6 +2,8 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import com.tidewell.tideq.client.ClusterFile;
@@ -231,6 +233,19 @@ class SiteBackupTest {
     assertThat(Program.run(restore.toArray()).fails()).contains(name + " is damaged");
     assertThat(dir.resolve("new/node1/node.yaml")).doesNotExist();
 
+    var accepting = new ArrayList<>(restore);
+    accepting.set(accepting.indexOf("--dir") + 1, dir.resolve("without"));
+    accepting.remove("--rehearse");
+    assertThat(Program.run(accepting.toArray()).fails())
+        .contains("1 of the messages in", "/jobs", "Nothing was sealed", "--accept-missing");
+    assertThat(store.resolve(name).resolveSibling("../../sealed").normalize()).doesNotExist();
+    accepting.addAll(List.of("--rehearse", "--accept-missing"));
+    Program.run(accepting.toArray()).succeeds();
+
+    // As a restore leaves it that is killed while it formats.
+    var data = dir.resolve("new/node1/data");
+    MoreFiles.deleteRecursively(data, RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.writeString(Files.createDirectories(data.resolve("pages")).resolve("LOCK"), "");
     Files.write(ofBodies, sound);
     Program.run(restore.toArray()).succeeds();
     try (var site = startRestored(1);

@@ -5,6 +5,7 @@ import com.tidewell.tideq.backup.NodeBackup;
 import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Errands;
 import com.tidewell.tideq.backup.restore.Cut;
+import com.tidewell.tideq.backup.restore.Findings;
 import com.tidewell.tideq.backup.restore.NodeRestore;
 import com.tidewell.tideq.backup.restore.QueueReadings;
 import com.tidewell.tideq.backup.store.Place;
@@ -12,6 +13,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.disk.Mark;
 import com.tidewell.tideq.gateway.tenancy.Vault;
 import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.storage.Storage;
 import com.tidewell.tideq.storage.local.LocalDisk;
 import com.tidewell.tideq.transport.tls.Identity;
 import java.io.IOException;
@@ -75,9 +77,10 @@ public final class BackupRuntime {
    * before {@link #finish}.
    *
    * @param progress takes the bytes that are done
-   * @return how many of its bodies the old site had lost already
+   * @return as {@link NodeRestore#start}
    */
-  public static long restore(Cut cut, Path nodeDir, NodeConfig config, LongConsumer progress)
+  public static Findings restore(
+      Cut cut, Path nodeDir, NodeConfig config, boolean acceptsLacking, LongConsumer progress)
       throws IOException {
     Files.createDirectories(nodeDir);
     var failure = new CompletableFuture<Long>();
@@ -90,11 +93,16 @@ public final class BackupRuntime {
             OpenFiles.ofThisProcess().forPages(),
             Mark::blank,
             failure::completeExceptionally)) {
-      if (NodeStorage.isBlank(disk)) NodeStorage.format(disk);
+      NodeStorage.formatUnlessDone(disk);
       new DataOwnership(config, nodeDir, disk).mark();
       try (var storage = NodeStorage.open(disk, settings)) {
+        // Its replicas would be suspect, as would all others of the new site.
+        UserException.require(
+            storage.condition() != Storage.Condition.DAMAGED,
+            NodeConfig.dataDir(nodeDir) + " is damaged. Delete it, and run this again.");
         var restore =
-            new NodeRestore(cut, config.id(), storage, disk.newWorker("restore"), newErrands());
+            new NodeRestore(
+                cut, config.id(), storage, disk.newWorker("restore"), newErrands(), acceptsLacking);
         var outcome = restore.start();
         var _ = failure.whenComplete((_, cause) -> outcome.completeExceptionally(cause));
         while (!outcome.isDone()) {
@@ -121,7 +129,7 @@ public final class BackupRuntime {
   }
 
   /** Its threads come and go with the work. */
-  private static Errands newErrands() {
+  public static Errands newErrands() {
     var threads = Thread.ofPlatform().name("backup-", 1).daemon().factory();
     var pool =
         new ThreadPoolExecutor(

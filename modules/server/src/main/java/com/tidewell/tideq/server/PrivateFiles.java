@@ -13,12 +13,19 @@ import java.nio.file.attribute.PosixFilePermissions;
 public final class PrivateFiles {
   private PrivateFiles() {}
 
-  /** Writes a new file that only its owner may read. */
+  /** Writes a new file that only its owner may read. A crash leaves it whole or absent. */
   public static void create(Path file, String text) throws IOException {
     Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
+    var draft = file.resolveSibling("." + file.getFileName() + ".new");
+    Files.deleteIfExists(draft);
     Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text, StandardOpenOption.SYNC);
+        draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      Files.writeString(draft, text, StandardOpenOption.SYNC);
+      Files.move(draft, file);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
     Folders.syncNameOf(file);
   }
 }

@@ -1,18 +1,33 @@
 package com.tidewell.tideq.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import com.tidewell.tideq.backup.archive.Archive;
+import com.tidewell.tideq.backup.archive.Errands;
+import com.tidewell.tideq.backup.archive.Manifest;
 import com.tidewell.tideq.backup.archive.Part;
+import com.tidewell.tideq.backup.archive.Records;
 import com.tidewell.tideq.backup.archive.Run;
+import com.tidewell.tideq.backup.restore.Cut;
+import com.tidewell.tideq.backup.restore.CutCheck;
+import com.tidewell.tideq.backup.restore.Findings;
+import com.tidewell.tideq.backup.restore.Findings.Verdict;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simulator.checks.BackupWatch;
 import com.tidewell.tideq.simulator.clients.QuietShard;
+import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.SimStore;
 import com.tidewell.tideq.simulator.world.World;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster with no faults, which is backed up, and has one shard in use. */
 class WholeCutsTest {
@@ -38,6 +53,71 @@ class WholeCutsTest {
     backup.demandAWholeArchive();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGapThatAnEarlierReleaseLeftHealsByItself(boolean hasRun) throws IOException {
+    shard.sendQuietly();
+    shard.fill();
+    backup.awaitCuts(2);
+    world.machines().forEach(Machine::kill);
+    addCutWithAGap(hasRun);
+    assertThat(checkNewest().verdict()).isEqualTo(Verdict.FLAWED);
+
+    world.machines().forEach(Machine::start);
+    backup.awaitCuts(20);
+
+    assertThat(checkNewest().verdict()).isEqualTo(Verdict.WHOLE);
+  }
+
+  @Test
+  void aBodyThatACutLacksIsSoughtInEarlierOnesAndElseNamed() throws IOException {
+    shard.sendQuietly();
+    backup.awaitCuts(2);
+    var objects = Run.namesOf(newestPart().bodies());
+    world.machines().forEach(Machine::kill);
+    addCutWithAGap(/* hasRun= */ true);
+    assertThat(checkNewest().verdict()).isEqualTo(Verdict.FLAWED);
+
+    for (var name : objects) store.delete(archive().chain() + "/" + name);
+
+    assertThat(checkNewest().verdict()).isEqualTo(Verdict.LACKS_BODIES);
+    assertThat(checkNewest().lines(newestCut().catalog()))
+        .last(STRING)
+        .contains("1 of the messages", shard.quietQueue());
+  }
+
+  /** As a repack of 0.4.0 did, which left out all live bodies. */
+  private void addCutWithAGap(boolean hasRun) throws IOException {
+    var cut = newestCut().manifest();
+    var whole = newestPart();
+    var dead = new Encoder(0);
+    Records.writeBody(dead, 1, 1, Bytes.utf8("dead"));
+    var run = new Run(cut.timeMillis(), 7, 1, dead.size());
+    var _ = archive().create(run.name(0), dead.toBytes());
+    var parts = new ArrayList<>(cut.parts());
+    parts.set(
+        whole.group(),
+        new Part(
+            whole.group(),
+            whole.point(),
+            whole.reachedMillis(),
+            whole.lineage(),
+            whole.rows(),
+            whole.baseBytes(),
+            hasRun ? List.of(run) : List.of(),
+            List.of(),
+            null));
+    archive().add(new Manifest(cut.timeMillis() + 1, parts), List.of());
+  }
+
+  private Findings checkNewest() throws IOException {
+    return new CutCheck(newestCut(), new Errands(Runnable::run), _ -> {}).ofAll();
+  }
+
+  private Cut newestCut() throws IOException {
+    return Cut.read(archive(), archive().cuts().getLast());
+  }
+
   private void repackBehindASend() throws IOException {
     shard.fill();
     backup.awaitCuts(2);
@@ -53,6 +133,6 @@ class WholeCutsTest {
   }
 
   private Part newestPart() throws IOException {
-    return archive().cut(archive().cuts().getLast()).parts().get(Groups.stream(shard.shard()));
+    return newestCut().manifest().parts().get(Groups.stream(shard.shard()));
   }
 }

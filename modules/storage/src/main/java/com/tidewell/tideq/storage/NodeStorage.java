@@ -116,6 +116,13 @@ public final class NodeStorage implements Storage, AutoCloseable {
     disk.mark().noteFormatted();
   }
 
+  /** For a node that has never run. A format that was interrupted is begun again. */
+  public static void formatUnlessDone(Disk disk) {
+    if (!Recovery.isUnformatted(disk)) return;
+    disk.deletePages();
+    format(disk);
+  }
+
   /** Whether it holds no data, and so can be formatted. */
   public static boolean isBlank(Disk disk) {
     return Recovery.isBlank(disk);

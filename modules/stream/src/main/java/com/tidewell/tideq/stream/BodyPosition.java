@@ -21,6 +21,15 @@ public record BodyPosition(long subject, long sequence) implements Encodable {
 
   private static final int ROWS_PER_STEP = 64;
 
+  /** Just past that message. */
+  public static BodyPosition of(BodyRef ref) {
+    return new BodyPosition(ref.subject(), ref.sequence());
+  }
+
+  public boolean hasPassed(BodyRef ref) {
+    return ref.subject() == subject ? ref.sequence() <= sequence : ref.subject() < subject;
+  }
+
   /**
    * Adds the next few bodies of messages from before that log time.
    *

@@ -3,9 +3,7 @@ package com.tidewell.tideq.stream;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -53,20 +51,6 @@ public final class HeldBodies {
     isSaved = true;
     for (var in = new Decoder(row); in.remaining() > 0; )
       context.bodies().drop(PageId.decode(in), in.fixed64());
-  }
-
-  /** The bodies that a row of a saved index lists, of messages from that log time on. */
-  public static List<BodyRef> listedIn(Bytes key, Bytes row, long sinceMillis) {
-    boolean isTail = RowKind.SUBJECT.owns(key);
-    var refs = new ArrayList<BodyRef>();
-    if (!isTail && !RowKind.INDEX_PAGE.owns(key)) return refs;
-    var id = RowKind.pageOf(key);
-    var page = isTail ? Subject.decode(id.subject(), row).tail : IndexPage.decode(id, row);
-    for (long rest = page.filled(); rest != 0; rest &= rest - 1) {
-      int slot = SlotPage.firstOf(rest);
-      if (page.timeMillis(slot) >= sinceMillis) refs.add(page.ref(slot));
-    }
-    return refs;
   }
 
   /** Ends any earlier hold. Returns what ends this one. */

@@ -17,12 +17,11 @@ public final class SeededBodies {
   private final PageReader table;
   private final MessageIndex index;
   private final BodyStore bodies;
-  private final BacklogCursor cursor = BacklogCursor.atStart();
+  private BacklogCursor cursor = BacklogCursor.atStart();
   private final List<BodyRef> wanted = new ArrayList<>();
   private final List<Bytes> copies = new ArrayList<>();
   private int copyBytes;
   private int openWrites;
-  private long missing;
 
   public SeededBodies(GroupStorage storage, Pages table) {
     this.storage = storage;
@@ -66,18 +65,16 @@ public final class SeededBodies {
 
   /**
    * Once no write is open, looks for some more of the bodies that never came. Returns whether it
-   * has looked at all.
+   * has looked at all, and then begins anew.
    */
-  public boolean findMissing() {
+  public boolean findMissing(BodyChecklist.Visitor visitor) {
     for (var ref : cursor.next(table, BATCH_BYTES, bodies::lacks)) {
       if (!bodies.gaps().has(ref.subject(), ref.sequence()))
         bodies.gaps().open(ref.subject(), ref.sequence());
-      missing++;
+      visitor.visit(ref.subject(), ref.sequence());
     }
-    return cursor.isFinished();
-  }
-
-  public long missing() {
-    return missing;
+    if (!cursor.isFinished()) return false;
+    cursor = BacklogCursor.atStart();
+    return true;
   }
 }

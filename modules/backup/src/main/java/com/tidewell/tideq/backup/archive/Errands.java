@@ -1,6 +1,5 @@
 package com.tidewell.tideq.backup.archive;
 
-import com.tidewell.tideq.base.Loop;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -15,7 +14,7 @@ public record Errands(Executor workers) {
   /**
    * Exactly one of the callbacks runs, on that loop. A failure is told in words for an operator.
    */
-  public <T> void run(Loop loop, Call<T> call, Consumer<T> done, Consumer<String> failed) {
+  public <T> void run(Executor loop, Call<T> call, Consumer<T> done, Consumer<String> failed) {
     workers.execute(() -> {
       try {
         T result = call.run();

@@ -3,6 +3,7 @@ package com.tidewell.tideq.backup.archive;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.log.Lineage;
 import com.tidewell.tideq.raft.log.SnapshotPoint;
 import com.tidewell.tideq.stream.BodyRef;
@@ -38,9 +39,17 @@ public record Part(
 
   /** Also those that a later part may come to need. */
   public List<Run> keptRuns() {
+    return Stream.concat(rows.stream(), keptBodies().stream()).toList();
+  }
+
+  public List<Run> keptBodies() {
     return repack == null
-        ? runs()
-        : Stream.concat(runs().stream(), repack.runs().stream()).toList();
+        ? bodies
+        : Stream.concat(bodies.stream(), repack.runs().stream()).toList();
+  }
+
+  public boolean isOfStream() {
+    return group != Groups.CATALOG && group == Groups.stream(Groups.shardOf(group));
   }
 
   @Override

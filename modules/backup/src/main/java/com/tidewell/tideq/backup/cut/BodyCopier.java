@@ -1,39 +1,48 @@
 package com.tidewell.tideq.backup.cut;
 
 import com.tidewell.tideq.backup.archive.Records;
+import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.stream.BodyRef;
 import com.tidewell.tideq.stream.HeldBodies;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads bodies of a frozen stream into runs. It belongs to the stream's loop. */
 final class BodyCopier {
   private static final int BODIES_PER_STEP = 128;
-  private static final int MOST_LOST = 1_024;
 
   final ArrayDeque<BodyRef> unread = new ArrayDeque<>();
   final RunWriter writer;
 
   private final Steps steps;
   private final HeldBodies held;
-  private final Set<BodyRef> lost;
-  private boolean missedSome;
+  private final Audit audit;
+  private final BiPredicate<BodyRef, HeldBodies.Found.None> mayLeaveOut;
+  private @Nullable BodyRef obstacle;
 
-  /** It adds the bodies that no replica has to that set. */
-  BodyCopier(Steps steps, HeldBodies held, RunWriter writer, Set<BodyRef> lost) {
+  /** It stops at the first body that it can neither read nor leave out. */
+  BodyCopier(
+      Steps steps,
+      Task task,
+      HeldBodies held,
+      List<Run> runs,
+      Audit audit,
+      BiPredicate<BodyRef, HeldBodies.Found.None> mayLeaveOut) {
     this.steps = steps;
     this.held = held;
-    this.writer = writer;
-    this.lost = lost;
+    this.audit = audit;
+    this.mayLeaveOut = mayLeaveOut;
+    writer = new RunWriter(task, steps.capture().loop, runs, audit::stored);
   }
 
-  /** Whether some were released before it could read them. No later cut lists those. */
-  boolean missedSome() {
-    return missedSome;
+  /** The body at which it has stopped, if any. */
+  @Nullable BodyRef obstacle() {
+    return obstacle;
   }
 
   /**
@@ -43,7 +52,8 @@ final class BodyCopier {
    */
   void copy(BooleanSupplier refill, Runnable done) {
     Runnable again = () -> steps.soon(() -> copy(refill, done));
-    if (writer.isFull()) writer.flush(again, steps::fail);
+    if (obstacle != null) done.run();
+    else if (writer.isFull()) writer.flush(again, steps::fail);
     else if (!unread.isEmpty()) read(again);
     else if (refill.getAsBoolean()) again.run();
     else done.run();
@@ -60,18 +70,15 @@ final class BodyCopier {
   }
 
   private void take(List<BodyRef> batch, List<HeldBodies.Found> found, Runnable done) {
-    boolean isStuck = false;
-    for (int i = 0; i < batch.size(); i++) {
+    for (int i = 0; i < batch.size() && obstacle == null; i++) {
       var ref = batch.get(i);
       switch (found.get(i)) {
         case HeldBodies.Found.Body(var body) ->
             Records.writeBody(writer.out, ref.subject(), ref.sequence(), body);
-        case HeldBodies.Found.None.RELEASED -> missedSome = true;
-        case HeldBodies.Found.None.LOST -> lost.add(ref);
-        case HeldBodies.Found.None.UNREADABLE -> isStuck = true;
+        case HeldBodies.Found.None why when mayLeaveOut.test(ref, why) -> audit.excused(ref);
+        case HeldBodies.Found.None _ -> obstacle = ref;
       }
     }
-    if (isStuck || lost.size() > MOST_LOST) steps.fail("bodies cannot be read");
-    else done.run();
+    done.run();
   }
 }

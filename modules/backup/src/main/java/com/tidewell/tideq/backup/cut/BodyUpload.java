@@ -8,13 +8,19 @@ import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.stream.BodyPosition;
 import com.tidewell.tideq.stream.BodyRef;
 import com.tidewell.tideq.stream.HeldBodies;
+import com.tidewell.tideq.stream.IndexRow;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.SortedSet;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stores a frozen stream's new bodies, which are held only for a while, and then goes on with its
@@ -22,8 +28,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A body is new if its message is no older than the previous part's last entry, in log time. So
  * any replica can go on from any other's part.
+ *
+ * <p>Invariant: <b>a part has every body that its index lists, or names it as lost.</b> Each step
+ * from one part to the next passes an {@link Audit}. Runs that never did are repacked.
  */
 final class BodyUpload {
+  private static final Logger LOG = LoggerFactory.getLogger(BodyUpload.class);
+
+  private static final int MOST_LOST = 1_024;
+
   private final Steps steps;
   private final Task task;
   private final PageReader pages;
@@ -31,12 +44,19 @@ final class BodyUpload {
   private final RowWalk walk;
   private final long sinceMillis;
   private final SequencedSet<BodyRef> lost = new LinkedHashSet<>();
+  private final Audit audit;
   private final BodyCopier fresh;
 
   /** The runs that the repack stands for. */
   private final List<Run> closed;
 
+  /** As in the previous part's {@link Stock}, or null if another leader made that. */
+  private final @Nullable Long2LongMap stored;
+
+  private Long2LongMap through;
+  private @Nullable Long2LongMap closedThrough;
   private @Nullable Repack repack;
+  private boolean missedSome;
 
   /** With no keys that have changed, it looks at all rows. */
   BodyUpload(
@@ -44,27 +64,58 @@ final class BodyUpload {
       Task task,
       PageReader pages,
       HeldBodies held,
-      @Nullable Part previous,
+      @Nullable Part offered,
+      @Nullable Stock latest,
       @Nullable SortedSet<Bytes> changed) {
     this.steps = steps;
     this.task = task;
     this.pages = pages;
     this.held = held;
-    walk = new RowWalk(changed);
+    var stock = offered != null && latest != null && latest.isOf(offered) ? latest : null;
+    // With no run, nothing shows that it was audited, and nothing is saved by building on it.
+    var previous = offered != null && (stock != null || hasRuns(offered)) ? offered : null;
+    stored = previous == null ? Long2LongMaps.EMPTY_MAP : stock == null ? null : stock.through();
+    if (stock != null && changed != null) {
+      walk = RowWalk.of(changed);
+      through = stock.through();
+    } else {
+      walk = RowWalk.over(IndexRow.ALL);
+      through = new Long2LongOpenHashMap();
+    }
     sinceMillis = previous == null ? Long.MIN_VALUE : previous.point().timeMillis();
-    var runs = previous == null ? List.<Run>of() : previous.bodies();
-    repack = previous == null ? null : previous.repack();
-    // Only now, since it may lack bodies that went while it was being finished.
-    if (repack != null && repack.position() == null) {
-      runs = joined(repack.runs(), runs.subList(repack.replaces(), runs.size()));
-      repack = null;
-    } else if (repack == null && task.isBloated(runs, held.liveBytes())) {
+    var runs = previous == null ? List.<Run>of() : carryRepack(previous, stock);
+    closed = runs.subList(0, repack == null ? 0 : repack.replaces());
+    var retried = previous == null ? List.<BodyRef>of() : previous.lost();
+    audit = new Audit(scopeBeside(retried));
+    var open = runs.subList(closed.size(), runs.size());
+    fresh = new BodyCopier(steps, task, held, open, audit, this::mayLeaveOut);
+    fresh.unread.addAll(retried);
+  }
+
+  /** Begins a repack, takes one up, or lets it take over. Gives the runs that then count. */
+  private List<Run> carryRepack(Part previous, @Nullable Stock stock) {
+    var runs = previous.bodies();
+    var begun = previous.repack();
+    if (begun != null && (stock != null || Run.areAudited(begun.runs()))) {
+      // Only now, since it may lack bodies that went while it was being finished.
+      if (begun.position() == null)
+        return joined(begun.runs(), runs.subList(begun.replaces(), runs.size()));
+      repack = begun;
+      closedThrough = stock == null ? null : stock.closedThrough();
+    } else if (task.isBloated(runs, held.liveBytes())
+        || (hasRuns(previous) && !Run.areAudited(runs))) {
       // The closed runs have that very millisecond's messages too, whose rows may not change again.
       repack = new Repack(runs.size(), sinceMillis + 1, BodyPosition.START, List.of());
+      closedThrough = stored;
     }
-    closed = runs.subList(0, repack == null ? 0 : repack.replaces());
-    fresh = copierAfter(runs.subList(closed.size(), runs.size()));
-    if (previous != null) fresh.unread.addAll(previous.lost());
+    return runs;
+  }
+
+  private Audit.Scope scopeBeside(List<BodyRef> retried) {
+    var marks = stored;
+    if (marks != null) return (subject, sequence) -> sequence > marks.get(subject);
+    var places = retried.stream().map(BodyPosition::of).collect(Collectors.toSet());
+    return (subject, sequence) -> !places.contains(new BodyPosition(subject, sequence));
   }
 
   void start(Runnable done) {
@@ -72,12 +123,14 @@ final class BodyUpload {
         this::findNew,
         () -> {
           steps.capture().letBodiesGo();
-          fresh.writer.flush(() -> steps.soon(() -> repackSome(done)), steps::fail);
+          if (fresh.obstacle() != null) steps.fail("bodies cannot be read");
+          else fresh.writer.flush(() -> steps.soon(() -> repackSome(done)), steps::fail);
         });
   }
 
+  /** None if it has failed its audit, so that the next cut stores all bodies anew. */
   List<Run> runs() {
-    return joined(closed, fresh.writer.runs());
+    return audit.balances() ? joined(closed, fresh.writer.runs()) : List.of();
   }
 
   List<BodyRef> lost() {
@@ -88,54 +141,67 @@ final class BodyUpload {
     return repack;
   }
 
-  /** If not, the cut cannot be restored, but the next can build on it. */
-  boolean isWhole() {
-    return !fresh.missedSome();
+  @Nullable Stock stockOf(Part made) {
+    return audit.balances() ? new Stock(made, through, closedThrough) : null;
+  }
+
+  /** Why the cut cannot be restored, though the next can build on it. Or empty. */
+  String problem() {
+    if (!audit.balances()) return "its stored bodies are not those that its index lists";
+    return missedSome ? "messages were gone before their upload" : "";
+  }
+
+  private boolean mayLeaveOut(BodyRef ref, HeldBodies.Found.None why) {
+    missedSome |= why == HeldBodies.Found.None.RELEASED;
+    if (why == HeldBodies.Found.None.LOST) lost.add(ref);
+    return why != HeldBodies.Found.None.UNREADABLE && lost.size() <= MOST_LOST;
   }
 
   private boolean findNew() {
     if (walk.isFinished()) return false;
-    walk.step(
-        pages,
-        (key, row) -> {
-          if (row != null) fresh.unread.addAll(HeldBodies.listedIn(key, row, sinceMillis));
-        });
+    walk.step(pages, this::take);
     return true;
   }
 
-  /** It takes an object's worth however late it is, so that it ends. */
+  private void take(Bytes key, @Nullable Bytes value) {
+    var row = IndexRow.of(key, value);
+    if (row == null) return;
+    row.forEach((ref, timeMillis) -> {
+      if (timeMillis >= sinceMillis) fresh.unread.add(ref);
+      if (timeMillis >= sinceMillis || stored != null) audit.listed(ref);
+    });
+    if (row.isTail()) mark(row.subject(), row.heldThrough());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The earlier stock's map is copied at its first change.
+  private void mark(long subject, long sequence) {
+    if (through.get(subject) == sequence) return;
+    if (through == stored) through = new Long2LongOpenHashMap(through);
+    if (sequence == 0) through.remove(subject);
+    else through.put(subject, sequence);
+  }
+
   private void repackSome(Runnable done) {
-    var before = repack;
-    if (before == null) {
+    if (!audit.balances()) {
+      LOG.error("Group {} failed its backup's audit, and is stored anew", steps.capture().group);
+      repack = null;
+    }
+    if (repack == null) {
       done.run();
       return;
     }
-    var old = copierAfter(before.runs());
-    var position = new AtomicReference<@Nullable BodyPosition>(before.position());
-    old.copy(
-        () -> {
-          var at = position.get();
-          if (at == null || (task.isLate() && !old.writer.runs().equals(before.runs())))
-            return false;
-          position.set(at.step(pages, before.beforeMillis(), old.unread));
-          return true;
-        },
-        () ->
-            old.writer.flush(
-                () -> {
-                  repack =
-                      new Repack(
-                          before.replaces(),
-                          before.beforeMillis(),
-                          position.get(),
-                          old.writer.runs());
-                  done.run();
-                },
-                steps::fail));
+    new RepackStep(steps, task, pages, held, repack, closedThrough, lost)
+        .start(after -> {
+          if (after == null)
+            LOG.error(
+                "A repack of group {} failed its audit, and is given up", steps.capture().group);
+          repack = after;
+          done.run();
+        });
   }
 
-  private BodyCopier copierAfter(List<Run> runs) {
-    return new BodyCopier(steps, held, new RunWriter(task, steps.capture().loop, runs), lost);
+  private static boolean hasRuns(Part part) {
+    return !part.bodies().isEmpty();
   }
 
   private static List<Run> joined(List<Run> first, List<Run> second) {

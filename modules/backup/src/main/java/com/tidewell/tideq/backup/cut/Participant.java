@@ -15,7 +15,9 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -66,6 +68,9 @@ public final class Participant {
   private final Supplier<@Nullable Session> sessions;
   private @Nullable Share share;
 
+  /** By group, for the streams that it led at the last cut. */
+  private final Map<Integer, Stock> stocks = new HashMap<>();
+
   /** Also those of abandoned rounds, which a silent store may keep, with their buffers. */
   private int errands;
 
@@ -90,6 +95,7 @@ public final class Participant {
   /** For a change of the setting. */
   public void reset() {
     drop();
+    stocks.clear();
     for (var each : Capture.allOn(node, new Wave()))
       each.loop.execute(each.replica.tap()::forgetChanges);
   }
@@ -173,6 +179,7 @@ public final class Participant {
   private void begin(Share asked, Order order) {
     asked.order = order;
     asked.orderedMillis = home.nowMillis();
+    stocks.keySet().retainAll(asked.standing().groups());
     if (errands >= MOST_UPLOADS) {
       asked.problem = "the store has not answered its earlier calls";
       return;
@@ -210,15 +217,17 @@ public final class Participant {
           capture.close();
           home.execute(() -> uploaded(asked, capture.group, outcome));
         };
+    var stock = stocks.get(capture.group);
     capture.loop.execute(() -> {
       var still = capture.still();
-      if (still == null) done.accept(new Upload.Outcome(null, "its replica has left"));
-      else new Upload(task, capture, still, order.previousOf(capture.group), done).start();
+      if (still == null) done.accept(Upload.Outcome.failed("its replica has left"));
+      else new Upload(task, capture, still, order.previousOf(capture.group), stock, done).start();
     });
   }
 
   private void uploaded(Share asked, int group, Upload.Outcome outcome) {
     asked.unfinished--;
+    if (outcome.stock() != null) stocks.put(group, outcome.stock());
     if (outcome.part() != null) asked.parts.add(outcome.part());
     if (!outcome.problem().isEmpty())
       asked.problem = Groups.describe(Groups.shardOf(group)) + ": " + outcome.problem();

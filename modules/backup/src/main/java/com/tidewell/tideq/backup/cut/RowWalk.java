@@ -2,29 +2,42 @@ package com.tidewell.tideq.backup.cut;
 
 import com.tidewell.tideq.backup.archive.Records;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.storage.PageReader;
+import com.tidewell.tideq.stream.IndexRow;
+import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
-/** Goes through a group's frozen pages a few at a time: all of them, or only those that changed. */
+/** Goes through a group's frozen pages a few at a time: all, some ranges, or those that changed. */
 final class RowWalk {
   private static final int ROWS_PER_STEP = 64;
   private static final int BYTES_PER_STEP = 128 << 10;
 
   private final @Nullable Iterator<Bytes> changed;
-  private @Nullable Bytes position = Bytes.EMPTY;
+  private final ArrayDeque<IndexRow.Keys> ranges;
   private int rows;
   private int bytes;
 
+  private RowWalk(@Nullable Iterator<Bytes> changed, List<IndexRow.Keys> ranges) {
+    this.changed = changed;
+    this.ranges = new ArrayDeque<>(ranges);
+  }
+
   /** With no keys it takes all. */
-  RowWalk(@Nullable SortedSet<Bytes> keys) {
-    changed = keys == null ? null : keys.iterator();
+  static RowWalk of(@Nullable SortedSet<Bytes> keys) {
+    return keys == null
+        ? over(List.of(new IndexRow.Keys(Bytes.EMPTY, null)))
+        : new RowWalk(keys.iterator(), List.of());
+  }
+
+  static RowWalk over(List<IndexRow.Keys> ranges) {
+    return new RowWalk(null, ranges);
   }
 
   boolean isFinished() {
-    return changed != null ? !changed.hasNext() : position == null;
+    return changed != null ? !changed.hasNext() : ranges.isEmpty();
   }
 
   void step(PageReader pages, Records.RowVisitor visitor) {
@@ -37,15 +50,16 @@ final class RowWalk {
       }
       return;
     }
-    var from = Invariant.present(position, "the walk's position");
-    position = null;
-    pages.scanFrom(
-        from,
+    var range = ranges.remove();
+    PageReader.Visitor each =
         (key, value) -> {
-          if (hasRoom()) visit(key, value, visitor);
-          else position = Bytes.wrap(key.toArray());
-          return position == null;
-        });
+          boolean hasRoom = hasRoom();
+          if (hasRoom) visit(key, value, visitor);
+          else ranges.addFirst(new IndexRow.Keys(Bytes.wrap(key.toArray()), range.to()));
+          return hasRoom;
+        };
+    if (range.to() == null) pages.scanFrom(range.from(), each);
+    else pages.scan(range.from(), range.to(), each);
   }
 
   private boolean hasRoom() {

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.backup.cut;
 
 import com.tidewell.tideq.backup.archive.Run;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import java.util.ArrayList;
@@ -15,8 +16,11 @@ final class RunWriter {
   private final Loop loop;
   private final long timeMillis;
   private final List<Run> runs;
+  private final Consumer<Bytes> stored;
 
-  RunWriter(Task task, Loop loop, List<Run> earlier) {
+  /** The listener gets each object that the store has taken. */
+  RunWriter(Task task, Loop loop, List<Run> earlier, Consumer<Bytes> stored) {
+    this.stored = stored;
     session = task.session();
     this.loop = loop;
     timeMillis = task.timeMillis();
@@ -50,6 +54,7 @@ final class RunWriter {
         isCreated -> {
           if (isCreated) {
             runs.set(runs.size() - 1, run.with(content.length()));
+            stored.accept(content);
             out.clear();
           } else if (run.objects() == 0) {
             failed.accept("the store says that a new object exists already");
@@ -64,6 +69,6 @@ final class RunWriter {
   }
 
   private void beginRun() {
-    runs.add(new Run(timeMillis, loop.random().nextLong(), 0, 0));
+    runs.add(Run.begin(timeMillis, loop.random().nextLong()));
   }
 }

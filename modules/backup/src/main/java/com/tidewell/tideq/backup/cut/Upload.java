@@ -22,8 +22,13 @@ final class Upload {
    *
    * @param part null unless the next cut can build on it
    * @param problem why it cannot be restored, or empty
+   * @param stock for a stream's part that has passed its audit
    */
-  record Outcome(@Nullable Part part, String problem) {}
+  record Outcome(@Nullable Part part, String problem, @Nullable Stock stock) {
+    static Outcome failed(String problem) {
+      return new Outcome(null, problem, null);
+    }
+  }
 
   private final Capture capture;
   private final Steps steps;
@@ -37,23 +42,30 @@ final class Upload {
   private final long baseBytes;
 
   Upload(
-      Task task, Capture capture, Tap.Still still, @Nullable Part offered, Consumer<Outcome> done) {
+      Task task,
+      Capture capture,
+      Tap.Still still,
+      @Nullable Part offered,
+      @Nullable Stock stock,
+      Consumer<Outcome> done) {
     this.capture = capture;
     this.still = still;
     this.done = done;
-    steps = new Steps(capture, why -> done.accept(new Outcome(null, why)));
+    steps = new Steps(capture, why -> done.accept(Outcome.failed(why)));
     var previous = offered != null && Kinship.mayBuildOn(offered, still) ? offered : null;
     var changed = previous == null ? null : changedSince(previous);
     var ofRows =
         previous == null || changed == null || task.isBloated(previous.rows(), previous.baseBytes())
             ? null
             : previous;
-    rows = new RunWriter(task, capture.loop, ofRows == null ? List.of() : ofRows.rows());
-    rowWalk = new RowWalk(ofRows == null ? null : changed);
+    rows = new RunWriter(task, capture.loop, ofRows == null ? List.of() : ofRows.rows(), _ -> {});
+    rowWalk = RowWalk.of(ofRows == null ? null : changed);
     baseBytes = ofRows == null ? -1 : ofRows.baseBytes();
     var held = capture.bodies;
     bodies =
-        held == null ? null : new BodyUpload(steps, task, still.pages(), held, previous, changed);
+        held == null
+            ? null
+            : new BodyUpload(steps, task, still.pages(), held, previous, stock, changed);
   }
 
   void start() {
@@ -92,7 +104,9 @@ final class Upload {
             bodies == null ? List.of() : bodies.runs(),
             bodies == null ? List.of() : bodies.lost(),
             bodies == null ? null : bodies.repack());
-    boolean isWhole = bodies == null || bodies.isWhole();
-    done.accept(new Outcome(part, isWhole ? "" : "messages were gone before their upload"));
+    done.accept(
+        bodies == null
+            ? new Outcome(part, "", null)
+            : new Outcome(part, bodies.problem(), bodies.stockOf(part)));
   }
 }

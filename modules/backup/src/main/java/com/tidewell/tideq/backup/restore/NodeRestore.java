@@ -5,18 +5,21 @@ import com.tidewell.tideq.backup.archive.Part;
 import com.tidewell.tideq.backup.archive.Records;
 import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.snapshot.Seed;
+import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.storage.Storage;
+import com.tidewell.tideq.stream.BodyChecklist;
 import com.tidewell.tideq.stream.SeededBodies;
 import java.io.IOException;
-import java.util.Iterator;
-import java.util.List;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills one node's newly formatted storage from a cut. It belongs to one loop.
@@ -28,36 +31,36 @@ import java.util.function.Consumer;
  * again on the same storage and cut, and then leaves out the groups and bodies that are there.
  */
 public final class NodeRestore {
-  /** So that the store, the disk and this loop all have work. */
-  private static final int GROUPS_AT_ONCE = 4;
-
   private static final int MOST_OPEN_WRITES = 8;
-
-  final Loop loop;
+  private static final long PAUSE_MILLIS = 2;
 
   private final Cut cut;
-  private final Errands errands;
+  private final int node;
   private final Storage storage;
-  private final Iterator<Part> parts;
-  private final CompletableFuture<Long> outcome = new CompletableFuture<>();
+  private final Loop loop;
+  private final boolean acceptsLacking;
+  private final CutReader reader;
+  private final Map<Integer, Seed> seeds = new HashMap<>();
+  private final CompletableFuture<Findings> outcome = new CompletableFuture<>();
   private final AtomicLong doneBytes = new AtomicLong();
-  private long lostBodies;
-  private int idleLanes;
 
-  public NodeRestore(Cut cut, int node, Storage storage, Loop loop, Errands errands) {
+  /** Unless it accepts that, a group that lacks bodies is left unfinished. */
+  public NodeRestore(
+      Cut cut, int node, Storage storage, Loop loop, Errands errands, boolean acceptsLacking) {
     this.cut = cut;
+    this.node = node;
     this.storage = storage;
     this.loop = loop;
-    this.errands = errands;
-    parts = cut.partsOn(node).iterator();
+    this.acceptsLacking = acceptsLacking;
+    reader = new CutReader(cut, loop, errands, doneBytes::addAndGet);
   }
 
   /**
-   * Gives how many bodies the old site had lost already, or fails with an {@link IOException} that
-   * names the cause. Safe for any thread.
+   * The node is restored only if the findings {@linkplain Findings#allowRestore allow it}. It fails
+   * with an {@link IOException} if the store or the disk does. Safe for any thread.
    */
-  public CompletableFuture<Long> start() {
-    for (int i = 0; i < GROUPS_AT_ONCE; i++) loop.execute(this::next);
+  public CompletableFuture<Findings> start() {
+    loop.execute(this::readParts);
     return outcome;
   }
 
@@ -66,102 +69,99 @@ public final class NodeRestore {
     return doneBytes.get();
   }
 
-  boolean isOver() {
-    return outcome.isDone();
-  }
-
-  void count(long bytes) {
-    doneBytes.addAndGet(bytes);
-  }
-
-  void read(String name, Consumer<Bytes> done) {
-    errands.run(loop, () -> cut.archive().read(name), done, this::fail);
-  }
-
-  private void next() {
-    if (!parts.hasNext()) {
-      if (++idleLanes == GROUPS_AT_ONCE)
-        cut.catalog().writeCopy(storage, loop, () -> outcome.complete(lostBodies));
-      return;
+  private void readParts() {
+    var left = new ArrayList<Part>();
+    for (var part : cut.partsOn(node)) {
+      var seed = new Seed(storage.attach(part.group(), loop));
+      seed.storage().replay((_, _) -> {});
+      seeds.put(part.group(), seed);
+      if (part.group() == Groups.CATALOG) continue;
+      if (seed.isFinished()) doneBytes.addAndGet(Run.bytesOf(part.runs()));
+      else left.add(part);
     }
-    var part = parts.next();
-    var seed = new Seed(storage.attach(part.group(), loop));
-    seed.storage().replay((_, _) -> {});
-    lostBodies += part.lost().size();
-    if (part.group() == Groups.CATALOG) {
-      cut.catalog().pages().forEach(seed.pages()::put);
-      finish(part, seed);
-    } else if (seed.isFinished()) {
-      count(Run.bytesOf(part.runs()));
-      loop.execute(this::next);
+    var _ =
+        reader
+            .start(left, GroupSink::new)
+            .whenComplete((findings, failure) -> {
+              if (failure != null) outcome.completeExceptionally(failure);
+              else loop.execute(() -> writeCatalog(() -> outcome.complete(findings)));
+            });
+  }
+
+  private void writeCatalog(Runnable done) {
+    Runnable writeCopy = () -> cut.catalog().writeCopy(storage, loop, done);
+    var seed = seeds.get(Groups.CATALOG);
+    if (seed == null) {
+      writeCopy.run();
     } else {
-      writeRows(part, seed);
+      cut.catalog().pages().forEach(seed.pages()::put);
+      save(cut.manifest().parts().get(Groups.CATALOG), seed, writeCopy);
     }
   }
 
-  private void writeRows(Part part, Seed seed) {
-    var pages = seed.pages();
-    pages.clear();
-    boolean isStream = part.group() == Groups.stream(Groups.shardOf(part.group()));
-    feed(
-        part.rows(),
-        seed,
-        () -> false,
-        object -> {
-          seed.storage().noteBulkPages();
-          Records.readRows(
-              object,
-              (key, value) -> {
-                if (value == null) pages.delete(key);
-                else pages.put(key, value);
-              });
-        },
-        isStream ? () -> writeBodies(part, seed) : () -> finish(part, seed));
-  }
-
-  private void writeBodies(Part part, Seed seed) {
-    var bodies = new SeededBodies(seed.storage(), seed.pages());
-    feed(
-        part.bodies(),
-        seed,
-        () -> bodies.openWrites() > MOST_OPEN_WRITES,
-        object -> {
-          Records.readBodies(object, bodies::offer);
-          bodies.flush();
-        },
-        () -> checkBodies(part, seed, bodies));
-  }
-
-  private void checkBodies(Part part, Seed seed, SeededBodies bodies) {
-    if (bodies.openWrites() > 0) loop.schedule(1, () -> checkBodies(part, seed, bodies));
-    else if (!bodies.findMissing()) loop.execute(() -> checkBodies(part, seed, bodies));
-    else if (bodies.missing() <= part.lost().size()) finish(part, seed);
-    else
-      fail(
-          "the cut lacks %d bodies of %s"
-              .formatted(bodies.missing(), Groups.describe(Groups.shardOf(part.group()))));
-  }
-
-  private void finish(Part part, Seed seed) {
+  private static void save(Part part, Seed seed, Runnable done) {
     seed.finish(part.point(), part.reachedMillis());
-    seed.storage().checkpoint(this::next);
+    seed.storage().checkpoint(done);
   }
 
-  private void feed(
-      List<Run> runs, Seed seed, BooleanSupplier isBusy, Consumer<Bytes> taker, Runnable done) {
-    var group = seed.storage();
-    BooleanSupplier mustWait =
-        () -> {
-          if (group.isFull()) fail("its disk is full");
-          return isOver()
-              || isBusy.getAsBoolean()
-              || group.isBackedUp()
-              || group.arePagesBackedUp();
-        };
-    new ObjectFeed(this, runs, mustWait, taker, done).pump();
-  }
+  private final class GroupSink implements CutReader.Sink {
+    private final Part part;
+    private final Seed seed;
+    private final Pages pages;
+    private @Nullable SeededBodies bodies;
 
-  private void fail(String problem) {
-    outcome.completeExceptionally(new IOException(problem));
+    GroupSink(Part part) {
+      this.part = part;
+      seed = Invariant.present(seeds.get(part.group()), "a group's seed");
+      pages = seed.pages();
+      pages.clear();
+    }
+
+    @Override
+    public void whenReady(Runnable task) {
+      var group = seed.storage();
+      boolean isBusy = bodies != null && bodies.openWrites() > MOST_OPEN_WRITES;
+      if (group.isFull()) reader.fail("its disk is full");
+      if (reader.isOver()) return;
+      if (isBusy || group.isBackedUp() || group.arePagesBackedUp())
+        loop.schedule(PAUSE_MILLIS, () -> whenReady(task));
+      else task.run();
+    }
+
+    @Override
+    public void rows(Bytes object) {
+      seed.storage().noteBulkPages();
+      Records.readRows(
+          object,
+          (key, value) -> {
+            if (value == null) pages.delete(key);
+            else pages.put(key, value);
+          });
+    }
+
+    @Override
+    public void bodies(Bytes object) {
+      Records.readBodies(object, seeded()::offer);
+      seeded().flush();
+    }
+
+    @Override
+    public void findLacking(BodyChecklist.Visitor visitor, Runnable done) {
+      if (seeded().openWrites() > 0) loop.schedule(1, () -> findLacking(visitor, done));
+      else if (!seeded().findMissing(visitor)) loop.execute(() -> findLacking(visitor, done));
+      else done.run();
+    }
+
+    @Override
+    public void finish(boolean lacksBodies, Runnable done) {
+      if (lacksBodies && !acceptsLacking) done.run();
+      else save(part, seed, done);
+    }
+
+    /** It reads the index as it is made, so that waits for the last row. */
+    private SeededBodies seeded() {
+      if (bodies == null) bodies = new SeededBodies(seed.storage(), pages);
+      return bodies;
+    }
   }
 }

@@ -1,65 +1,62 @@
 package com.tidewell.tideq.backup.restore;
 
-import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Reads some objects ahead, and hands them on in order. It belongs to one loop. */
+/**
+ * Reads some objects ahead, and hands them on in order. One that is missing or damaged is handed on
+ * as empty. It belongs to its reader's thread.
+ */
 final class ObjectFeed {
   private static final int AHEAD = 3;
-  private static final long PAUSE_MILLIS = 2;
 
-  private final NodeRestore restore;
+  private final CutReader reader;
   private final List<String> names;
-  private final BooleanSupplier mustWait;
-  private final Consumer<Bytes> taker;
+  private final CutReader.Sink sink;
+  private final Consumer<Optional<Bytes>> taker;
   private final Runnable done;
-  private final Map<Integer, Bytes> arrived = new HashMap<>();
+  private final Map<Integer, Optional<Bytes>> arrived = new HashMap<>();
   private int asked;
   private int taken;
-  private boolean isPaused;
+  private boolean isWaiting;
 
   ObjectFeed(
-      NodeRestore restore,
-      List<Run> runs,
-      BooleanSupplier mustWait,
-      Consumer<Bytes> taker,
+      CutReader reader,
+      List<String> names,
+      CutReader.Sink sink,
+      Consumer<Optional<Bytes>> taker,
       Runnable done) {
-    this.restore = restore;
-    this.mustWait = mustWait;
+    this.reader = reader;
+    this.names = names;
+    this.sink = sink;
     this.taker = taker;
     this.done = done;
-    names = Run.namesOf(runs);
   }
 
   void pump() {
-    if (isPaused || restore.isOver()) return;
-    while (arrived.containsKey(taken)) {
-      if (mustWait.getAsBoolean()) {
-        isPaused = true;
-        restore.loop.schedule(PAUSE_MILLIS, this::resume);
-        return;
-      }
-      var object = Invariant.present(arrived.remove(taken++), "an object");
-      taker.accept(object);
-      restore.count(object.length());
-    }
-    if (taken == names.size()) done.run();
+    if (isWaiting || reader.isOver()) return;
     while (asked < Math.min(names.size(), taken + AHEAD)) ask(asked++);
+    if (taken == names.size()) {
+      done.run();
+    } else if (arrived.containsKey(taken)) {
+      isWaiting = true;
+      sink.whenReady(this::take);
+    }
   }
 
-  private void resume() {
-    isPaused = false;
+  private void take() {
+    isWaiting = false;
+    taker.accept(Invariant.present(arrived.remove(taken++), "an object"));
     pump();
   }
 
   private void ask(int position) {
-    restore.read(
+    reader.read(
         names.get(position),
         object -> {
           arrived.put(position, object);

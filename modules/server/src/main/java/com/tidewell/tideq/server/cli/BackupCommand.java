@@ -9,7 +9,6 @@ import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.BadObjectException;
 import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Errands;
-import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.archive.Shelf;
 import com.tidewell.tideq.backup.archive.Trail;
 import com.tidewell.tideq.backup.store.Place;
@@ -18,19 +17,14 @@ import com.tidewell.tideq.server.BackupRuntime;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.cli.BackupSource.Current;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,11 +34,10 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "backup",
     description = "Back up messages while the cluster serves, and restore them.",
-    subcommands = {RestoreSiteCommand.class, RestoreQueueCommand.class})
+    subcommands = {VerifyBackupCommand.class, RestoreSiteCommand.class, RestoreQueueCommand.class})
 final class BackupCommand extends Subcommand {
   private static final Duration FIRST_CUT = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(250);
-  private static final int READS_AT_ONCE = 8;
   private static final int MOST_HOURS = 24 * 30;
 
   @Command(
@@ -151,46 +144,6 @@ final class BackupCommand extends Subcommand {
     }
   }
 
-  @Command(
-      description = "Read the newest cut whole, and name each object that is missing or damaged.")
-  int verify(
-      @Mixin BackupSource source,
-      @Option(names = "--at", paramLabel = "TIME", description = "The newest cut up to that time.")
-          @Nullable String at,
-      @Mixin Output output)
-      throws IOException {
-    try (var opened = source.open(tideq())) {
-      var cut = opened.shelf().cutAt(BackupSource.millisOf(at));
-      var manifest = cut.read();
-      var names = Run.namesOf(manifest.runs());
-      var read = new AtomicInteger();
-      var faults =
-          names.stream()
-              .gather(Gatherers.mapConcurrent(READS_AT_ONCE, name -> faultOf(cut.archive(), name)))
-              .peek(_ ->
-                  output.progress(
-                      "Read %d of %d objects".formatted(read.incrementAndGet(), names.size())))
-              .flatMap(Optional::stream)
-              .collect(Collectors.toCollection(ArrayList::new));
-      faults.addAll(opened.shelf().faults());
-      String time = BackupSource.timeOf(cut.timeMillis());
-      long bytes = Run.bytesOf(manifest.runs());
-      var answer = JsonMapper.shared().createObjectNode().put("time", time);
-      faults.forEach(
-          answer.put("objects", names.size()).put("bytes", bytes).putArray("faults")::add);
-      output.print(
-          answer,
-          _ ->
-              faults.isEmpty()
-                  ? "The cut of %s is whole: %s, %s."
-                      .formatted(
-                          time, Terminal.counted(names.size(), "object"), Terminal.bytes(bytes))
-                  : "%s\nThe cut of %s cannot be restored. Run 'tideq backup stop' and 'start', which stores everything anew."
-                      .formatted(String.join("\n", faults), time));
-      return faults.isEmpty() ? 0 : 1;
-    }
-  }
-
   private List<String> site() throws IOException {
     var now = new Whereabouts(UpgradedNodes.of(tideq()).admin("ListNodes", Map.of()));
     return BackupRuntime.siteOf(
@@ -243,16 +196,5 @@ final class BackupCommand extends Subcommand {
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
     return OptionalLong.empty();
-  }
-
-  private static Optional<String> faultOf(Archive archive, String name) {
-    try {
-      var _ = archive.read(name);
-      return Optional.empty();
-    } catch (BadObjectException e) {
-      return Optional.of(Errands.explain(e));
-    } catch (IOException e) {
-      throw new UncheckedIOException(Errands.explain(e), e);
-    }
   }
 }

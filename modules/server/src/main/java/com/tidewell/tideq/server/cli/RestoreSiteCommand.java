@@ -3,9 +3,11 @@ package com.tidewell.tideq.server.cli;
 import com.google.common.collect.Iterables;
 import com.tidewell.tideq.backup.archive.BadObjectException;
 import com.tidewell.tideq.backup.archive.Errands;
+import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.archive.Shelf;
 import com.tidewell.tideq.backup.archive.Trail;
 import com.tidewell.tideq.backup.restore.Cut;
+import com.tidewell.tideq.backup.restore.Findings;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.server.BackupRuntime;
@@ -105,6 +107,11 @@ final class RestoreSiteCommand implements Callable<Integer> {
       description = "You have stopped the old site yourself. Needed where a seal cannot stop it.")
   private boolean isOldSiteOff;
 
+  @Option(
+      names = "--accept-missing",
+      description = "Go on without the messages whose bodies no cut has. They count as lost.")
+  private boolean acceptsMissing;
+
   @Mixin private Output output = new Output();
 
   @Override
@@ -130,9 +137,9 @@ final class RestoreSiteCommand implements Callable<Integer> {
       var site = plan(old, cut, hosts, trail);
       String time = note.time();
       if (begun == null) note.write(dir);
-      long lostBodies = restoreNodes(cut, site);
+      restoreNodes(cut, site);
       writeOperatorsFiles(site);
-      if (lostBodies > 0)
+      if (cut.manifest().parts().stream().anyMatch(part -> !part.lost().isEmpty()))
         output.note("Warning: the old site had lost some bodies already. See 'tideq status'.");
       if (!cut.catalog().tables().masterKeys.sorted().isEmpty() && !Files.exists(masterKeys()))
         output.note(
@@ -152,6 +159,7 @@ final class RestoreSiteCommand implements Callable<Integer> {
       var cut = read(chosen);
       var site = plan(old, cut, hosts, trail);
       var _ = withAccessOf(cut, laterThan(chosen, trail));
+      requireRestorable(cut, site);
       stopOldSite(trail, old, site);
       chosen = shelf.cutAt(BackupSource.millisOf(at));
     }
@@ -261,7 +269,30 @@ final class RestoreSiteCommand implements Callable<Integer> {
     return only != null ? only.stream().distinct().toList() : List.copyOf(site.hosts().keySet());
   }
 
-  private long restoreNodes(Cut cut, NewSite site) {
+  /** It reads all that these nodes need, since nothing less shows a damaged object. */
+  private void requireRestorable(Cut cut, NewSite site) throws IOException {
+    var parts =
+        nodesOf(site).stream().flatMap(node -> cut.partsOn(node).stream()).distinct().toList();
+    long bytes = parts.stream().mapToLong(part -> Run.bytesOf(part.runs())).sum();
+    requireAccepted(
+        cut,
+        VerifyBackupCommand.checkOf(cut, bytes, output).ofParts(parts),
+        "Nothing was sealed. ");
+  }
+
+  private void requireAccepted(Cut cut, Findings findings, String state) {
+    if (findings.allowRestore(acceptsMissing)) return;
+    throw new UserException(
+        "%s. %sPut back what is bad, or take an earlier cut with --at and a new --dir.%s"
+            .formatted(
+                String.join("; ", findings.lines(cut.catalog())),
+                state,
+                findings.allowRestore(/* acceptsLacking= */ true)
+                    ? " To go on without those messages, add --accept-missing."
+                    : ""));
+  }
+
+  private void restoreNodes(Cut cut, NewSite site) {
     var nodes =
         nodesOf(site).stream()
             .filter(node -> !Files.exists(NodeConfig.file(nodeDir(node))))
@@ -275,32 +306,32 @@ final class RestoreSiteCommand implements Callable<Integer> {
           output.progress(
               "Restored %s of %s".formatted(Terminal.bytes(sum), Terminal.bytes(totalBytes)));
         };
-    return nodes.stream()
+    nodes.stream()
         .gather(
             Gatherers.mapConcurrent(
                 NODES_AT_ONCE,
                 node -> restoreNode(cut, site, node, bytes -> progress.accept(node, bytes))))
-        .mapToLong(Long::longValue)
-        .sum();
+        .flatMap(findings -> findings.lines(cut.catalog()).stream())
+        .distinct()
+        .forEach(line -> output.note("Warning: " + line));
   }
 
-  private long restoreNode(Cut cut, NewSite site, int node, LongConsumer progress) {
+  private Findings restoreNode(Cut cut, NewSite site, int node, LongConsumer progress) {
     var nodeDir = nodeDir(node);
     var founding = site.founding();
     try {
-      long lostBodies = BackupRuntime.restore(cut, nodeDir, site.config(node), progress);
+      var findings =
+          BackupRuntime.restore(cut, nodeDir, site.config(node), acceptsMissing, progress);
+      requireAccepted(cut, findings, "");
       if (Files.exists(masterKeys()))
         new MasterKeyFile(nodeDir.resolve(MasterKeyFile.NAME))
             .addAllOf(new MasterKeyFile(masterKeys()));
       var identity = founding.certify(node, List.of(site.host(node).host()));
       BackupRuntime.finish(
           nodeDir, site.config(node), founding.authority().certificate(), identity);
-      return lostBodies;
+      return findings;
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          Errands.explain(e)
-              + ". Run this again to resume. If an object is bad, 'tideq backup verify' names them all, and --at with a new --dir takes an earlier cut.",
-          e);
+      throw new UncheckedIOException(Errands.explain(e) + ". Run this again to resume.", e);
     }
   }
 

@@ -5,8 +5,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.backup.Setting;
 import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.Errands;
-import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.restore.Cut;
+import com.tidewell.tideq.backup.restore.CutCheck;
+import com.tidewell.tideq.backup.restore.Findings;
 import com.tidewell.tideq.backup.restore.NodeRestore;
 import com.tidewell.tideq.backup.store.Place;
 import com.tidewell.tideq.backup.store.Store;
@@ -114,8 +115,8 @@ public final class BackupWatch {
     demandAFreshCut();
     var archive = archiveIn(store.copy());
     for (long time : surely(archive::cuts)) {
-      for (var name : Run.namesOf(surely(() -> archive.cut(time)).runs()))
-        surely(() -> archive.read(name));
+      var cut = surely(() -> Cut.read(archive, time));
+      demandWhole(cut, surely(new CutCheck(cut, new Errands(Runnable::run), _ -> {})::ofAll));
     }
     var _ = restore(archive, newestMillis);
   }
@@ -191,17 +192,25 @@ public final class BackupWatch {
       var process = new SimProcess(site.simulation);
       var storage = NodeStorage.open(machine.disk().mount(process), site.shape.storage());
       var loop = process.newLoop();
-      var outcome = new NodeRestore(cut, machine.id(), storage, loop, new Errands(loop)).start();
+      var outcome =
+          new NodeRestore(cut, machine.id(), storage, loop, new Errands(loop), false).start();
       if (site.dice.oneIn(4)) site.simulation.runFor(site.dice.anyScale(100));
       else site.simulation.runUntil(PATIENCE_MILLIS, outcome::isDone);
       machine.disk().cutPower();
       process.kill();
       if (outcome.isCompletedExceptionally())
         throw new AssertionError("backups: a restore fails: " + outcome.exceptionNow());
-      if (outcome.isDone()) break;
+      if (!outcome.isDone()) continue;
+      demandWhole(cut, outcome.resultNow());
+      break;
     }
     // It may be written on one machine, and carried to another.
     if (site.dice.oneIn(2)) machine.tamper().copyFrom(machine.disk().image());
+  }
+
+  private static void demandWhole(Cut cut, Findings findings) {
+    if (findings.verdict() != Findings.Verdict.WHOLE)
+      throw new AssertionError("backups: a cut is not whole: " + findings.lines(cut.catalog()));
   }
 
   private static Archive archiveIn(Store place) {

@@ -1,0 +1,38 @@
+# Showing that a cut is whole
+
+**Decision.** Each step from one part of a stream to the next is audited against the index before its cut is published, by a count and a digest. `verify` and the restore share one reader, and a restore runs it before it seals.
+
+## The problem
+
+[A repack dropped a live message](bugs/repack-dropped-the-last-send.md), by one `<` for a `<=`. No later cut restored, and nothing said so until the old site was sealed.
+
+## Checking an upload
+
+A deep shard lists tens of millions of bodies, and a cut comes every 10 s. So the check must cost about what has changed. These were weighed by argument, and only the last was built.
+
+| Option | Against |
+|---|---|
+| Read the archive back, on the node | All live bytes, at least once for each repack. It must span many cuts, with a list of the index on the heap. |
+| A table of contents beside each object | Twice the uploads, and tens of thousands of reads for a deep shard. |
+| A running sum of the stored bodies, in the manifest | A new form, so no protection before finalizing. A release must know whether its body was stored, which is the very rule in doubt. |
+| Choose bodies by sequence numbers, with no check | A new leader does not know those, so the rule by time would stay, and run only where nothing tests it. |
+| **Choose by time as before, and audit by sequence numbers** | A number for each subject with messages, on the leader's heap. |
+
+The leader remembers each subject's last sequence number at its previous cut (`Stock`). What the changed rows list beyond that must equal what lies in the objects that the store has acknowledged. A repack's step is recounted by a second walk, over the rows' keys, against the numbers from when it began.
+By induction the part is whole. It says nothing of what the store does later: that is for `verify`.
+
+**What it does not cover.** A new leader has no such numbers for its first cut, nor for a repack that another began. There both sides go by time, so the audit finds a skipped row or object, but no mistake in the rule itself.
+
+## Chains of 0.4.0
+
+Nothing in a manifest shows whether it has a gap, so every part of 0.4.0 is repacked once. The mark of an audited run is 24 bits of its random ID. A new field would have waited for version 10, and a coordinator of 0.4.0 would have dropped it. The ID passes through 0.4.0 unchanged, and a repack by 0.4.0 after a downgrade loses the mark, as it should.
+
+My first plan overlooked that the faulty repack can end with *no* run, as it does in the tester's case. A later run would then have been the first, with the mark. So a part with no run is stored anew by each new leader.
+
+Cuts go on meanwhile, so until that repack ends they still have the gap. That is two cuts for a shallow shard. Holding them back would have left a deep cluster with no new cut for hours, to spare one message in a rare case.
+
+## Reading
+
+`CutReader` feeds a `Sink`: the node's storage, or a checklist of about 100 bytes for each page of 64 messages. A bad object stops nothing. Bodies that are lacking at the end are sought in the part's own repack, in earlier cuts, and in the newest. What is still lacking is named by queue, and needs `--accept-missing`.
+
+Before sealing, the manifest shows next to nothing, and a listing shows no flipped bit. So the restore reads all that its nodes need. For one command that restores three replicas that is a third more bytes. With `--node` it is twice the bytes, and each host vouches only for its own groups.

@@ -1,0 +1,92 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.backup.archive.BadObjectException;
+import com.tidewell.tideq.backup.archive.Run;
+import com.tidewell.tideq.backup.archive.Shelf;
+import com.tidewell.tideq.backup.restore.Cut;
+import com.tidewell.tideq.backup.restore.CutCheck;
+import com.tidewell.tideq.backup.restore.Findings;
+import com.tidewell.tideq.cluster.catalog.CatalogImage;
+import com.tidewell.tideq.server.BackupRuntime;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParentCommand;
+import tools.jackson.databind.json.JsonMapper;
+
+@Command(
+    name = "verify",
+    description =
+        "Read the newest cut as a restore would, and name each object or body that is missing or damaged.")
+final class VerifyBackupCommand implements Callable<Integer> {
+  @ParentCommand private @Nullable BackupCommand parent;
+
+  @Mixin private BackupSource source = new BackupSource();
+
+  @Option(names = "--at", paramLabel = "TIME", description = "The newest cut up to that time.")
+  private @Nullable String at;
+
+  @Mixin private Output output = new Output();
+
+  static CutCheck checkOf(Cut cut, long totalBytes, Output output) {
+    var doneBytes = new AtomicLong();
+    return new CutCheck(
+        cut,
+        BackupRuntime.newErrands(),
+        bytes ->
+            output.progress(
+                "Read %s of %s"
+                    .formatted(
+                        Terminal.bytes(doneBytes.addAndGet(bytes)), Terminal.bytes(totalBytes))));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    try (var opened = source.open(Objects.requireNonNull(parent).tideq())) {
+      var entry = opened.shelf().cutAt(BackupSource.millisOf(at));
+      var cut = read(entry);
+      var runs = cut.manifest().runs();
+      int objects = Run.namesOf(runs).size();
+      long bytes = Run.bytesOf(runs);
+      var findings = checkOf(cut, bytes, output).ofAll();
+      var faults = new ArrayList<>(findings.lines(cut.catalog()));
+      faults.addAll(opened.shelf().faults());
+      String time = BackupSource.timeOf(entry.timeMillis());
+      var answer = JsonMapper.shared().createObjectNode().put("time", time);
+      faults.forEach(answer.put("objects", objects).put("bytes", bytes).putArray("faults")::add);
+      output.print(
+          answer,
+          _ ->
+              faults.isEmpty()
+                  ? "The cut of %s is whole: %s, %s."
+                      .formatted(time, Terminal.counted(objects, "object"), Terminal.bytes(bytes))
+                  : "%s\nThe cut of %s %s. Run 'tideq backup stop' and 'start', which stores everything anew."
+                      .formatted(String.join("\n", faults), time, wordsFor(findings.verdict())));
+      return faults.isEmpty() ? 0 : 1;
+    }
+  }
+
+  /** If its catalog is bad, the check says so, beside all else that it finds. */
+  private static Cut read(Shelf.Entry entry) throws IOException {
+    try {
+      return Cut.read(entry.archive(), entry.timeMillis());
+    } catch (BadObjectException _) {
+      return new Cut(entry.archive(), entry.read(), new CatalogImage(new TreeMap<>()));
+    }
+  }
+
+  private static String wordsFor(Findings.Verdict verdict) {
+    return switch (verdict) {
+      case WHOLE, FLAWED -> "can be restored today, but the backup is not sound";
+      case LACKS_BODIES -> "can be restored only without those messages";
+      case LACKS_ROWS -> "cannot be restored";
+    };
+  }
+}
