@@ -47,8 +47,10 @@ public record NodeMemory(long bytes) {
     STATE_CACHES(2, 96),
     /** Half while they gather, and half while a checkpoint writes them. */
     UNSAVED_PAGES(3, 64),
+    /** The keys of the rows that a backup's next cut must store. */
+    CHANGED_KEYS(1, 16),
     /** Slots and buffers that pools keep for reuse. */
-    SPARES(2, 64);
+    SPARES(1, 48);
 
     private final long smallestBytes;
     private final long defaultBytes;

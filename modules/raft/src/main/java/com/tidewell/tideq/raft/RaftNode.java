@@ -4,6 +4,8 @@ import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.NodeMemory;
+import com.tidewell.tideq.base.NodeMemory.Share;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.base.SharedQuota;
@@ -39,6 +41,7 @@ public final class RaftNode {
   private final Map<Loop, Scratch> scratches = new ConcurrentHashMap<>();
   private final CatchUpLine catchUpLine = new CatchUpLine();
   private final SharedQuota pendingBytes;
+  private final SharedQuota changedKeyBytes;
   private volatile long rebuildingUntilMillis = Long.MIN_VALUE;
 
   /** Call it on the housekeeping loop, before any peer is heard. It attaches storage group -1. */
@@ -52,6 +55,10 @@ public final class RaftNode {
     this.snapshotSlots = new Semaphore(settings.concurrentSnapshots());
     this.spareWindowEntries = new Semaphore(settings.spareWindowEntries());
     this.pendingBytes = new SharedQuota(settings.nodePendingBytes(), settings.shards());
+    this.changedKeyBytes =
+        new SharedQuota(
+            NodeMemory.beside(Share.UNAPPLIED, settings.nodePendingBytes(), Share.CHANGED_KEYS),
+            2 * settings.shards() + 1);
   }
 
   /** The peers of which a node that has not started keeps sightings. */
@@ -102,6 +109,10 @@ public final class RaftNode {
 
   public Quota newPendingQuota() {
     return pendingBytes.newPart();
+  }
+
+  public Quota newChangedKeysQuota() {
+    return changedKeyBytes.newPart();
   }
 
   /** Whether a replica here has just fetched a part of what rebuilds it. Safe for any loop. */

@@ -94,7 +94,7 @@ public final class Core<W extends Waiter> {
     this.group = group;
     this.machine = machine;
     roomBytes = group.storage.roomBytes();
-    tables = new Tables(group.storage);
+    tables = new Tables(group.storage, group.node.newChangedKeysQuota());
     clock = new LogClock(group.loop, group.settings);
     var cleared = founders.ownDoubts();
     hardStateLog =

@@ -310,6 +310,7 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
     core.puller.pause();
     core.donor.dropAll();
     core.verifier.close();
+    core.tap.forgetChanges();
     checkpointer.close();
     core.log.close();
   }

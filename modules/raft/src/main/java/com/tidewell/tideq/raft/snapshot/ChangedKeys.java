@@ -1,50 +1,70 @@
 package com.tidewell.tideq.raft.snapshot;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of the replicated pages that have been written between marks. It notes nothing before
- * the first mark, and forgets all when it has too many.
+ * the first mark, and forgets all when its part of the node's memory is spent.
  */
 final class ChangedKeys {
-  private static final int MOST_KEYS = 65_536;
+  /** A key's slice, its array's head, its entry in a set, and its place in a sorted copy. */
+  private static final long BYTES_BESIDE_KEY = 88;
+
   private static final int MOST_SPANS = 64;
 
   /** What was written after the pages showed that entry, and before the next mark. */
   private record Span(long afterIndex, Set<Bytes> keys) {}
 
   private final ArrayDeque<Span> spans = new ArrayDeque<>();
-  private int count;
+  private final Quota memory;
+  private long heldBytes;
+
+  ChangedKeys(Quota memory) {
+    this.memory = memory;
+  }
 
   /** The pages show just the entries up to that one. */
   void mark(long index) {
     if (!spans.isEmpty() && spans.getLast().afterIndex == index) return;
-    if (spans.size() == MOST_SPANS) count -= spans.removeFirst().keys.size();
+    if (spans.size() == MOST_SPANS) dropFirst();
     spans.add(new Span(index, new HashSet<>()));
   }
 
   void forget() {
     spans.clear();
-    count = 0;
+    charge(-heldBytes);
+  }
+
+  private void dropFirst() {
+    charge(-spans.removeFirst().keys.stream().mapToLong(ChangedKeys::bytesOf).sum());
+  }
+
+  private void charge(long bytes) {
+    heldBytes += bytes;
+    memory.take(bytes);
+  }
+
+  private static long bytesOf(Bytes key) {
+    return BYTES_BESIDE_KEY + key.length();
   }
 
   /** Null unless both are marks that it remembers. It forgets the earlier ones. */
   @Nullable SortedSet<Bytes> between(long fromIndex, long toIndex) {
-    while (!spans.isEmpty() && spans.getFirst().afterIndex < fromIndex)
-      count -= spans.removeFirst().keys.size();
+    while (!spans.isEmpty() && spans.getFirst().afterIndex < fromIndex) dropFirst();
     if (spans.isEmpty() || spans.getFirst().afterIndex != fromIndex) return null;
-    var keys = new TreeSet<Bytes>();
+    var keys = ImmutableSortedSet.<Bytes>naturalOrder();
     for (var span : spans) {
-      if (span.afterIndex == toIndex) return keys;
+      if (span.afterIndex == toIndex) return keys.build();
       keys.addAll(span.keys);
     }
     return null;
@@ -63,7 +83,9 @@ final class ChangedKeys {
   }
 
   private void add(Bytes key) {
-    if (spans.getLast().keys.add(key) && ++count > MOST_KEYS) forget();
+    if (!spans.getLast().keys.add(key)) return;
+    charge(bytesOf(key));
+    if (memory.isSpent()) forget();
   }
 
   private final class Watched implements Pages {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft.snapshot;
 
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.raft.log.HardState;
 import com.tidewell.tideq.raft.log.LogClock;
 import com.tidewell.tideq.raft.log.SnapshotPoint;
@@ -11,7 +12,7 @@ import com.tidewell.tideq.storage.Pages;
 public record Seed(GroupStorage storage) {
   /** Where the still's pages go. */
   public Pages pages() {
-    return new Tables(storage).live();
+    return new Tables(storage, new Quota(0)).live();
   }
 
   /** The last step. The replica starts as if all members had stopped with just these entries. */

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft.snapshot;
 
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Pages;
 
@@ -11,12 +12,13 @@ public final class Tables {
   private static final int FIRST = 1;
   private static final int SECOND = 2;
 
-  final ChangedKeys changed = new ChangedKeys();
+  final ChangedKeys changed;
   private final Pages first;
   private final Pages second;
   private boolean flipped;
 
-  public Tables(GroupStorage storage) {
+  public Tables(GroupStorage storage, Quota forChangedKeys) {
+    changed = new ChangedKeys(forChangedKeys);
     first = changed.watch(storage.pages(FIRST));
     second = changed.watch(storage.pages(SECOND));
   }
