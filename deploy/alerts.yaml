@@ -78,6 +78,13 @@ groups:
           summary: "Shard {{ $labels.shard }} keeps holding elections"
           runbook: docs/operations/alerts.md#tideqleaderskeepchanging
       # The second part spares a certificate that lasts only days, and is renewed in time.
+      - alert: TideqClockIsWrong
+        expr: abs(tideq_clock_error_seconds) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off"
+          runbook: docs/operations/alerts.md#tideqclockiswrong
       - alert: TideqCertificateRunsOut
         expr: >-
           tideq_certificate_left_seconds < 14 * 86400

@@ -10,6 +10,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## The API and retries
 
+- [A node takes the date from most clocks](one-date-for-all-nodes.md)
 - [The API is Amazon SQS's](the-sqs-api.md)
 - [Matching what AWS was recorded to answer](recorded-sqs-answers.md)
 - [Every send has a dedup key](implicit-dedup-keys.md)

@@ -71,6 +71,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A repack dropped a live message, and `verify` called the cuts whole](bugs/repack-dropped-the-last-send.md)
 - [An interrupted restore, run again, never served](bugs/interrupted-restore-never-served.md)
 - [While the backup's store was down, changed keys filled the heap](bugs/changed-keys-filled-the-heap.md)
+- [A node with a wrong clock gave a final 403 to the retry of a stored send](bugs/wrong-clock-refused-a-retry.md)
+- [One slow clock and a rolling restart gave resends 503 until their ID expired](bugs/slow-clock-ended-the-count.md)
+- [After a short cut a node judged by two clocks of four](bugs/short-cut-hid-peers-clocks.md)
 - [One CloudWatch call stopped a node](bugs/cbor-grew-before-it-was-checked.md)
 - [`tideq forward` ran a job twice beside a hung node](bugs/forward-waited-for-a-hung-node.md)
 - [A quota starved deletes, so finished jobs ran again](bugs/quota-starved-deletes.md)

@@ -1,6 +1,6 @@
 # Clocks that were set back beside a restart of all nodes made a dedup ID look younger
 
-**Fixed,** wherever a shard has logged a reading that shows it. It follows [two ages for a dedup ID](../two-ages-for-a-dedup-id.md).
+**Fixed,** from format 10 on idle shards too: see the end. It follows [two ages for a dedup ID](../two-ages-for-a-dedup-id.md).
 
 **Found by** `bin/faults --small --seed 783557 random`, which broke `KEEPS_SERVING` in both runs that ended: 25 and 10 times. One clock went back 129 s, all nodes restarted, and half a minute later a second went back 78 s.
 From that second on, resends of IDs from before the restart got 503.
@@ -31,3 +31,15 @@ Nodes that have run since could tell the second apart, by the wall clocks that t
 **Tests.** In `ReusedDedupIdTest`, `clocksThatAreSetBackAfterARestartDoNotShortenIt` and `norDoThoseThatWereSetBackBeforeIt` failed before: one case of each by a 503, and one by a dropped send.
 With the fix, both real runs kept the resend's ID and gave the new send 503, and simulated seeds 1 to 500 passed.
 Seed 783557 passed when run for 260 s, so as to reach the second jump on a busy machine. Its faults then lay further apart, so that shows less.
+
+## Idle shards, in format 10
+
+Both pairs above were told apart after all. Each second, the leader of a stream with keys logs a reading if the clocks have parted from log time, and so also just after a start.
+
+That alone would not have done: a reading replaced the one before it if no key lay between them, which drops just the reading that shows a set-back. Applying changes, so it took a new kind of entry, and waits for finalizing.
+
+`norDoThoseThatAreSetBackWhileItsShardIsIdle` shows both. A known bug went with it: `oneWrongClockOfTwoDoesNotLengthenTheRestartOfAnIdleShard` passes.
+
+**A test's history was corrected.** `norDoThoseThatWereSetBackBeforeIt` means clocks that stay behind through the restart. A simulated start set them right, so it set them back a second time, and the old build happened not to look in between. The new one does, and rightly refuses: that history is also one of a longer stop. The simulated clocks now stay where they were set.
+
+**Left.** Clocks that go back while no majority runs, or in the second before. **Cost.** One entry for each step of the clocks, and a timer a second on each replica of a stream.

@@ -70,3 +70,11 @@ In the second, the clocks of nodes 1 and 2 had jumped forward, 2 s apart, and no
 Ignoring backward steps in the note would end the refusal. But a clock that stays a minute behind would then make a later outage look a minute shorter, and a new send would be dropped. So the 503 stays. Reasoned only: a peer that has watched throughout could vouch.
 
 The first is now shown by `beforeFinalizingMostClocksThatWereBehindAtARestartRefuseNoResend`, which is expected to fail.
+
+## With format 10
+
+Version 8 is no longer written, so all this concerns only IDs from the five minutes before a migration's stop. The tests' names now begin with `withAnOldId`.
+
+The first of the open pairs is decided on the side that loses nothing: a replica with no note of its own takes keys that come late as possibly expired. `withAnOldIdAnEmptiedReplicaDoesNotHideAnOutage` passes. The cost is 503 for such resends, if a replica that was rebuilt in those minutes comes to lead.
+
+The second pair remains: the old release restarts after an outage, and is stopped and migrated within what is left of the five minutes.

@@ -239,6 +239,21 @@ tests:
           - {labels: '{alertname="TideqDeadLetters", queue="failed"}', value: 1}
           - {labels: '{alertname="TideqMessagesExpired"}', value: 1}
 
+  - name: a clock that stays behind raises an alert, and one that is soon set right does not
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - *shard
+      - {series: 'tideq_clock_error_seconds{instance="a"}', values: -600x60}
+      - {series: 'tideq_clock_error_seconds{instance="b"}', values: 600x2 0x58}
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqClockIsWrong"}', value: 1}
+
   - name: a certificate that is overdue raises an alert, and one that is short-lived or has weeks left does not
     interval: 1m
     input_series:

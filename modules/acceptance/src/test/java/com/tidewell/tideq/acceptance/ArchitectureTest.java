@@ -1,6 +1,8 @@
 package com.tidewell.tideq.acceptance;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -10,6 +12,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,6 +103,26 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching(legacy + "\\.(?!(" + entrance + ")$).*")
+        .check(CLASSES);
+  }
+
+  /** Commands run on a user's machine, and certificates are judged by each machine's own clock. */
+  @Test
+  void aNodeTakesTheDateFromMostClocksAndNotFromItsOwn() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(".*\\.(Loop|Runs|ReplicatedStream)")
+        .should()
+        .callMethodWhere(target(name("machineWallMillis")))
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            TIDEQ + "gateway..", TIDEQ + "api..", TIDEQ + "wide..", TIDEQ + "base..")
+        .should()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
         .check(CLASSES);
   }
 

@@ -14,9 +14,9 @@ import java.util.function.LongSupplier;
  * from after a suspension, such as a shard's time or the catalog's revision, never arrives without
  * the time that has passed.
  *
- * <p>Readings compare only if they have the same origin. A node starts with its own, and takes any
- * older one that it hears of. Where time may have passed that nobody can measure, there is a gap,
- * and moments before it {@linkplain #isOlderThan count as too old}.
+ * <p>Readings compare only if they are of the same count. A node starts with its own, and of two
+ * that meet, the one that has run for longer goes on. Where time may have passed that nobody can
+ * measure, there is a gap, and moments before it {@linkplain #isOlderThan count as too old}.
  *
  * <p>A frame of another count that is behind in the time of day may only be late. It is dropped,
  * which is as safe as its loss. Delay cannot put a frame ahead, so if the counts truly disagree,
@@ -26,7 +26,8 @@ public final class ClusterClock {
   /**
    * What a frame carries.
    *
-   * @param origin the time of day at which the count's first node started. It only names the count.
+   * @param origin its low bits name the count, and the lowest prevails. It begins as the time of
+   *     day at which the count's first node started.
    * @param millis since that node first heard from another
    * @param gapMillis the count at the last gap that concerns all nodes, or 0
    * @param sendersMillis the sender's {@link #nowMillis}
@@ -90,8 +91,19 @@ public final class ClusterClock {
       return zeroMillis == NEVER ? 0 : ownMillis - zeroMillis;
     }
 
+    long name() {
+      return nameOf(origin);
+    }
+
     long sharedAt(long ownMillis) {
-      return (origin << COUNT_BITS) + at(ownMillis);
+      return name() + at(ownMillis);
+    }
+
+    /** The same count, with an origin that prevails over that one. */
+    Count before(long otherOrigin) {
+      long step = 1L << (Long.SIZE - COUNT_BITS);
+      long steps = Math.max(0, Math.floorDiv(origin - otherOrigin, step) + 1);
+      return new Count(origin - steps * step, zeroMillis, gapMillis);
     }
   }
 
@@ -158,7 +170,32 @@ public final class ClusterClock {
   public long middleWallMillis(boolean isLater) {
     var known = count;
     long at = known.at(monotonicMillis.getAsLong());
-    return at + wallClocks.middleLead(isLater, known.origin, wallMillis.getAsLong() - at, at);
+    return at + wallClocks.middleLead(isLater, known.name(), wallMillis.getAsLong() - at, at);
+  }
+
+  /**
+   * The time of day that most of the {@link WallClocks} have. That is this machine's own, unless it
+   * is seconds away from them.
+   *
+   * @param ownWallMillis this machine's, as read with the monotonic clock that follows
+   */
+  public long dateMillis(long ownWallMillis, long ownMillis) {
+    var known = count;
+    long at = known.at(ownMillis);
+    return at + wallClocks.dateLead(known.name(), ownWallMillis - at, at);
+  }
+
+  /** How far this machine's clock is ahead of the date. */
+  public long errorSeconds() {
+    long wall = wallMillis.getAsLong();
+    return Math.round((wall - dateMillis(wall, monotonicMillis.getAsLong())) / 1000.0);
+  }
+
+  /** Whether most nodes are known to have that date. Never for a node that hears no peer. */
+  public boolean isDateSure() {
+    var known = count;
+    long at = known.at(monotonicMillis.getAsLong());
+    return wallClocks.isDateSure(known.name(), wallMillis.getAsLong() - at, at);
   }
 
   /**
@@ -170,8 +207,8 @@ public final class ClusterClock {
     var known = count;
     if (known.zeroMillis == NEVER) return nowMillis();
     long at = known.at(monotonicMillis.getAsLong());
-    long steadyMillis = Math.max(known.gapMillis, wallClocks.steadySinceMillis(known.origin, at));
-    return (known.origin << COUNT_BITS) + steadyMillis;
+    long steadyMillis = Math.max(known.gapMillis, wallClocks.steadySinceMillis(known.name(), at));
+    return known.name() + steadyMillis;
   }
 
   public boolean isBeforeGap(long momentMillis) {
@@ -257,7 +294,8 @@ public final class ClusterClock {
       long missedMillis) {
     var known = count;
     // A later frame has told all that this one knew, and its delay would look like a sleep.
-    if (origin > known.origin && sendersMillis < sender.latestMillis) return true;
+    boolean isOtherCount = nameOf(origin) != known.name();
+    if (isOtherCount && origin > known.origin && sendersMillis < sender.latestMillis) return true;
     long own = monotonicMillis.getAsLong();
     boolean isNoNews =
         own - heardMillis < CallLimits.SLACK_MILLIS
@@ -267,15 +305,15 @@ public final class ClusterClock {
     if (!isNoNews) {
       var peer =
           new Reading(origin, millis, peersGapMillis, sendersMillis, wallMillis, missedMillis);
-      if (origin != known.origin && dropsAsLate(sender, peer, own)) return false;
+      if (isOtherCount && dropsAsLate(sender, peer, own)) return false;
       learn(peer);
     }
     // A sender's first frame may be all that is ever known of it, and one clock must count once.
     known = count;
-    if (sender.latestMillis != NEVER && origin == known.origin) {
+    if (sender.latestMillis != NEVER && nameOf(origin) == known.name()) {
       long at = known.at(own);
       long ownLeadMillis = this.wallMillis.getAsLong() - at;
-      wallClocks.hear(sender.wallClock, origin, wallMillis - millis, ownLeadMillis, at);
+      wallClocks.hear(sender.wallClock, known.name(), wallMillis - millis, ownLeadMillis, at);
     }
     if (sendersMillis > sender.latestMillis) sender.latestMillis = sendersMillis;
     return true;
@@ -308,14 +346,16 @@ public final class ClusterClock {
     var known = count.zeroMillis == NEVER ? new Count(count.origin, own, 0) : count;
     var day = timeOfDay.sample(own);
     var next =
-        peer.origin == known.origin ? catchUp(known, peer, own) : merge(known, peer, own, day);
-    if (next.origin != known.origin && isFarAheadOfExpected(next, own)) {
+        nameOf(peer.origin) == known.name()
+            ? catchUp(known, peer, own)
+            : merge(known, peer, own, day);
+    if (next.name() != known.name() && isFarAheadOfExpected(next, own)) {
       breaks.incrementAndGet();
       longLeaps.incrementAndGet();
     }
     if (next.gapMillis > 0) {
       markGap(Math.min(own, next.zeroMillis + next.gapMillis));
-      if (next.origin != known.origin || next.gapMillis != known.gapMillis) {
+      if (next.name() != known.name() || next.gapMillis != known.gapMillis) {
         disagreementMillis = Math.min(own, next.zeroMillis + next.gapMillis) + offsetMillis;
         timeOfDay.settleUpTo(next.zeroMillis + next.gapMillis);
       }
@@ -342,7 +382,9 @@ public final class ClusterClock {
     if (leapMillis > LONG_LEAP_MILLIS) longLeaps.incrementAndGet();
     timeOfDay.settle(leapMillis);
     return new Count(
-        known.origin, known.zeroMillis - leapMillis, Math.max(known.gapMillis, peer.gapMillis));
+        Math.min(known.origin, peer.origin),
+        known.zeroMillis - leapMillis,
+        Math.max(known.gapMillis, peer.gapMillis));
   }
 
   /**
@@ -356,11 +398,25 @@ public final class ClusterClock {
    */
   private Count merge(Count known, Reading peer, long own, TimeOfDay.Sample day) {
     var peers = new Count(peer.origin, own - peer.millis, peer.gapMillis);
-    return agrees(peer, own, day) ? older(known, peers) : withGap(older(known, peers), own);
+    return agrees(peer, own, day)
+        ? prevailing(known, peers)
+        : withGap(prevailing(known, peers), own);
   }
 
-  private static Count older(Count one, Count other) {
+  /**
+   * A node that starts on a slow clock has the lowest origin, but must not end the cluster's count.
+   * The two sides may judge the lengths differently, so the origins have the last word.
+   */
+  private static Count prevailing(Count one, Count other) {
+    if (one.zeroMillis < other.zeroMillis - CallLimits.PROMPT_MILLIS)
+      return one.before(other.origin);
+    if (other.zeroMillis < one.zeroMillis - CallLimits.PROMPT_MILLIS)
+      return other.before(one.origin);
     return one.origin < other.origin ? one : other;
+  }
+
+  private static long nameOf(long origin) {
+    return origin << COUNT_BITS;
   }
 
   private static Count withGap(Count count, long own) {

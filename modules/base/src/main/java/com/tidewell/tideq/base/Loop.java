@@ -29,8 +29,16 @@ public interface Loop extends Executor {
     throw Invariant.broken("this loop hears from no peers");
   }
 
-  /** The time of day. It may jump, so it is for display and never for a decision about data. */
-  long wallMillis();
+  /**
+   * The date: the time of day that {@linkplain ClusterClock#dateMillis most nodes have}. It jumps
+   * if they do, so it gives neither an order nor a duration.
+   */
+  default long wallMillis() {
+    return clusterClock().dateMillis(machineWallMillis(), nowMillis());
+  }
+
+  /** This machine's own time of day, which may be anything. It dates the machine's files. */
+  long machineWallMillis();
 
   @CanIgnoreReturnValue
   Timer schedule(long delayMillis, Runnable task);

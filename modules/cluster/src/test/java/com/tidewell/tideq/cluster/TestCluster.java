@@ -105,6 +105,7 @@ public final class TestCluster {
   private final StorageSettings storageSettings;
   public List<Founder> founders;
   private final Map<Integer, Machine> machines = new TreeMap<>();
+  private final Map<Integer, Long> wallOffsets = new TreeMap<>();
 
   public TestCluster(long seed, int nodes, int shards) {
     this(seed, shards, IntStream.rangeClosed(1, nodes).mapToObj(id -> founder(id, "")).toList());
@@ -257,6 +258,12 @@ public final class TestCluster {
     awaitReady();
   }
 
+  /** Unlike a jump of a process's clock, this outlasts the node's restarts. */
+  public void setWallClockBy(int id, long millis) {
+    wallOffsets.merge(id, millis, Long::sum);
+    process(id).jumpWallClock(millis);
+  }
+
   public void start(int... ids) {
     for (int id : ids) boot(id, false);
     simulation.runUntil(() -> Arrays.stream(ids).allMatch(id -> node(id) != null));
@@ -265,7 +272,7 @@ public final class TestCluster {
   private void boot(int id, boolean format) {
     var machine = machines.computeIfAbsent(id, _ -> new Machine(new SimDisk(simulation)));
     if (machine.process != null) machine.process.kill();
-    var process = new SimProcess(simulation);
+    var process = new SimProcess(simulation, wallOffsets.getOrDefault(id, 0L));
     machine.process = process;
     machine.node = null;
     var disk = machine.disk.mount(process);

@@ -41,7 +41,7 @@ final class Dispatcher implements HttpService {
   private final Callers callers;
   private final QuotaGate gate;
   private final Billing billing;
-  private final SignatureReader reader = new SignatureReader();
+  private final SignatureReader reader = new SignatureReader(this::isDateSure);
   private final SignatureChecker checker = new SignatureChecker();
   private final Pages pages;
   private final Traffic traffic;
@@ -269,6 +269,11 @@ final class Dispatcher implements HttpService {
           || Invocation.isRetry(signed.call.headers())
           || !backend.tenants().wasSuspendedLately(caller.account())) throw refusal;
     }
+  }
+
+  private boolean isDateSure() {
+    return backend.loop().clusterClock().isDateSure()
+        || (backend.admin().isReady() && backend.admin().nodes().size() <= 1);
   }
 
   private void turnAway(SignedCall signed, Throwable failure) {

@@ -24,7 +24,8 @@ final class ManualLoop implements Loop {
   private long nowMillis;
 
   private long steppedMillis;
-  private final ClusterClock clusterClock = new ClusterClock(this::nowMillis, this::wallMillis);
+  private final ClusterClock clusterClock =
+      new ClusterClock(this::nowMillis, this::machineWallMillis);
   IntPredicate keptClients = _ -> true;
   Executor executor = Runnable::run;
   double load;
@@ -61,7 +62,7 @@ final class ManualLoop implements Loop {
   }
 
   @Override
-  public long wallMillis() {
+  public long machineWallMillis() {
     return START_WALL_MILLIS + nowMillis + steppedMillis;
   }
 

@@ -3,6 +3,8 @@ package com.tidewell.tideq.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.base.ClusterClock;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +40,24 @@ class SignatureTest {
     assertThat(node.exchange(request).status()).isEqualTo(200);
     node.loop.runFor(1_000);
     assertThat(node.exchange(request).body()).contains("Signature expired");
+  }
+
+  @Test
+  void aNodeWhoseDateNobodyConfirmsCallsNoSignatureExpired() {
+    node.catalog.ready = false;
+    node.loop.stepWallClock(1_200_000);
+
+    assertThat(node.exchange(request).status()).isEqualTo(503);
+  }
+
+  @Test
+  void aNodeWhoseClockJumpsServesByItsPeers() {
+    var peers = List.of(new ClusterClock.Sender(), new ClusterClock.Sender());
+    for (var peer : List.of(peers, peers))
+      peer.forEach(each -> node.loop.clusterClock().hear(each, node.loop.clusterClock().reading()));
+    node.loop.stepWallClock(1_200_000);
+
+    assertThat(node.exchange(request).status()).isEqualTo(200);
   }
 
   @Test

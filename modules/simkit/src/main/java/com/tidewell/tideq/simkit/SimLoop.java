@@ -73,7 +73,7 @@ final class SimLoop implements Loop {
   }
 
   @Override
-  public long wallMillis() {
+  public long machineWallMillis() {
     return process.wallMillis();
   }
 

@@ -38,7 +38,13 @@ public final class SimProcess {
   private boolean hasSpareTime = true;
 
   public SimProcess(Simulation simulation) {
+    this(simulation, 0);
+  }
+
+  /** On a machine whose wall clock is wrong by that much. */
+  public SimProcess(Simulation simulation, long wallErrorMillis) {
     this.simulation = simulation;
+    wallOffsetMillis += wallErrorMillis;
     this.clockOriginMillis = simulation.random().nextLong(1, 1L << 32);
     clusterClock = new ClusterClock(this::monotonicMillis, this::wallMillis);
     processor = new SimProcessor(simulation);

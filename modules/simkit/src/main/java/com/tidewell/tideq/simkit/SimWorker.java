@@ -41,7 +41,7 @@ final class SimWorker implements Loop {
   }
 
   @Override
-  public long wallMillis() {
+  public long machineWallMillis() {
     return loop.wallMillis();
   }
 

@@ -74,7 +74,9 @@ public sealed interface Command extends Encodable
     NAMED_PROBE,
     READ_CLOCKS,
     /** From format 9. */
-    CLEAR_UNNOTED;
+    CLEAR_UNNOTED,
+    /** From format 10, for a {@link ReadClocks} that keeps the one before. */
+    ADD_READING;
 
     private static final Kind[] ALL = values();
   }
@@ -276,10 +278,10 @@ public sealed interface Command extends Encodable
   }
 
   /** See {@link KeyClock}. */
-  record ReadClocks(KeyClock.Reading reading) implements Command {
+  record ReadClocks(KeyClock.Reading reading, boolean keepsLast) implements Command {
     @Override
     public void encode(Encoder out) {
-      out.choice(Kind.READ_CLOCKS).value(reading);
+      out.choice(keepsLast ? Kind.ADD_READING : Kind.READ_CLOCKS).value(reading);
     }
   }
 
@@ -332,7 +334,8 @@ public sealed interface Command extends Encodable
       case KEEP_TIME, PLACE_OUTAGE ->
           new KeepTime(in.number(), in.number(), kind == Kind.KEEP_TIME);
       case AGREE_EPOCH -> new AgreeEpoch(in.signed());
-      case READ_CLOCKS -> new ReadClocks(KeyClock.Reading.decode(in));
+      case READ_CLOCKS, ADD_READING ->
+          new ReadClocks(KeyClock.Reading.decode(in), kind == Kind.ADD_READING);
       case CLEAR_UNNOTED -> new ClearUnnoted(in.number());
       case TICK -> new Tick();
     };

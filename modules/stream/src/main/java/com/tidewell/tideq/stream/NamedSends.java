@@ -1,6 +1,7 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.retry.DedupRows;
 import com.tidewell.tideq.stream.retry.KeyClock;
@@ -19,6 +20,8 @@ final class NamedSends {
 
   /** After a shorter outage, a key that is not yet applied is far from its end. */
   private static final long LONG_OUTAGE_MILLIS = Stream.DEDUP_ID_MILLIS / 2;
+
+  private static final long WATCH_MILLIS = 1_000;
 
   private final StreamContext context;
   private final Replica<PendingWrite> replica;
@@ -66,6 +69,22 @@ final class NamedSends {
             > LONG_OUTAGE_MILLIS;
   }
 
+  /**
+   * Goes on for good. Clocks that are set back would hide as much of a stop of all nodes, unless
+   * the log has them from before and from after.
+   */
+  void watchClocks() {
+    context.later(
+        WATCH_MILLIS,
+        () -> {
+          if (replica.isLeader()
+              && replica.version().atLeast(ClusterVersion.V10)
+              && context.state().hasKeys()
+              && context.state().keyClock().hasReadings()) readClocksIfDue(Replica.NO_DEADLINE);
+          watchClocks();
+        });
+  }
+
   /** Call it just before a named key is proposed, with that append's deadline. */
   void readClocksIfDue(long deadlineMillis) {
     if (context.isClosed()) return;
@@ -78,7 +97,7 @@ final class NamedSends {
     proposed = reading;
     proposedLogMillis = logMillis;
     replica.submit(
-        new Command.ReadClocks(reading),
+        new Command.ReadClocks(reading, replica.version().atLeast(ClusterVersion.V10)),
         deadlineMillis,
         new GatheredOutcomes(
             1,

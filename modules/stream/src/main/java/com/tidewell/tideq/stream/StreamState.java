@@ -217,8 +217,8 @@ final class StreamState {
         traces.agree(base);
         yield new Done(0, false);
       }
-      case Command.ReadClocks(var reading) -> {
-        keyClock.apply(reading, timeMillis);
+      case Command.ReadClocks(var reading, boolean keepsLast) -> {
+        keyClock.apply(reading, keepsLast, timeMillis);
         yield new Done(0, false);
       }
       case Command.Tick _ -> new Done(0, false);

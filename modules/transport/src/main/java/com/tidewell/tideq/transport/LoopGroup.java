@@ -109,7 +109,7 @@ public final class LoopGroup {
     return linger;
   }
 
-  ClusterClock clusterClock() {
+  public ClusterClock clusterClock() {
     return clusterClock;
   }
 

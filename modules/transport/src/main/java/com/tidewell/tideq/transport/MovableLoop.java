@@ -127,7 +127,7 @@ final class MovableLoop implements Loop {
   }
 
   @Override
-  public long wallMillis() {
+  public long machineWallMillis() {
     var thread = host;
     return thread.isCurrent() ? thread.clock().wallMillis() : System.currentTimeMillis();
   }

@@ -132,14 +132,11 @@ class ReusedDedupIdTest {
     setMostClocksBack(backMillis);
     send("other", new DedupKey(9, 9, tag));
     suffer("restart", outageMillis);
-    // A simulated start sets a wall clock right.
-    setMostClocksBack(backMillis);
 
     assertIdLastsFiveMinutes(first);
   }
 
   @Test
-  @KnownBug("A resend to an idle shard can get 503 if one clock jumps soon after all nodes restart")
   void oneWrongClockOfTwoDoesNotLengthenTheRestartOfAnIdleShard() {
     long first = sendFirst();
     suffer("restart", 10_000);
@@ -153,6 +150,39 @@ class ReusedDedupIdTest {
 
     assertThat(resend).isCompleted();
     assertThat(resend.join().sequences()).containsExactly(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoThoseThatAreSetBackWhileItsShardIsIdle(boolean isBefore) {
+    long first = sendFirst();
+    if (isBefore) setMostClocksBack(150_000);
+    suffer("restart", 200_000);
+    if (!isBefore) setMostClocksBack(150_000);
+
+    assertIdLastsFiveMinutes(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-600_000, -24 * HOUR_MILLIS, 24 * HOUR_MILLIS})
+  void oneWrongClockChangesNothingInARollingRestart(long errorMillis) {
+    cluster.setWallClockBy(3, errorMillis);
+    cluster.simulation.runFor(5_000);
+    cluster.kill(1);
+    cluster.simulation.runFor(5_000);
+    long first = cluster.finish(cluster.call(2, queue, sendOf("first", key()))).sequence(0);
+    sentMillis = cluster.simulation.nowMillis();
+
+    for (int id = 1; id <= 3; id++) {
+      if (id > 1) cluster.kill(id);
+      cluster.simulation.runFor(5_000);
+      cluster.start(id);
+      cluster.awaitReady();
+      cluster.simulation.runFor(5_000);
+      assertThat(send("resend")).isEqualTo(first);
+    }
+    waitUntil(299_000);
+    assertThat(send("resend")).isEqualTo(first);
   }
 
   @Test
@@ -279,7 +309,7 @@ class ReusedDedupIdTest {
 
   @Test
   @KnownBug(
-      "Until an upgrade is finalized, resends can get 503 for five minutes if clocks that were behind are put right across a leader's restart")
+      "After a migration, resends can get 503 for five minutes if clocks that were behind are put right across a leader's restart")
   void withAnOldIdMostClocksThatWereBehindAtARestartRefuseNoResend() {
     tag = AttemptTag.ANY;
     long first = sendAsBeforeFormat9();
@@ -416,7 +446,6 @@ class ReusedDedupIdTest {
   }
 
   @Test
-  @KnownBug("Until an upgrade is finalized, a dedup ID can outlive an outage")
   void withAnOldIdAnEmptiedReplicaDoesNotHideAnOutage() {
     tag = AttemptTag.ANY;
     sendAsBeforeFormat9();
@@ -460,7 +489,7 @@ class ReusedDedupIdTest {
 
   private void setMostClocksBack(long millis) {
     for (int id = 1; id <= 2; id++) {
-      cluster.process(id).jumpWallClock(-millis);
+      cluster.setWallClockBy(id, -millis);
       cluster.simulation.runFor(3_000);
     }
   }
@@ -533,8 +562,11 @@ class ReusedDedupIdTest {
   }
 
   private CompletableFuture<Reply.Sent> begin(String body, DedupKey key) {
-    var message = new Call.Outgoing(key, 0, 0, Bytes.utf8(body));
-    return cluster.call(1, queue, new Call.Send(List.of(message)));
+    return cluster.call(1, queue, sendOf(body, key));
+  }
+
+  private static Call.Send sendOf(String body, DedupKey key) {
+    return new Call.Send(List.of(new Call.Outgoing(key, 0, 0, Bytes.utf8(body))));
   }
 
   private DedupKey key() {

@@ -15,6 +15,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 
 /** Finds a signature's parts in a head, and makes the checks that need no key. For one loop. */
 public final class SignatureReader {
@@ -34,6 +35,13 @@ public final class SignatureReader {
   private long lastDate = Words.of("19700101");
 
   private long lastDateSeconds;
+
+  /** Whether a signature that is out of date by this node's clock is so by the cluster's. */
+  private final BooleanSupplier isDateSure;
+
+  public SignatureReader(BooleanSupplier isDateSure) {
+    this.isDateSure = isDateSure;
+  }
 
   /** Fills in the signature from its head, or throws. */
   public void read(Signature signature, long wallMillis) {
@@ -147,7 +155,10 @@ public final class SignatureReader {
     return incomplete("The date must look like 20270105T132613Z, or be an HTTP date.");
   }
 
-  private static SqsException expired(Signature signature, String reason) {
+  private SqsException expired(Signature signature, String reason) {
+    if (!isDateSure.getAsBoolean())
+      return SqsError.UNAVAILABLE.because(
+          "The signature is out of date by this node's clock, which the other nodes do not confirm.");
     int at = signature.timestampStart;
     return SqsError.WRONG_SIGNATURE.because(
         "Signature expired: " + signature.head.text(at, at + TIMESTAMP_LENGTH) + " " + reason);

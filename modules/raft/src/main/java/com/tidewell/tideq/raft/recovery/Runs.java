@@ -163,7 +163,7 @@ final class Runs {
     long sharedMillis = clock.shared(clock.nowMillis());
     // A leap in that reading must end the mark before the mark hides it.
     doubtAfterLeap();
-    mark.noteTime(sharedMillis, loop.wallMillis());
+    mark.noteTime(sharedMillis, loop.machineWallMillis());
   }
 
   private synchronized void doubtAfterLeap() {

@@ -102,6 +102,10 @@ final class NodeMetrics {
     out.gauge(
         "tideq_cluster_version", "The formats that this node writes.", storage.version().active());
     out.gauge("tideq_build_version", "The newest that its build knows.", ClusterVersion.CURRENT);
+    out.gauge(
+        "tideq_clock_error_seconds",
+        "How far its clock is ahead of most nodes'. Up to 2 s count as 0.",
+        loops.clusterClock().errorSeconds());
     out.gauge("tideq_threads_active", "Threads that run loops now.", loops.activeThreads());
     out.gauge("tideq_threads_limit", "The most that can.", loops.loops().size());
     out.gauge(

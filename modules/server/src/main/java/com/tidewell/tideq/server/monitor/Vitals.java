@@ -52,6 +52,7 @@ final class Vitals {
       vitals.put("fillBytesLeft", disk.expected().bytes());
       vitals.put("fillSecondsLeft", Math.ceilDiv(disk.expected().millis(), 1000));
     }
+    vitals.put("clockErrorSeconds", Math.abs(backend.loop().clusterClock().errorSeconds()));
     vitals.put("divergedReplicas", (long) node.divergedShards().size());
     vitals.put("notReady", node.backend(0).admin().isReady() ? 0L : 1L);
     var dedup = node.dedupBudget();

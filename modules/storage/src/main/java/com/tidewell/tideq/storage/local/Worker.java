@@ -77,7 +77,7 @@ final class Worker implements Loop {
   }
 
   @Override
-  public long wallMillis() {
+  public long machineWallMillis() {
     return System.currentTimeMillis();
   }
 

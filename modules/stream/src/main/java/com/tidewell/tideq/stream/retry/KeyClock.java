@@ -164,8 +164,14 @@ public final class KeyClock {
     return last.reading.isBehind(clock, logMillis - last.logMillis);
   }
 
-  public void apply(Reading reading, long logMillis) {
-    if (!readings.isEmpty() && readings.getLast().nextKey == keys.end()) readings.removeLast();
+  public boolean hasReadings() {
+    return !readings.isEmpty();
+  }
+
+  /** Before format 10 a reading replaced one that no key had followed. */
+  public void apply(Reading reading, boolean keepsLast, long logMillis) {
+    if (!keepsLast && !readings.isEmpty() && readings.getLast().nextKey == keys.end())
+      readings.removeLast();
     readings.add(new Logged(keys.end(), logMillis, reading));
     while (readings.size() > 1 && logMillis - readings.get(1).logMillis > DedupWindow.RECENT.millis)
       readings.removeFirst();

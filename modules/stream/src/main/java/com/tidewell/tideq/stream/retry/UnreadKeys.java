@@ -80,8 +80,10 @@ public final class UnreadKeys {
    */
   public void applied(long logMillis, boolean isLate) {
     if (logMillis <= untilLogMillis) return;
-    if (isLate && !spans.isEmpty()) spans.getLast().untilLogMillis = logMillis;
-    else reached(logMillis, clock.nowMillis());
+    if (!isLate) reached(logMillis, clock.nowMillis());
+    else if (!spans.isEmpty()) spans.getLast().untilLogMillis = logMillis;
+    // A new or emptied replica cannot tell how old such keys are.
+    else reached(logMillis, clock.nowMillis() - DedupWindow.RECENT.millis);
     untilLogMillis = logMillis;
   }
 

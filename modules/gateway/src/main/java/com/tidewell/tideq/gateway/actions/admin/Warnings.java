@@ -52,6 +52,11 @@ final class Warnings {
             upgrade(),
             oldWork(),
             overdueCertificates(),
+            Finding.about(
+                "The clock is seconds or more away from the others', so their date is used",
+                "node",
+                cluster.nodesWith("clockErrorSeconds", 1),
+                "Set it right, since a second wrong clock could outvote the rest."),
             unevenKeys(),
             unusedKey(),
             twins,
