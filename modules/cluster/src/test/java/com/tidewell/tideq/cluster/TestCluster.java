@@ -62,6 +62,7 @@ public final class TestCluster {
   private static final class Machine {
     final SimDisk disk;
     SimProcess process;
+    NodeStorage storage;
     Node node;
     Greeter greeter;
 
@@ -185,6 +186,10 @@ public final class TestCluster {
     return machines.get(id).node;
   }
 
+  public NodeStorage storage(int id) {
+    return machines.get(id).storage;
+  }
+
   public Greeter greeter(int id) {
     return machines.get(id).greeter;
   }
@@ -283,6 +288,7 @@ public final class TestCluster {
               ? foundingVersion
               : ClusterVersion.NONE);
     var storage = NodeStorage.open(disk, storageSettings);
+    machine.storage = storage;
     var loops =
         List.<Loop>of(
             process.newLoop(),

@@ -58,6 +58,7 @@ final class Group implements GroupStorage {
   private volatile boolean hasData;
   private volatile long keepFrom = Long.MAX_VALUE;
   private volatile long pinFrom = Long.MAX_VALUE;
+  private volatile long claimFrom = Long.MAX_VALUE;
 
   Group(int id, SavedGroup saved, Shared node, LoopLog log) {
     this.id = id;
@@ -208,6 +209,11 @@ final class Group implements GroupStorage {
   }
 
   @Override
+  public void claimFrom(long address) {
+    claimFrom = address;
+  }
+
+  @Override
   public long segmentBytes() {
     return Addresses.SEGMENT_SPAN;
   }
@@ -316,6 +322,7 @@ final class Group implements GroupStorage {
     evacuator = null;
     keepFrom = Long.MAX_VALUE;
     pinFrom = Long.MAX_VALUE;
+    claimFrom = Long.MAX_VALUE;
     changed(0);
     hasData = false;
   }
@@ -338,6 +345,10 @@ final class Group implements GroupStorage {
 
   long pinnedFrom() {
     return pinFrom;
+  }
+
+  long claimedFrom() {
+    return claimFrom;
   }
 
   /** Has the owner save, and hands over all that has changed since the last cut. */

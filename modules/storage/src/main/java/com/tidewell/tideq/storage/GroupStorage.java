@@ -161,6 +161,12 @@ public interface GroupStorage {
   /** As {@link #keepFrom}, under a far wider bound, for a peer that is catching up right now. */
   void pinFrom(long address);
 
+  /**
+   * As {@link #pinFrom}, for a peer that is gaining. This log comes before new messages: it may
+   * take their room, and a quarter of the reserve.
+   */
+  void claimFrom(long address);
+
   /** The log is freed in aligned stretches of this many addresses. */
   long segmentBytes();
 

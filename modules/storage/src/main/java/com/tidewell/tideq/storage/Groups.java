@@ -57,4 +57,13 @@ final class Groups {
   synchronized long pinFrom() {
     return attached.values().stream().mapToLong(Group::pinnedFrom).min().orElse(Long.MAX_VALUE);
   }
+
+  /** The lowest claim, of those that begin at that address or later. */
+  synchronized long claimFrom(long leastAddress) {
+    return attached.values().stream()
+        .mapToLong(Group::claimedFrom)
+        .filter(address -> address >= leastAddress)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
 }

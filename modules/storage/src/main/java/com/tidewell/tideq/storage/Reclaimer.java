@@ -57,6 +57,9 @@ final class Reclaimer {
   /** Zero until this run's first checkpoint, by when the groups have said what they would keep. */
   private long firstUncoveredSegment;
 
+  /** The log has no hole from here on. A claim that begins earlier would help no peer. */
+  private long firstUnbrokenSegment;
+
   private long lastSyncedBytes;
   private long lastBusyMillis;
 
@@ -154,6 +157,7 @@ final class Reclaimer {
     for (var segment : unwanted()) {
       if (liveBytes.containsKey(segment.number())) continue;
       segments.free(segment);
+      firstUnbrokenSegment = Math.max(firstUnbrokenSegment, segment.number() + 1);
       freedSegments.increment();
     }
     for (var file : thinColdFiles()) {
@@ -168,12 +172,13 @@ final class Reclaimer {
   }
 
   /**
-   * The segments that only retained records keep alive, oldest first. Peers are kept no more log
-   * than leaves room to copy its survivors.
+   * The segments that only retained records keep alive, oldest first. Unless they claim it, peers
+   * are kept no more log than leaves room to copy its survivors.
    */
   List<Segments.Segment> unwanted() {
     long firstKept = Addresses.segment(groups.keepFrom());
     long firstPinned = Addresses.segment(groups.pinFrom());
+    long firstClaimed = firstClaimedSegment();
     long spareBytes = room.comfortableBytes();
     var unwanted = new ArrayList<Segments.Segment>();
     long newerBytes = 0;
@@ -182,11 +187,17 @@ final class Reclaimer {
           (segment.number() >= firstKept && newerBytes < settings.keepBytes())
               || (segment.number() >= firstPinned && newerBytes < settings.pinBytes());
       if (kept) spareBytes -= liveBytes(segment.number());
-      if ((!kept || spareBytes < 0) && segment.number() < firstUncoveredSegment)
+      boolean claimed = segment.number() >= firstClaimed && newerBytes < settings.pinBytes();
+      if (!claimed && (!kept || spareBytes < 0) && segment.number() < firstUncoveredSegment)
         unwanted.add(segment);
       newerBytes += segment.bytes();
     }
     return unwanted.reversed();
+  }
+
+  private long firstClaimedSegment() {
+    if (!room.bearsClaims()) return Long.MAX_VALUE;
+    return Addresses.segment(groups.claimFrom(Addresses.start(firstUnbrokenSegment)));
   }
 
   /** Oldest first, each with the time since when it has lain still. */

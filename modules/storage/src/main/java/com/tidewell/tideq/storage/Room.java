@@ -156,6 +156,11 @@ final class Room {
     return unreservedBytes() == 0;
   }
 
+  /** Whether log that peers have claimed may stay. It goes well before the node is exhausted. */
+  boolean bearsClaims() {
+    return bytes() >= settings.reserveBytes() * 3 / 4;
+  }
+
   boolean isExhausted() {
     return bytes() < settings.reserveBytes() / 2;
   }

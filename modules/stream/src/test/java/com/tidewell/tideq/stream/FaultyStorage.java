@@ -234,6 +234,11 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public void claimFrom(long address) {
+    real.claimFrom(address);
+  }
+
+  @Override
   public long segmentBytes() {
     return real.segmentBytes();
   }

@@ -222,7 +222,8 @@ public final class RaftLog {
     return Math.min(appliedIndex, lastIndex() - group.settings.windowEntries() + 1);
   }
 
-  private long addressAfter(long index) {
+  /** Where the entries after that index begin. It is in the window, or past it. */
+  public long addressAfter(long index) {
     return index < lastIndex() ? window.address(index + 1) : Long.MAX_VALUE;
   }
 

@@ -42,6 +42,9 @@ public final class Following {
   /** Until when it has a place in the node's {@link CatchUpLine}. */
   private long inLineUntilMillis = Long.MIN_VALUE;
 
+  /** What the snapshot that was last offered would add to this disk. */
+  private long snapshotGrowthBytes;
+
   public final Absence absence;
 
   public Following(Core<?> core) {
@@ -135,6 +138,7 @@ public final class Following {
   public void onOwed(Owed owed) {
     long lackedBytes =
         owed.whole() ? Math.max(0, owed.bytes() - group.storage.retainedBytes()) : owed.bytes();
+    snapshotGrowthBytes = owed.whole() ? lackedBytes : 0;
     inLineUntilMillis = group.loop.nowMillis() + group.settings.electionMillis();
     group.node.catchUpLine().enter(group.id, lackedBytes, owed.urgent(), inLineUntilMillis);
   }
@@ -145,6 +149,10 @@ public final class Following {
     long nowMillis = group.loop.nowMillis();
     if (nowMillis >= inLineUntilMillis) inLineUntilMillis = Long.MIN_VALUE;
     return group.node.catchUpLine().mustWait(group.id, group.storage.unspentBytes(), nowMillis);
+  }
+
+  public boolean doesSnapshotFit() {
+    return snapshotGrowthBytes < group.storage.unspentBytes();
   }
 
   /** Takes it as known that this log equals the leader's up to that index. */

@@ -12,6 +12,9 @@ import java.util.TreeMap;
  * Keeps the entries that a member which is catching up will need next. A leader knows its
  * followers' needs. But any member may lead next, so the one that lags tells them all. See
  * journal/catching-up-under-changing-leaders.md.
+ *
+ * <p>What it asks for is kept even if sends must be refused for the room. So it asks only while it
+ * gains, and a member that is stuck stops nobody. See journal/room-for-catching-up.md.
  */
 public final class LogPin {
   /** It outlasts an election, and a pause of the one that lags. */
@@ -51,11 +54,22 @@ public final class LogPin {
   public void update() {
     long baseIndex = core.log.baseIndex();
     var leadership = core.leadership();
-    long lowest =
+    long awaited =
         leadership == null ? RaftLog.NO_PIN : leadership.followers.awaitedAfter(baseIndex);
-    if (!wishes.isEmpty()) {
-      for (var wish : wishes.values()) lowest = Math.min(lowest, core.log.pinFor(wish.index));
+    long wished = wishes.isEmpty() ? RaftLog.NO_PIN : lowestWish();
+    core.log.pin(Math.min(awaited, wished));
+    group.storage.claimFrom(core.log.addressAfter(wished));
+  }
+
+  /** A wish outlasts its need, so a leader goes by what the member has acknowledged since. */
+  private long lowestWish() {
+    var leadership = core.leadership();
+    long lowest = RaftLog.NO_PIN;
+    for (var wish : wishes.entrySet()) {
+      var follower = leadership == null ? null : leadership.followers.find(wish.getKey());
+      long heldIndex = Math.max(wish.getValue().index, follower == null ? 0 : follower.syncedIndex);
+      lowest = Math.min(lowest, core.log.pinFor(heldIndex));
     }
-    core.log.pin(lowest);
+    return lowest;
   }
 }

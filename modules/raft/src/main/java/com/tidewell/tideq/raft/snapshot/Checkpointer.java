@@ -72,6 +72,7 @@ public final class Checkpointer {
     storage.beforeCheckpoint(() -> {});
     storage.keepFrom(Long.MAX_VALUE);
     storage.pinFrom(Long.MAX_VALUE);
+    storage.claimFrom(Long.MAX_VALUE);
   }
 
   private void save() {

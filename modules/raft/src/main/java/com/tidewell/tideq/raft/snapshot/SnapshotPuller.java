@@ -39,6 +39,11 @@ public final class SnapshotPuller {
   /** A former leader that is silent is given as long as its pages took to come, up to this. */
   private static final long MOST_PATIENCE_MILLIS = 10_000;
 
+  /** No sign shows a walk through pages that lack no body, which takes less than they took. */
+  private static final int STILL_TIMES_PULL = 4;
+
+  private static final long LEAST_STILL_MILLIS = 20_000;
+
   /** Who has given the pages so far, and in which term it began to. */
   private record Source(int donor, long term, SnapshotPoint point) {}
 
@@ -62,6 +67,11 @@ public final class SnapshotPuller {
   private @Nullable Source source;
   private int fruitfulTicks;
   private int ticksSinceChunk;
+
+  /** For how long neither a chunk nor a body has come. */
+  private int stillTicks;
+
+  private long retainedBytes;
   private boolean urgent;
   private int ticksSinceOffer;
   private int ticksSincePull;
@@ -124,7 +134,11 @@ public final class SnapshotPuller {
       snapshotId = chunk.snapshotId();
     }
     if (chunk.snapshotId() != snapshotId || !batch.fromKey().equals(cursor)) return;
-    if (source == null) source = new Source(donor, core.term(), chunk.point());
+    stillTicks = 0;
+    if (source == null) {
+      source = new Source(donor, core.term(), chunk.point());
+      askForLogAfter(source.point);
+    }
     if (ticksSinceChunk > 0 || fruitfulTicks == 0) fruitfulTicks++;
     ticksSinceChunk = 0;
     var spare = core.tables.spare();
@@ -144,14 +158,27 @@ public final class SnapshotPuller {
     boolean exhausted = !hasRoom();
     restTicks = exhausted ? Math.max(0, restTicks - 1) : 0;
     starvedTicks = exhausted && stage == Stage.PREPARING ? starvedTicks + 1 : 0;
-    if (isInstalling()) core.logPin.ask(core.log.membership(), core.log.appliedIndex());
+    if (isInstalling()) askForLogAfter(core.log.appliedPoint());
     if (!holdsSlot()) return;
-    if (source != null) core.logPin.ask(source.point.membership(), source.point.index());
+    if (source != null && !standsStill()) askForLogAfter(source.point);
     if (stage == Stage.PULLING && !group.storage.arePagesBackedUp()) awaitChunk();
     if (core.suspicion.isSuspect()) group.node.noteRebuilding(group.loop.nowMillis());
     if (starvedTicks > group.ticks(STARVED_MILLIS)) giveUp();
     else if (++ticksSinceOffer > group.ticks(group.settings.requestMillis())) pause();
     else if (++ticksSincePull > group.electionTicks() / 2) pull();
+  }
+
+  /** The others may refuse sends to keep it, so a replica that cannot get level does not ask. */
+  private void askForLogAfter(SnapshotPoint point) {
+    if (hasRoom() && core.following.doesSnapshotFit() && !group.isDiskStalled())
+      core.logPin.ask(point.membership(), point.index());
+  }
+
+  /** Counts one tick. */
+  private boolean standsStill() {
+    stillTicks = group.storage.retainedBytes() == retainedBytes ? stillTicks + 1 : 0;
+    retainedBytes = group.storage.retainedBytes();
+    return stillTicks > group.ticks(LEAST_STILL_MILLIS) + STILL_TIMES_PULL * fruitfulTicks;
   }
 
   private void awaitChunk() {
