@@ -109,6 +109,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [A checkpoint's rows in arrays](checkpoint-rows-in-arrays.md)
 - [What a sync costs](the-cost-of-a-sync.md)
 - [Full disks](full-disks.md)
+- [Room for catching up](room-for-catching-up.md)
 - [Snapshots on a slow disk](snapshots-on-a-slow-disk.md)
 - [A stalled log reader](a-stalled-log-reader.md)
 - [Draining a cold backlog beside live traffic](draining-a-cold-backlog.md)

@@ -94,6 +94,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A restore took an earlier purge for the last](bugs/earlier-purge-taken-for-the-last.md)
 - [An added shard was moved before it was founded, and never had a leader](bugs/added-shard-was-moved-unfounded.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
+- [On nearly full disks a deep replica never caught up](bugs/short-disks-never-caught-up.md)
+- [A replica that answered late was never offered its snapshot](bugs/late-answer-got-no-snapshot.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [After a loss of the state store alone, an added shard was not asked for its moves](bugs/state-loss-missed-an-added-shard.md)
 - [Handshakes lost their limit on a saturated node](bugs/handshakes-lost-their-limit.md)

@@ -4,23 +4,24 @@ import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
-import java.util.List;
 import com.tidewell.tideq.raft.RaftSettings;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.storage.StorageSettings;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Three nodes whose disks of 16 MB are short of room, under traffic that never stops. Snapshots come
- * in small chunks from afar, so each outlasts many segments, as a deep shard's does.
+ * Three nodes whose disks of 16 MB are short of room, under traffic that never stops. Snapshots
+ * come in small chunks from afar, so each outlasts many segments, as a deep shard's does.
  */
 class CatchUpOnShortDisksTest {
   private static final long DISK_BYTES = 16 << 20;
@@ -117,6 +118,24 @@ class CatchUpOnShortDisksTest {
 
     runJobs(50);
     assertThat(runJobs(50)).isZero();
+  }
+
+  @Test
+  void fullerOfTheTwoCurrentReplicasSetsTheRoomMeanwhile() {
+    fillUntilShort(1);
+    cluster.disk(2).setCapacity(2 * DISK_BYTES);
+    cluster.kill(3);
+    cluster.disk(3).setCapacity(2 * DISK_BYTES);
+    runJobs(100);
+    cluster.disk(1).leaveFree(StorageSettings.tiny().reserveBytes() + 300_000);
+    putFarAway(3);
+    cluster.start(3);
+
+    for (int job = 0; job < 20 || !isCloseBehind(3); job++) {
+      assertThat(job).as("jobs while it catches up").isLessThan(600);
+      runOneJob();
+      assertThat(cluster.storage(1).stats().full()).isFalse();
+    }
   }
 
   @Test

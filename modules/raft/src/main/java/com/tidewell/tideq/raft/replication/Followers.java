@@ -17,6 +17,8 @@ public final class Followers {
   private final Group group;
   private final RaftLog log;
   private final ToLongFunction<Progress> roomOf = this::roomOf;
+  private final Predicate<Progress> carriesCommits = this::carriesCommits;
+  private final ToLongFunction<Progress> roomOfCarrier = this::roomOfCarrier;
 
   /** The room of a majority, as this replica knew it before it led. */
   private final long inheritedRoomBytes;
@@ -146,11 +148,31 @@ public final class Followers {
     return !group.storage.isExhausted();
   }
 
-  /** Without a majority nothing commits, and the disks are not to be blamed for that. */
+  /**
+   * Without a majority nothing commits, and the disks are not to be blamed for that. A follower
+   * that is being restored has room only because the others hold the log for it, so theirs counts.
+   */
   public long roomOfMajority() {
     long own = group.storage.roomBytes();
+    if (anyIsBeingRestored() && majority(carriesCommits))
+      return reachedByMajority(own, roomOfCarrier);
     long room = reachedByMajority(own, roomOf);
     return room > 0 || majority(this::isSound) ? room : own;
+  }
+
+  private boolean carriesCommits(Progress follower) {
+    return isSound(follower) && !follower.isBeingRestored;
+  }
+
+  private long roomOfCarrier(Progress follower) {
+    return follower.isBeingRestored ? 0 : roomOf(follower);
+  }
+
+  private boolean anyIsBeingRestored() {
+    for (var follower : all) {
+      if (follower.isBeingRestored) return true;
+    }
+    return false;
   }
 
   /** Whether new entries must wait, so that a follower can catch up. */

@@ -36,6 +36,9 @@ public final class Progress {
   /** Where the snapshot that it was last given ends, or -1. */
   public long snapshotIndex = -1;
 
+  /** From the offer of a snapshot until it has been sent all that is committed. */
+  boolean isBeingRestored;
+
   /** 0 until it has answered. */
   public long incarnation;
 

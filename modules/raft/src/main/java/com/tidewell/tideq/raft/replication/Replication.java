@@ -87,7 +87,9 @@ final class Replication {
         switch (follower.mode) {
           case STREAMING ->
               reject.previousIndex() > follower.syncedIndex || follower.syncedIndex == 0;
-          case PROBING -> reject.previousIndex() == follower.nextIndex - 1;
+          case PROBING ->
+              reject.previousIndex() == follower.nextIndex - 1
+                  || isOvertakenByBase(follower, reject);
           case SNAPSHOT -> false;
         };
     if (!current) return;
@@ -101,6 +103,14 @@ final class Replication {
       follower.enter(Mode.PROBING);
       probe(follower);
     }
+  }
+
+  /**
+   * Probes at the base move on with it, so an answer that takes over a tick is never the latest.
+   */
+  private boolean isOvertakenByBase(Progress follower, Reject reject) {
+    long probedIndex = follower.nextIndex - 1;
+    return reject.previousIndex() < probedIndex && probedIndex <= log.baseIndex();
   }
 
   /**
@@ -128,7 +138,10 @@ final class Replication {
               && follower.nextIndex <= log.appliedIndex()
               && isLeftOut(follower);
       follower.starvedTicks = starved ? follower.starvedTicks + 1 : 0;
-      if (follower.mode == Mode.STREAMING) tellOwed(follower);
+      if (follower.mode == Mode.STREAMING) {
+        follower.isBeingRestored &= follower.nextIndex <= log.appliedIndex();
+        tellOwed(follower);
+      }
       if (follower.silentTicks >= group.electionTicks()) {
         suspend(follower);
         follower.respiteEndMillis = group.loop.nowMillis() + RESPITE_MILLIS;
@@ -318,6 +331,7 @@ final class Replication {
   private void offerSnapshot(Progress follower, long neededIndex) {
     follower.enter(Mode.SNAPSHOT);
     follower.neededIndex = neededIndex;
+    follower.isBeingRestored = true;
     // A refusal can come before the first acknowledgement, and says nothing of the follower's disk.
     boolean urgent = follower.incarnation != 0 && isUrgent() && canBecomeLevel(follower);
     if (Terms.lossesAccepted(term) > 0) divergence.tell(follower.node);

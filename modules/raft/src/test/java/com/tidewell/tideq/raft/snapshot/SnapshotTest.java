@@ -73,6 +73,23 @@ class SnapshotTest {
   }
 
   @Story
+  void followerThatAnswersLateGetsItsSnapshotThoughTheWindowMovesOn(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = trio.follower(0);
+    trio.nodes.crash(follower);
+    trio.write(1, 50);
+    trio.simulation.runFor(3_000);
+    for (int node : Trio.FOUNDERS) {
+      if (node != follower) trio.nodes.network().delay(follower, node, 200);
+    }
+    trio.nodes.restart(follower);
+
+    writeSlowly(trio, 51, 200, 40);
+
+    assertThat(trio.sent(Chunk.class)).isNotEmpty();
+  }
+
+  @Story
   void pullOutlastsManyLeadersAndTheirWindows(long seed) {
     var trio = new Trio(seed, SHORT_WINDOW, 0);
     int follower = leaveBehindSlowLinks(trio, 1_000);
