@@ -49,7 +49,8 @@ class StoredDataTest {
   @ParameterizedTest
   @MethodSource("keptFormats")
   void whatAnEarlierBuildStoredOpensWhole(Path archive) throws Exception {
-    check(archive);
+    // From format 9 the log dates a dedup ID, so a kept archive's have long expired.
+    check(archive, archive.getFileName().toString().matches("version-[1-8]\\..*"));
   }
 
   @Test
@@ -72,7 +73,7 @@ class StoredDataTest {
       }
       ClusterArchive.pack(cluster, archive);
     }
-    check(archive);
+    check(archive, true);
   }
 
   private static void fill(SqsClient sqs, String name, Properties notes) {
@@ -268,7 +269,7 @@ class StoredDataTest {
         cluster.endpoint(1), cluster.file().accessKey(), cluster.file().secretKey());
   }
 
-  private static void check(Path archive) throws Exception {
+  private static void check(Path archive, boolean seemsNew) throws Exception {
     try (var cluster = ClusterArchive.start(archive);
         var sqs = cluster.sdk(2).build();
         var sns = sns(cluster)) {
@@ -276,8 +277,14 @@ class StoredDataTest {
       try (var in = Files.newInputStream(cluster.clusterFile().resolveSibling(NOTES))) {
         notes.load(in);
       }
-      check(sqs, "early", notes);
-      check(sqs, "late", notes);
+      for (var name : List.of("early", "late")) {
+        if (seemsNew)
+          assertThat(send(sqs, name, "deleted")).isEqualTo(notes.get(name + ".deletedId"));
+        else
+          assertThatThrownBy(() -> send(sqs, name, "deleted"))
+              .hasMessageContaining("A message was stored under this deduplication ID");
+        check(sqs, name, notes);
+      }
       // The archive of format 1 has none of these.
       for (var name : List.of("early-changed", "late-changed")) {
         if (notes.containsKey(name + ".leased")) checkChanges(sqs, name, notes);
@@ -296,7 +303,6 @@ class StoredDataTest {
   }
 
   private static void check(SqsClient sqs, String name, Properties notes) {
-    assertThat(send(sqs, name, "deleted")).isEqualTo(notes.get(name + ".deletedId"));
     assertThat(sqs.listQueueTags(r -> r.queueUrl(name)).tags()).containsEntry("team", "dispatch");
     assertThat(attributes(sqs, name))
         .containsEntry("VisibilityTimeout", "3600")

@@ -14,8 +14,8 @@ final class FakeUsage implements UsageBook {
   final Map<Long, Counts> added = new HashMap<>();
 
   @Override
-  public CompletableFuture<?> add(Map<Long, Counts> counted) {
-    counted.forEach((account, counts) -> added.merge(account, counts, Counts::plus));
+  public CompletableFuture<?> add(Map<Payer, Counts> counted) {
+    counted.forEach((payer, counts) -> added.merge(payer.account(), counts, Counts::plus));
     return completedFuture(true);
   }
 

@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Tenants' usage by the hour, from one loop. Nothing is kept before version 9. */
+/** Tenants' usage by the hour, from one loop. */
 public interface UsageBook {
   /**
    * The rows of some whole accounts, by account, name and hour.
@@ -15,11 +15,14 @@ public interface UsageBook {
    */
   record Page(List<HourOfUse> rows, OptionalLong nextAfter) {}
 
+  /** An account passes from one tenant to another, so its ID alone names nobody. */
+  record Payer(long account, String tenant) {}
+
   /**
-   * Takes what this loop has counted, by account, since it last did. It ends once the next
-   * checkpoint would have that.
+   * Takes what this loop has counted since it last did. It ends once the next checkpoint would have
+   * that.
    */
-  CompletableFuture<?> add(Map<Long, Counts> counted);
+  CompletableFuture<?> add(Map<Payer, Counts> counted);
 
   /**
    * What the catalog has of the hours from the first up to the second, for the accounts after that

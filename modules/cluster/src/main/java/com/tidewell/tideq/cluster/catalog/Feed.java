@@ -22,6 +22,11 @@ final class Feed {
   /** The copy has shown every write up to this revision; -1 until this run has confirmed any. */
   private volatile long revision = -1;
 
+  /** The moment of the last answer, and for how long the catalog had served by then. */
+  private record Served(long atMillis, long millis) {}
+
+  private volatile Served served = new Served(Long.MIN_VALUE / 2, 0);
+
   /**
    * Makes a feed that has not started.
    *
@@ -51,6 +56,14 @@ final class Feed {
     if (resting) poll();
   }
 
+  /** Stands still in a silence that no answer would have taken. Safe for any thread. */
+  long servedMillis() {
+    var last = served;
+    long silentMillis = loop.nowMillis() - last.atMillis;
+    boolean isUsual = silentMillis <= restMillis + CatalogServer.PARK_MILLIS + ANSWER_MILLIS;
+    return last.millis + (isUsual ? silentMillis : 0);
+  }
+
   /** Gives up the open poll, if there is one. */
   void poll() {
     long number = ++polls;
@@ -74,6 +87,7 @@ final class Feed {
   }
 
   private void take(Answer.Changes page) {
+    served = new Served(loop.nowMillis(), servedMillis());
     copy.take(page);
     if (page.complete()) revision = page.through();
     onPage.run();

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * A table of the seconds that accounts have left until something of theirs is destroyed. The
- * catalog's leader takes off the time that it has seen pass, a step at a time.
+ * catalog's leader takes off the time that it has seen the catalog serve, a step at a time.
  *
  * <p>Invariant: <b>no row runs out early.</b> No time of day is used, so no wrong clock can hurry
  * one. A restart or an outage can only make it late. Any thread may read it.
@@ -41,7 +41,7 @@ public final class Countdown {
     this.table = table;
     table.listen((account, _, left) -> {
       if (left == null) seen.remove(account);
-      else seen.put(account, new Sighting(left, home.nowMillis()));
+      else seen.put(account, new Sighting(left, catalog.servedMillis()));
     });
   }
 
@@ -76,7 +76,7 @@ public final class Countdown {
   }
 
   private long passedSeconds(Sighting sighting) {
-    return Math.clamp((home.nowMillis() - sighting.millis) / 1000, 0, stepOf(sighting));
+    return Math.clamp((catalog.servedMillis() - sighting.millis) / 1000, 0, stepOf(sighting));
   }
 
   private static long stepOf(Sighting sighting) {

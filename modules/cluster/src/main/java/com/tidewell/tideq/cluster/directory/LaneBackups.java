@@ -175,20 +175,27 @@ final class LaneBackups implements Backups {
     } else if (rehearsal) {
       job.succeed(restored);
     } else {
-      var edits = new ArrayList<Edit>();
-      edits.add(tables.tenants.put(tenant.name(), tenant.account()));
-      edits.add(
-          tables.accounts.put(
-              tenant.account(), tenant.withFull(false).with(Tenant.State.SUSPENDED)));
-      saved.keys().forEach(key -> edits.add(tables.keys.put(key.id(), key)));
-      catalog.write(
-          job,
-          asOf,
-          edits,
-          _ -> {
-            if (isPresent(tenant.name(), tenant.account())) restoreUsage(job, saved, restored);
-            else restore(job, saved, false, screen);
-          });
+      new UsageRows(catalog)
+          .handOver(
+              job,
+              tenant,
+              closings -> {
+                var edits = new ArrayList<>(closings);
+                edits.add(tables.tenants.put(tenant.name(), tenant.account()));
+                edits.add(
+                    tables.accounts.put(
+                        tenant.account(), tenant.withFull(false).with(Tenant.State.SUSPENDED)));
+                saved.keys().forEach(key -> edits.add(tables.keys.put(key.id(), key)));
+                catalog.write(
+                    job,
+                    asOf,
+                    edits,
+                    _ -> {
+                      if (isPresent(tenant.name(), tenant.account()))
+                        restoreUsage(job, saved, restored);
+                      else restore(job, saved, false, screen);
+                    });
+              });
     }
   }
 

@@ -18,6 +18,10 @@ final class Legacies {
           "The queues of the account's last tenant are still being deleted. Try again later.");
     var last = tables.accounts.get(tenant.account());
     if (last == null || last.name().equals(tenant.name())) return Optional.empty();
+    if (tables.deletedParts.sorted().values().stream()
+        .anyMatch(part -> part.account() == tenant.account()))
+      return Optional.of(
+          "The queues of the account's last tenant are still being deleted and billed. Try again later.");
     return tables.queues.sorted().values().stream()
         .map(QueueEntry::queue)
         .filter(queue -> grantsIt.test(queue.settings()))

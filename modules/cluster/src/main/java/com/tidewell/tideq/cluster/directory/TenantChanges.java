@@ -53,12 +53,23 @@ final class TenantChanges {
     } else if (legacy.isPresent()) {
       job.reject("%s", legacy.get());
     } else {
-      var edits =
-          List.of(
-              tables.tenants.put(tenant.name(), tenant.account()), tables.keys.put(key.id(), key));
-      namesakes.recordKey(attempt, key);
-      rows.write(
-          job, asOf, tenant, edits, attempt, _ -> create(job, tenant, key, grantsIt, attempt));
+      new UsageRows(catalog)
+          .handOver(
+              job,
+              tenant,
+              closings -> {
+                var edits = new ArrayList<>(closings);
+                edits.add(tables.tenants.put(tenant.name(), tenant.account()));
+                edits.add(tables.keys.put(key.id(), key));
+                namesakes.recordKey(attempt, key);
+                rows.write(
+                    job,
+                    asOf,
+                    tenant,
+                    edits,
+                    attempt,
+                    _ -> create(job, tenant, key, grantsIt, attempt));
+              });
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.usage.Counts;
 import com.tidewell.tideq.api.usage.HourOfUse;
+import com.tidewell.tideq.api.usage.UsageBook;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -18,9 +19,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,7 +35,8 @@ import java.util.stream.Stream;
  * The catalog's leader moves past hours from those to a row for each tenant and day, which lies
  * only in the pages.
  *
- * <p>Invariant: <b>a count is in just one row.</b> Each move is one write. It belongs to the home
+ * <p>Invariant: <b>a count is in just one row.</b> Each move is one write. An open row has only
+ * counts of each account's latest tenant, and a day's row names its own. It belongs to the home
  * loop.
  */
 public final class UsageRows {
@@ -79,6 +86,59 @@ public final class UsageRows {
                 key -> UsageSheet.of(tables.openUsage.get(key)))
             .add(cell.account(), cell.hour(), each));
     return tables.openUsage.putAll(Maps.transformValues(rows, UsageSheet::toBytes));
+  }
+
+  /**
+   * Parts a node's counts into those for its open rows, and those of tenants whose account has
+   * passed on.
+   *
+   * @param tenants by account, whose counts they are, if that is known
+   */
+  public void sort(
+      UsageSheet counts,
+      Map<Long, String> tenants,
+      UsageSheet open,
+      Map<UsageBook.Payer, UsageSheet> late) {
+    counts.cells.forEach((cell, each) -> {
+      String latest = nameOf(cell.account());
+      String tenant = tenants.getOrDefault(cell.account(), latest);
+      var sheet =
+          tenant.equals(latest)
+              ? open
+              : late.computeIfAbsent(
+                  new UsageBook.Payer(cell.account(), tenant), _ -> new UsageSheet());
+      sheet.add(cell.account(), cell.hour(), each);
+    });
+  }
+
+  /**
+   * Gives the edits that must go with that tenant's taking its account, as of a revision from
+   * before this call. They close the hours of a last tenant with another name. It may be called on
+   * any loop.
+   */
+  void handOver(Job<?> job, Tenant heir, Consumer<List<Edit>> next) {
+    long account = heir.account();
+    String former = nameOf(account);
+    if (former.isEmpty() || former.equals(heir.name())) {
+      next.accept(List.of());
+      return;
+    }
+    catalog.atHome(
+        job,
+        () -> {
+          var edits = new ArrayList<Edit>();
+          var closed = new UsageSheet();
+          openRows(bucketOf(account))
+              .forEach((key, row) ->
+                  take(key, row, cell -> cell.account() == account, _ -> closed, edits));
+          edits.addAll(addingToDays(account, former, closed));
+          // So that it conflicts with the calls of a node which has not heard of the heir.
+          for (var member : catalog.topology().members()) {
+            long batch = Objects.requireNonNullElse(tables.usageBatches.get(member.id()), 0L);
+            edits.add(tables.usageBatches.put(member.id(), batch));
+          }
+          job.resume(() -> next.accept(edits));
+        });
   }
 
   /** By name and hour. */
@@ -152,20 +212,33 @@ public final class UsageRows {
     openRows(bucket)
         .forEach((key, row) -> {
           if (UsageSheet.firstHourOf(row) >= openFrom) return;
-          var left = new UsageSheet();
-          UsageSheet.of(row)
-              .cells
-              .forEach((cell, counts) ->
-                  (cell.hour() < openFrom
-                          ? past.computeIfAbsent(cell.account(), _ -> new UsageSheet())
-                          : left)
-                      .add(cell.account(), cell.hour(), counts));
-          edits.add(
-              left.size() == 0
-                  ? tables.openUsage.remove(key)
-                  : tables.openUsage.put(key, left.toBytes()));
+          take(
+              key,
+              row,
+              cell -> cell.hour() < openFrom,
+              account -> past.computeIfAbsent(account, _ -> new UsageSheet()),
+              edits);
         });
     closeEach(job, past, edits, () -> catalog.write(job, asOf, edits, _ -> job.succeed(true)));
+  }
+
+  /** Moves those of an open row's cells to their accounts' sheets. */
+  private void take(
+      long key,
+      Bytes row,
+      Predicate<UsageSheet.Cell> isTaken,
+      LongFunction<UsageSheet> sheetOf,
+      List<Edit> edits) {
+    var whole = UsageSheet.of(row);
+    var left = new UsageSheet();
+    whole.cells.forEach((cell, counts) ->
+        (isTaken.test(cell) ? sheetOf.apply(cell.account()) : left)
+            .add(cell.account(), cell.hour(), counts));
+    if (left.size() == whole.size()) return;
+    edits.add(
+        left.size() == 0
+            ? tables.openUsage.remove(key)
+            : tables.openUsage.put(key, left.toBytes()));
   }
 
   /** An account at a time, since each takes a read of the pages. */
@@ -180,7 +253,7 @@ public final class UsageRows {
     catalog.atHome(job, () -> closeEach(job, past, edits, next));
   }
 
-  private List<Edit> addingToDays(long account, String tenant, UsageSheet counts) {
+  public List<Edit> addingToDays(long account, String tenant, UsageSheet counts) {
     var stored = catalog.startingWith(Day.prefixOf(account));
     var changed = new TreeMap<Bytes, UsageSheet>();
     counts.cells.forEach((cell, each) ->

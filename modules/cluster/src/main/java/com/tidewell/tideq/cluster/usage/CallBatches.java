@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.usage;
 
 import com.tidewell.tideq.api.usage.Counts;
 import com.tidewell.tideq.api.usage.HourOfUse;
+import com.tidewell.tideq.api.usage.UsageBook;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -11,6 +12,7 @@ import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Storage;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +31,16 @@ final class CallBatches {
   /** In a long outage of the catalog, later counts go to the hour in which it had so many. */
   private static final int MOST_CELLS = 50_000;
 
+  /** Its accounts each have one tenant. A batch that 0.4.0 has saved names none. */
+  record Batch(UsageSheet counts, SortedMap<Long, String> tenants) {
+    boolean takes(UsageBook.Payer payer) {
+      return tenants.getOrDefault(payer.account(), payer.tenant()).equals(payer.tenant());
+    }
+  }
+
   private final GroupStorage storage;
-  private final NavigableMap<Long, UsageSheet> byNumber = new TreeMap<>();
-  private @Nullable UsageSheet open;
+  private final NavigableMap<Long, Batch> byNumber = new TreeMap<>();
+  private @Nullable Batch open;
   private long hour;
   private long lastNumber;
   private boolean isSaved = true;
@@ -46,20 +55,26 @@ final class CallBatches {
   }
 
   /** The number is that of the last batch which the catalog is known to have. */
-  void add(Map<Long, Counts> counted, long wallMillis, long written) {
-    if (open == null) {
-      open = new UsageSheet();
+  void add(Map<UsageBook.Payer, Counts> counted, long wallMillis, long written) {
+    var batch = open;
+    if (batch == null || !counted.keySet().stream().allMatch(batch::takes)) {
+      batch = new Batch(new UsageSheet(), new TreeMap<>());
       // The time is for a node whose disk and copy are new.
       lastNumber = Math.max(Math.max(lastNumber, written) + 1, wallMillis);
-      byNumber.put(lastNumber, open);
+      byNumber.put(lastNumber, batch);
+      open = batch;
     }
-    if (open.size() < MOST_CELLS) hour = wallMillis / 1000 / HourOfUse.SECONDS;
-    for (var each : counted.entrySet()) open.add(each.getKey(), hour, each.getValue());
+    if (batch.counts.size() < MOST_CELLS) hour = wallMillis / 1000 / HourOfUse.SECONDS;
+    for (var each : counted.entrySet()) {
+      var payer = each.getKey();
+      batch.counts.add(payer.account(), hour, each.getValue());
+      batch.tenants.put(payer.account(), payer.tenant());
+    }
     isSaved = false;
   }
 
   /** Forgets those that the catalog has. Gives those that are due, none of which grows any more. */
-  NavigableMap<Long, UsageSheet> dueAfter(long written) {
+  NavigableMap<Long, Batch> dueAfter(long written) {
     var done = byNumber.headMap(written, true);
     isSaved &= done.isEmpty();
     done.clear();
@@ -78,7 +93,14 @@ final class CallBatches {
     return new Encoder(256)
         .number(lastNumber)
         .list(
-            byNumber.entrySet(), (out, batch) -> out.number(batch.getKey()).value(batch.getValue()))
+            byNumber.entrySet(),
+            (out, batch) -> out.number(batch.getKey()).value(batch.getValue().counts))
+        .list(
+            byNumber.values(),
+            (out, batch) ->
+                out.list(
+                    batch.tenants.entrySet(),
+                    (to, each) -> to.number(each.getKey()).text(each.getValue())))
         .toBytes();
   }
 
@@ -87,6 +109,13 @@ final class CallBatches {
     lastNumber = in.number();
     byNumber.clear();
     in.list(from -> Map.entry(from.number(), UsageSheet.decode(from)))
-        .forEach(batch -> byNumber.put(batch.getKey(), batch.getValue()));
+        .forEach(
+            batch -> byNumber.put(batch.getKey(), new Batch(batch.getValue(), new TreeMap<>())));
+    if (in.remaining() == 0) return;
+    var batches = byNumber.values().iterator();
+    for (var tenants : in.list(each -> each.list(from -> Map.entry(from.number(), from.text())))) {
+      var batch = batches.next();
+      tenants.forEach(each -> batch.tenants.put(each.getKey(), each.getValue()));
+    }
   }
 }

@@ -45,7 +45,7 @@ final class LaneUsage implements UsageBook {
   }
 
   @Override
-  public CompletableFuture<?> add(Map<Long, Counts> counted) {
+  public CompletableFuture<?> add(Map<Payer, Counts> counted) {
     var added = new CompletableFuture<Boolean>();
     home.execute(() -> {
       meter.add(counted);
@@ -63,12 +63,19 @@ final class LaneUsage implements UsageBook {
         job -> {
           var accounts =
               catalog.tables().accounts.sorted().tailMap(afterAccount, false).values().stream()
-                  .filter(each -> tenant == null || tenant.equals(each.name()))
+                  .filter(each -> tenant == null || mayHaveUsageOf(tenant, each))
                   .map(Tenant::account)
                   .limit(PAGE_ACCOUNTS)
                   .toList();
           readFrom(job, wanted, accounts, 0, new ArrayList<>());
         });
+  }
+
+  /** An account may have passed to another name since its tenant was destroyed. */
+  private boolean mayHaveUsageOf(String name, Tenant holder) {
+    return name.equals(holder.name())
+        || (holder.state() != Tenant.State.REMOVED
+            && catalog.tables().usageEnds.get(holder.account()) != null);
   }
 
   /** An account in each turn of the home loop. */

@@ -66,7 +66,7 @@ record ShardMarks(long seenRevision, long seconds, SortedMap<Long, Mark> bySubje
       }
       into.add(
           now.account,
-          nowSeconds / HourOfUse.SECONDS,
+          Math.max(sinceSeconds, nowSeconds) / HourOfUse.SECONDS,
           new Counts(0, 0, 0, 0, between(before.last, now.last), 0));
       addHeld(now.account, Math.min(before.bytes, now.bytes), sinceSeconds, nowSeconds, into);
       if (!reading.isFinal)

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.usage;
 
+import static java.util.Comparator.comparingLong;
+
 import com.google.common.base.Suppliers;
 import com.tidewell.tideq.api.usage.Counts;
 import com.tidewell.tideq.api.usage.UsageBook;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +81,7 @@ public final class UsageMeter {
     return new LaneUsage(loop, home, catalog, this);
   }
 
-  void add(Map<Long, Counts> counted) {
+  void add(Map<UsageBook.Payer, Counts> counted) {
     if (calls != null && !counted.isEmpty()) calls.add(counted, home.wallMillis(), writtenBatch());
   }
 
@@ -125,7 +128,12 @@ public final class UsageMeter {
     var counts = new UsageSheet();
     var edits = new ArrayList<Edit>();
     var due = batches.dueAfter(writtenBatch());
-    due.values().forEach(counts::addAll);
+    var late =
+        new TreeMap<UsageBook.Payer, UsageSheet>(
+            comparingLong(UsageBook.Payer::account).thenComparing(UsageBook.Payer::tenant));
+    for (var batch : due.values()) rows.sort(batch.counts(), batch.tenants(), counts, late);
+    late.forEach(
+        (payer, sheet) -> edits.addAll(rows.addingToDays(payer.account(), payer.tenant(), sheet)));
     if (!due.isEmpty()) edits.add(tables.usageBatches.put(self, due.lastKey()));
     var rests = readings.stream().map(each -> advance(each, asOf, counts, edits)).toList();
     edits.addAll(rows.adding(self, counts));
@@ -144,8 +152,9 @@ public final class UsageMeter {
     var stored = tables.usageMarks.get(readings.shard());
     var former = stored == null ? null : ShardMarks.decode(stored);
     var found = new UsageSheet();
-    var next =
-        ShardMarks.advance(former, readings.subjects(), asOf, home.wallMillis() / 1000, found);
+    // Of two clocks that differ, the later may bill hours that have not passed.
+    long nowSeconds = home.clusterClock().middleWallMillis(/* isLater= */ false) / 1000;
+    var next = ShardMarks.advance(former, readings.subjects(), asOf, nowSeconds, found);
     var ended = readings.subjects().stream().filter(ShardMarks.Reading::isFinal).toList();
     if (found.size() > 0
         || !ended.isEmpty()

@@ -64,6 +64,22 @@ class GracePeriodTest {
     cluster.eventually(70_000, () -> tenants().withName("acme") == null);
   }
 
+  @Test
+  void norDoesAnOutageThatEveryNodeOutlives() {
+    cluster.on(1, node -> node.tenants().removeLater("acme", 60, null));
+    cluster.simulation.runFor(2_000);
+    cluster.process(2).pause();
+    cluster.process(3).pause();
+    cluster.simulation.runFor(70_000);
+    cluster.process(2).resume();
+    cluster.process(3).resume();
+    cluster.awaitReady();
+    cluster.simulation.runFor(30_000);
+
+    assertThat(tenants().withName("acme")).isNotNull();
+    cluster.eventually(45_000, () -> tenants().withName("acme") == null);
+  }
+
   private Tenants tenants() {
     return cluster.node(2).backend(0).tenants();
   }

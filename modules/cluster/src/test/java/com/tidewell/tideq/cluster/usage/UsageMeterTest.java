@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.usage.Counts;
 import com.tidewell.tideq.api.usage.HourOfUse;
+import com.tidewell.tideq.api.usage.UsageBook;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.cluster.TestCluster;
@@ -17,6 +18,8 @@ import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UsageMeterTest {
   private static final long SETTLING_MILLIS = 20_000;
@@ -122,6 +125,63 @@ class UsageMeterTest {
     assertThat(catalog.tables().usageEnds.sorted()).isEmpty();
   }
 
+  @Test
+  void anHeirOfTheAccountIsBilledForNothingOfItsLastTenant() {
+    cluster.send(1, cluster.create(1, "jobs"), "an order");
+    count(1, 5);
+    cluster.simulation.runFor(SETTLING_MILLIS);
+    // This node's calls reach the catalog only after the heir has come.
+    cluster.network.isolate(3);
+    count(3, 2);
+    cluster.simulation.runFor(5_000);
+    cluster.kill(3);
+    cluster.network.heal();
+    cluster.on(1, node -> node.tenants().remove("orders"));
+    cluster.simulation.runFor(SETTLING_MILLIS);
+
+    var key = new TenantKey("HEIR", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(1, node -> node.tenants().create(new Tenant("heir", ACCOUNT), key));
+    count(2, "heir", 100);
+    cluster.start(3);
+    cluster.awaitReady();
+
+    for (long millis : List.of(SETTLING_MILLIS, 90 * 60_000L)) {
+      cluster.simulation.runFor(millis);
+      assertThat(totalOf("orders")).extracting(Counts::calls, Counts::sent).containsExactly(7L, 1L);
+      assertThat(totalOf("heir")).isEqualTo(new Counts(100, 100, 0, 0, 0, 0));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, false", "-20, false", "20, true"})
+  void oneWrongClockBillsNoOtherHour(int hours, boolean startsBesideOneNode) {
+    var jobs = cluster.create(1, "jobs");
+    cluster.send(1, jobs, "first");
+    cluster.simulation.runFor(SETTLING_MILLIS);
+    long hour = rows().getFirst().hour();
+
+    cluster.setWallClockBy(1, hours * 3_600_000L);
+    if (startsBesideOneNode) {
+      cluster.kill(1);
+      cluster.start(1);
+      cluster.awaitReady();
+      cluster.kill(1, 3);
+      cluster.start(1);
+      cluster.simulation.runFor(SETTLING_MILLIS);
+    }
+    cluster.passLead(TestCluster.shardOf(jobs), 1);
+    cluster.send(2, jobs, "second");
+
+    assertThat(total().sent()).isEqualTo(2);
+    assertThat(rows()).extracting(HourOfUse::hour).containsExactly(hour);
+  }
+
+  private Counts totalOf(String tenant) {
+    return cluster.on(2, node -> node.usage().read(tenant, 0, 0, Long.MAX_VALUE)).rows().stream()
+        .map(HourOfUse::counts)
+        .reduce(Counts.NONE, Counts::plus);
+  }
+
   private static TestCluster withATenant(TestCluster cluster) {
     var key = new TenantKey("KEY", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
     cluster.on(1, node -> node.tenants().create(new Tenant("orders", ACCOUNT), key));
@@ -129,9 +189,19 @@ class UsageMeterTest {
   }
 
   private void count(int node, long calls) {
+    count(node, "orders", calls);
+  }
+
+  private void count(int node, String tenant, long calls) {
     cluster.on(
         node,
-        backend -> backend.usage().add(Map.of(ACCOUNT, new Counts(calls, calls, 0, 0, 0, 0))));
+        backend ->
+            backend
+                .usage()
+                .add(
+                    Map.of(
+                        new UsageBook.Payer(ACCOUNT, tenant),
+                        new Counts(calls, calls, 0, 0, 0, 0))));
   }
 
   private void restartAll() {

@@ -32,7 +32,9 @@ public final class Billing {
     var caller = permit.caller;
     if (caller.isAdmin() || caller.isNobody()) return;
     var usage = caller.usage;
+    if (usage.billedCalls > 0 && !usage.billedTenant.equals(caller.tenantName())) handOnUnawaited();
     if (usage.billedCalls++ == 0) {
+      usage.billedTenant = caller.tenantName();
       if (counted.isEmpty()) loop.schedule(GATHER_MILLIS, this::handOnUnawaited);
       counted.add(usage);
     }
@@ -44,10 +46,10 @@ public final class Billing {
 
   /** Ends as {@link UsageBook#add} does. */
   public CompletableFuture<?> handOn() {
-    var counts = new HashMap<Long, Counts>();
+    var counts = new HashMap<UsageBook.Payer, Counts>();
     for (var usage : counted) {
       counts.put(
-          usage.account,
+          new UsageBook.Payer(usage.account, usage.billedTenant),
           new Counts(
               usage.billedCalls,
               usage.billedUnits,

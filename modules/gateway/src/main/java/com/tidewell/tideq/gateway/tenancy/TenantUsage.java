@@ -22,6 +22,8 @@ final class TenantUsage extends Purse {
   /** What {@link Billing} has yet to hand on. */
   long billedCalls;
 
+  String billedTenant = "";
+
   long billedUnits;
   long billedBytesIn;
   long billedBytesOut;
