@@ -50,7 +50,7 @@ Only a trace can tell, and that needs the ended key's secret and account: a tabl
 | Mark a key in the catalog when a fast clock first uses it | Only marked keys would get 503. But the mark must precede the call's effect, so a slow node in an outage of the catalog would refuse everyone. Clocks that are under 2 s ahead escape it. |
 | 503 for 5 minutes after a key's end, for all that may write and has an ID | Built in a3f8db7e, and taken back. Every stock SDK sends an ID, so every revoked producer and worker saw 503 for 5 minutes, where SQS and the last release give 403. `StoredDataTest` failed, and `ShutOutTest` had to be loosened. |
 
-So a signature of just now is believed, and an action that ends a key answers in the next second. A tenant's own does not wait for every node, so it first leaves 200 ms for the change to spread. Reads are told apart by `X-Amz-Target` or a leading `Action=`, with no parsing, and get 403 at once: that is how people check a revocation.
+So a signature of just now is believed, and an action that ends a key answers in the next second. A tenant's own first left 200 ms for the change to spread, and now [waits for every node](nodes-answered-by-a-lagging-copy.md). Reads are told apart by `X-Amz-Target` or a leading `Action=`, with no parsing, and get 403 at once: that is how people check a revocation.
 A node that had started since a revocation took the key for a mistyped one, and believed a clock that was seen to be wrong. So a key's removal now records a fact among the catalog's notes, under a hash of its ID, and a node that never saw the key go finds it there. That is an existing stored form.
 
 Such a node knows only that the key had ended when it caught up. On real nodes, new sends got 503 for up to a second after a restart: 16, 1, 4 and 19 sends, made 50 ms apart. So a node now waits for the next second before it listens, which adds half a second to a restart on average. A first start hides that behind its warm-up. That alone left an emptied node in doubt for a second more, since a note's age is rounded down. So a node also keeps the second in which it saw each row of notes change.

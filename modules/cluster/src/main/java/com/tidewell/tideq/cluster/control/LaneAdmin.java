@@ -50,6 +50,10 @@ public final class LaneAdmin implements Admin {
   private final Orphans orphans;
   private final BackupDesk backupDesk;
 
+  /** Tenants can ask for these, and each calls every node. */
+  private final SharedRounds<List<Integer>> confirmations =
+      new SharedRounds<>(() -> confirm(Set.of()));
+
   public LaneAdmin(
       Loop loop,
       Catalog catalog,
@@ -108,6 +112,10 @@ public final class LaneAdmin implements Admin {
 
   @Override
   public CompletableFuture<List<Integer>> awaitEveryNode(Set<Integer> goneNodes) {
+    return goneNodes.isEmpty() ? confirmations.join() : confirm(goneNodes);
+  }
+
+  private CompletableFuture<List<Integer>> confirm(Set<Integer> goneNodes) {
     return Job.start(
         loop,
         Census.PATIENCE_MILLIS,

@@ -43,6 +43,13 @@ public final class Actions {
         .toList();
   }
 
+  /** Those of the actions on futures that have that effect. */
+  public static List<String> targetsWith(Operation.Effect effect) {
+    return BY_TARGET.keySet().stream()
+        .filter(target -> find(target).operation().effect() == effect)
+        .toList();
+  }
+
   /** Null for an action of AWS. */
   public static @Nullable Members membersOf(String target) {
     var row = BY_TARGET.get(target);

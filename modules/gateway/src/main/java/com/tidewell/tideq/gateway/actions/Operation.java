@@ -62,7 +62,12 @@ public record Operation(
     }
   }
 
-  /** What it reads or changes. That decides who vouches for its key, and what it waits for. */
+  /**
+   * What it reads or changes. That decides who vouches for its key, and what it waits for.
+   *
+   * <p>Nodes answer by their own copies of the catalog, so a change of it must say why no node
+   * whose copy lags can give a wrong answer afterwards.
+   */
   public enum Effect {
     /** It works on a node that has never heard from the catalog. */
     READS_NODE,
@@ -71,10 +76,15 @@ public record Operation(
     READS_CATALOG,
     READS_QUEUE,
     CHANGES_MESSAGES,
-    CHANGES_CATALOG,
-    /** A change of the catalog that is not done until every node knows of it. */
+    /** It only adds to the catalog. A node that lacks a row asks before it says there is none. */
+    ADDS_ROWS,
+    /** It changes a queue's or topic's row, whose shards then refuse calls by the former one. */
+    CHANGES_ROUTES,
+    /** It changes what nodes do in the background. No call is answered by it. */
+    BEGINS_WORK,
+    /** It changes a row that nodes believe, and so is not done until every node has that. */
     CHANGES_EVERY_NODE,
-    /** A change of the catalog that may end a tenant's key. An operator's waits for every node. */
+    /** The same, for a change that may end a tenant's key. */
     ENDS_KEYS,
     /** It changes the nodes themselves, and works while the catalog has no majority. */
     CHANGES_NODES;
@@ -82,7 +92,13 @@ public record Operation(
     boolean onlyReads() {
       return switch (this) {
         case READS_NODE, READS_COPY, READS_CATALOG, READS_QUEUE -> true;
-        case CHANGES_MESSAGES, CHANGES_CATALOG, CHANGES_EVERY_NODE, ENDS_KEYS, CHANGES_NODES ->
+        case CHANGES_MESSAGES,
+            ADDS_ROWS,
+            CHANGES_ROUTES,
+            BEGINS_WORK,
+            CHANGES_EVERY_NODE,
+            ENDS_KEYS,
+            CHANGES_NODES ->
             false;
       };
     }

@@ -2,6 +2,7 @@ package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.server.UserException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,18 @@ final class EveryNode {
       paramLabel = "ID",
       description = "Nodes that you know to be stopped, and so need not confirm it.")
   private List<Integer> gone = new ArrayList<>();
+
+  /** For a change that ends no key. A silent node does not fail it, as most such are stopped. */
+  static void noteSilent(Collection<Integer> silent, Output output) {
+    if (!silent.isEmpty())
+      output.note(
+          "Nodes %s have not confirmed it. They go by it as soon as they reach another node."
+              .formatted(silent));
+  }
+
+  static List<Integer> silentIn(JsonNode answer) {
+    return answer.path("silentNodes").valueStream().map(JsonNode::asInt).toList();
+  }
 
   /** The answer is printed even so, as the change is made, and may show a secret only once. */
   void run(

@@ -50,6 +50,7 @@ final class QuotaCommand extends Subcommand {
             ? tideq().admin("SetQuotas", request)
             : UpgradedNodes.of(tideq()).admin("SetQuotas", request);
     output.print(answer, QuotaCommand::table);
+    EveryNode.noteSilent(EveryNode.silentIn(answer), output);
   }
 
   static Table table(JsonNode tenant) {

@@ -5,9 +5,11 @@ import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -126,20 +128,27 @@ final class TenantCommand extends Subcommand {
       @Mixin Output output) {
     UserException.require(all == (name == null), "give either a tenant's name or --all");
     if (name != null) {
-      output.print(tideq().admin("ResumeTenant", Map.of("name", name)), TenantCommand::summary);
+      var tenant = tideq().admin("ResumeTenant", Map.of("name", name));
+      output.print(tenant, TenantCommand::summary);
+      EveryNode.noteSilent(EveryNode.silentIn(tenant), output);
       return;
     }
     var answer = JsonMapper.shared().createObjectNode();
     var resumed = answer.putArray("resumed");
+    var silent = new TreeSet<Integer>();
     try (var client = new BlockingClient(tideq().cluster())) {
       for (var tenant : tenants()) {
         if (!tenant.path("state").asString().equals("suspended")
             || tenant.has("destroyedInSeconds")) continue;
-        var _ = tideq().admin(client, "ResumeTenant", Map.of("name", tenant.path("name")));
+        var request = new HashMap<String, Object>(Map.of("name", tenant.path("name")));
+        // Or each of thousands of tenants would wait for a node that is down.
+        if (!silent.isEmpty()) request.put("goneNodes", silent);
+        silent.addAll(EveryNode.silentIn(tideq().admin(client, "ResumeTenant", request)));
         resumed.add(tenant.path("name"));
       }
     }
     output.print(answer, _ -> "Resumed " + Terminal.counted(resumed.size(), "tenant") + ".");
+    EveryNode.noteSilent(silent, output);
   }
 
   @Command(

@@ -32,7 +32,10 @@ final class Gateways {
 
   /** Sends it to any node, on a connection of its own. The listener is told once. */
   void exchange(String request, Consumer<Response> listener) {
-    var boot = world.dice.anyOf(world.machines()).boot();
+    exchange(world.dice.anyOf(world.machines()).boot(), request, listener);
+  }
+
+  void exchange(Boot boot, String request, Consumer<Response> listener) {
     var gateway = gateways.get(boot);
     if (gateway == null || !boot.isListening()) {
       world.simulation.afterMillis(1, () -> listener.accept(Response.UNSENT));

@@ -88,8 +88,7 @@ final class KeyLedger {
             && end.successes()
                 .anyMatch(each ->
                     use.startMillis >= settledMillis
-                        || (use.startMillis > each.endMillis
-                            && each.response.text().contains("\"silentNodes\":[]")));
+                        || (use.startMillis > each.endMillis && !namesSilentNodes(each.response)));
     if ((hasLapsed || isKnownToHaveEnded) && use.successes().findAny().isPresent())
       throw new AssertionError(
           "keys: one that has ended still works: %s, after %s".formatted(use, end));
@@ -102,6 +101,12 @@ final class KeyLedger {
             "keys: one that nothing has ended is refused: %s got %s"
                 .formatted(use, attempt.response));
     }
+  }
+
+  /** A tenant's call does not succeed if there are any. */
+  private static boolean namesSilentNodes(Response answer) {
+    return answer.text().contains("\"silentNodes\":[")
+        && !answer.text().contains("\"silentNodes\":[]");
   }
 
   private void makeKey() {

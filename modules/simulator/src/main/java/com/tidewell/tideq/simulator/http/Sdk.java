@@ -45,6 +45,12 @@ final class Sdk {
     gateways.exchange(request.signed(wallMillis(), Map.of()), listener);
   }
 
+  /** The same, to that node. */
+  void once(int node, Request request, Consumer<Response> listener) {
+    var boot = world.machines().get(node - 1).boot();
+    gateways.exchange(boot, request.signed(wallMillis(), Map.of()), listener);
+  }
+
   /** The listener gets the result, while earlier attempts may still be on their way. */
   @CanIgnoreReturnValue
   Call call(Request request, Call.Id id, Consumer<Response> listener) {

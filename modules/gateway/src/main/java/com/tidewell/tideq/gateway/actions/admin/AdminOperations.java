@@ -2,10 +2,12 @@ package com.tidewell.tideq.gateway.actions.admin;
 
 import static com.tidewell.tideq.gateway.actions.Operation.Audited.ALWAYS;
 import static com.tidewell.tideq.gateway.actions.Operation.Audited.NEVER;
-import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_CATALOG;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.ADDS_ROWS;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.BEGINS_WORK;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_EVERY_NODE;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_MESSAGES;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_NODES;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_ROUTES;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.ENDS_KEYS;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_CATALOG;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_COPY;
@@ -34,7 +36,7 @@ public final class AdminOperations {
               Duty.TENANTS,
               admin(
                   "CreateTenant",
-                  CHANGES_CATALOG,
+                  ADDS_ROWS,
                   ALWAYS,
                   NOTE,
                   "name accountId",
@@ -56,7 +58,13 @@ public final class AdminOperations {
                   TenantActions::suspend)),
           openTo(
               Duty.TENANTS,
-              admin("ResumeTenant", CHANGES_CATALOG, ALWAYS, NOTE, "name", TenantActions::resume)),
+              admin(
+                  "ResumeTenant",
+                  CHANGES_EVERY_NODE,
+                  ALWAYS,
+                  NOTE,
+                  "name goneNodes[]",
+                  TenantActions::resume)),
           admin(
               "RemoveTenant",
               ENDS_KEYS,
@@ -68,16 +76,16 @@ public final class AdminOperations {
               Duty.TENANTS,
               admin(
                   "SetQuotas",
-                  CHANGES_CATALOG,
+                  CHANGES_EVERY_NODE,
                   ALWAYS,
                   NOTE,
-                  "name requestsPerSecond bytesPerSecond connections queues storedMb",
+                  "name requestsPerSecond bytesPerSecond connections queues storedMb goneNodes[]",
                   TenantActions::setQuotas)),
           openTo(
               Duty.TENANTS,
               admin(
                   "CreateKey",
-                  CHANGES_CATALOG,
+                  ADDS_ROWS,
                   ALWAYS,
                   NOTE,
                   "tenant rights[] prefix",
@@ -104,7 +112,7 @@ public final class AdminOperations {
               Duty.TENANTS,
               admin(
                   "CreateRole",
-                  CHANGES_CATALOG,
+                  ADDS_ROWS,
                   ALWAYS,
                   NOTE,
                   "tenant name issuer subject audience keysUrl authority rights[] prefix",
@@ -127,7 +135,7 @@ public final class AdminOperations {
                   NONE,
                   "tenant from to after",
                   UsageActions::ofAny)),
-          admin("CreateAdminKey", CHANGES_CATALOG, ALWAYS, NOTE, "role", AdminKeyActions::create),
+          admin("CreateAdminKey", ADDS_ROWS, ALWAYS, NOTE, "role", AdminKeyActions::create),
           admin(
               "RevokeAdminKey",
               CHANGES_EVERY_NODE,
@@ -165,14 +173,14 @@ public final class AdminOperations {
           openTo(Duty.WATCH, admin("ListNodes", READS_COPY, NEVER, NONE, "", NodeActions::list)),
           admin(
               "AddNode",
-              CHANGES_CATALOG,
+              BEGINS_WORK,
               ALWAYS,
               STATE,
               "peer endpoint zone machine id",
               NodeActions::add),
-          admin("DrainNode", CHANGES_CATALOG, ALWAYS, NOTE, "id", NodeActions::drain),
-          admin("UndrainNode", CHANGES_CATALOG, ALWAYS, NOTE, "id", NodeActions::undrain),
-          admin("RemoveNode", CHANGES_CATALOG, ALWAYS, STATE, "id", NodeActions::remove),
+          admin("DrainNode", BEGINS_WORK, ALWAYS, NOTE, "id", NodeActions::drain),
+          admin("UndrainNode", BEGINS_WORK, ALWAYS, NOTE, "id", NodeActions::undrain),
+          admin("RemoveNode", BEGINS_WORK, ALWAYS, STATE, "id", NodeActions::remove),
           admin("VouchForDisk", CHANGES_NODES, ALWAYS, STATE, "id", NodeActions::vouch),
           openTo(
               Duty.WATCH,
@@ -184,14 +192,14 @@ public final class AdminOperations {
               STATE,
               "goneNodes[]",
               NodeActions::finalizeUpgrade),
-          admin("AddShards", CHANGES_CATALOG, ALWAYS, STATE, "total", NodeActions::addShards),
+          admin("AddShards", BEGINS_WORK, ALWAYS, STATE, "total", NodeActions::addShards),
           admin("VerifyShard", READS_COPY, ALWAYS, NONE, "shard", NodeActions::verify),
           openTo(
               Duty.BACKUP,
               admin("BackUpCatalog", READS_COPY, ALWAYS, NONE, "after", BackupActions::save)),
           admin(
               "RestoreCatalog",
-              CHANGES_CATALOG,
+              ADDS_ROWS,
               ALWAYS,
               STATE,
               "page pageToScreen upload pageBytes offset piece vaultKey tenant stage rehearse"
@@ -200,7 +208,7 @@ public final class AdminOperations {
           admin("GetBackup", READS_CATALOG, ALWAYS, NONE, "", MessageBackupActions::get),
           admin(
               "SetBackup",
-              CHANGES_CATALOG,
+              BEGINS_WORK,
               ALWAYS,
               STATE,
               "replaces setting",
@@ -209,13 +217,8 @@ public final class AdminOperations {
               Duty.WATCH,
               admin("ListOrphans", READS_CATALOG, NEVER, NONE, "", OrphanActions::list)),
           admin(
-              "RestoreOrphan",
-              CHANGES_CATALOG,
-              ALWAYS,
-              STATE,
-              "id name tenant",
-              OrphanActions::restore),
-          admin("DeleteOrphan", CHANGES_CATALOG, ALWAYS, STATE, "id", OrphanActions::delete),
+              "RestoreOrphan", ADDS_ROWS, ALWAYS, STATE, "id name tenant", OrphanActions::restore),
+          admin("DeleteOrphan", CHANGES_ROUTES, ALWAYS, STATE, "id", OrphanActions::delete),
           admin(
               "DeleteLostMessages",
               CHANGES_MESSAGES,

@@ -2,7 +2,7 @@ package com.tidewell.tideq.gateway.actions.identity;
 
 import static com.tidewell.tideq.gateway.actions.Operation.Audited.ALWAYS;
 import static com.tidewell.tideq.gateway.actions.Operation.Audited.NEVER;
-import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_CATALOG;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.ADDS_ROWS;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.ENDS_KEYS;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_CATALOG;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_COPY;
@@ -29,13 +29,13 @@ public final class IdentityOperations {
               Operation.ofAws(
                   Api.STS, "AssumeRoleWithWebIdentity", NO_KEY, READS_COPY, NEVER, NONE),
               Sessions::assumeRole),
-          new Row(change("CreateAccessKey", CHANGES_CATALOG), OwnKeys::create),
+          new Row(change("CreateAccessKey", ADDS_ROWS), OwnKeys::create),
           new Row(
               Operation.ofOurs(
                   Api.IAM,
                   "CreateLimitedAccessKey",
                   MANAGE,
-                  CHANGES_CATALOG,
+                  ADDS_ROWS,
                   ALWAYS,
                   NOTE,
                   "Rights[] Prefix"),

@@ -6,8 +6,9 @@ import static com.tidewell.tideq.gateway.actions.Operation.Audited.ALWAYS;
 import static com.tidewell.tideq.gateway.actions.Operation.Audited.IF_IT_SETS_A_POLICY;
 import static com.tidewell.tideq.gateway.actions.Operation.Audited.IF_IT_SETS_A_SAFEGUARD;
 import static com.tidewell.tideq.gateway.actions.Operation.Audited.NEVER;
-import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_CATALOG;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.ADDS_ROWS;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_MESSAGES;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_ROUTES;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_CATALOG;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_QUEUE;
 import static com.tidewell.tideq.gateway.actions.Operation.Memory.MARK;
@@ -36,9 +37,9 @@ public final class QueueOperations {
   public static final List<Row> ALL =
       List.of(
           new Row(
-              sqs("CreateQueue", MANAGE, CHANGES_CATALOG, IF_IT_SETS_A_POLICY, NOTE),
+              sqs("CreateQueue", MANAGE, ADDS_ROWS, IF_IT_SETS_A_POLICY, NOTE),
               QueueActions::create),
-          new Row(sqs("DeleteQueue", MANAGE, CHANGES_CATALOG, ALWAYS, NOTE), QueueActions::delete),
+          new Row(sqs("DeleteQueue", MANAGE, CHANGES_ROUTES, ALWAYS, NOTE), QueueActions::delete),
           new Row(
               sqs("PurgeQueue", MANAGE, CHANGES_MESSAGES, ALWAYS, MARK),
               inTime(
@@ -55,17 +56,17 @@ public final class QueueOperations {
                   .managingPolicyIf(SettingsActions::getsOnlyThePolicy),
               onQueue(Permission.GET_ATTRIBUTES, SettingsActions::getAttributes)),
           new Row(
-              sqs("SetQueueAttributes", MANAGE, CHANGES_CATALOG, IF_IT_SETS_A_SAFEGUARD, NOTE)
+              sqs("SetQueueAttributes", MANAGE, CHANGES_ROUTES, IF_IT_SETS_A_SAFEGUARD, NOTE)
                   .managingPolicyIf(SettingsActions::setsOnlyThePolicy),
               SettingsActions::setAttributes),
           new Row(sqs("ListQueueTags", ANY, READS_QUEUE, NEVER, NONE), SettingsActions::listTags),
-          new Row(sqs("TagQueue", MANAGE, CHANGES_CATALOG, NEVER, NOTE), SettingsActions::tag),
-          new Row(sqs("UntagQueue", MANAGE, CHANGES_CATALOG, NEVER, NOTE), SettingsActions::untag),
+          new Row(sqs("TagQueue", MANAGE, CHANGES_ROUTES, NEVER, NOTE), SettingsActions::tag),
+          new Row(sqs("UntagQueue", MANAGE, CHANGES_ROUTES, NEVER, NOTE), SettingsActions::untag),
           new Row(
-              sqs("AddPermission", MANAGE, CHANGES_CATALOG, ALWAYS, NOTE),
+              sqs("AddPermission", MANAGE, CHANGES_ROUTES, ALWAYS, NOTE),
               SettingsActions::addPermission),
           new Row(
-              sqs("RemovePermission", MANAGE, CHANGES_CATALOG, ALWAYS, NOTE),
+              sqs("RemovePermission", MANAGE, CHANGES_ROUTES, ALWAYS, NOTE),
               SettingsActions::removePermission),
           new Row(
               sqs("StartMessageMoveTask", MANAGE, CHANGES_MESSAGES, ALWAYS, TASK),

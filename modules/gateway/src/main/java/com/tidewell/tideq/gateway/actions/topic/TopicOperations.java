@@ -4,7 +4,8 @@ import static com.tidewell.tideq.gateway.actions.Guards.listing;
 import static com.tidewell.tideq.gateway.actions.Operation.Audited.ALWAYS;
 import static com.tidewell.tideq.gateway.actions.Operation.Audited.IF_IT_SETS_A_POLICY;
 import static com.tidewell.tideq.gateway.actions.Operation.Audited.NEVER;
-import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_CATALOG;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.ADDS_ROWS;
+import static com.tidewell.tideq.gateway.actions.Operation.Effect.CHANGES_ROUTES;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_CATALOG;
 import static com.tidewell.tideq.gateway.actions.Operation.Effect.READS_QUEUE;
 import static com.tidewell.tideq.gateway.actions.Operation.Memory.NONE;
@@ -27,39 +28,39 @@ public final class TopicOperations {
   public static final List<Row> ALL =
       List.of(
           new Row(
-              sns("CreateTopic", MANAGE, CHANGES_CATALOG, IF_IT_SETS_A_POLICY, NOTES),
+              sns("CreateTopic", MANAGE, ADDS_ROWS, IF_IT_SETS_A_POLICY, NOTES),
               TopicActions::create),
-          new Row(sns("DeleteTopic", MANAGE, CHANGES_CATALOG, ALWAYS, NOTE), TopicActions::delete),
+          new Row(sns("DeleteTopic", MANAGE, CHANGES_ROUTES, ALWAYS, NOTE), TopicActions::delete),
           new Row(
               sns("ListTopics", ANY, READS_CATALOG, NEVER, NONE), listing(TopicListings::topics)),
           new Row(
               sns("GetTopicAttributes", ANY, READS_QUEUE, NEVER, NONE).managingPolicyIf(_ -> true),
               TopicActions::getAttributes),
           new Row(
-              sns("SetTopicAttributes", MANAGE, CHANGES_CATALOG, ALWAYS, NOTE)
+              sns("SetTopicAttributes", MANAGE, CHANGES_ROUTES, ALWAYS, NOTE)
                   .managingPolicyIf(TopicActions::setsThePolicy),
               TopicActions::setAttribute),
           new Row(
-              sns("AddPermission", MANAGE, CHANGES_CATALOG, ALWAYS, NOTE),
+              sns("AddPermission", MANAGE, CHANGES_ROUTES, ALWAYS, NOTE),
               TopicActions::addPermission),
           new Row(
-              sns("RemovePermission", MANAGE, CHANGES_CATALOG, ALWAYS, NOTE),
+              sns("RemovePermission", MANAGE, CHANGES_ROUTES, ALWAYS, NOTE),
               TopicActions::removePermission),
           new Row(
               sns("ListTagsForResource", ANY, READS_QUEUE, NEVER, NONE), TopicActions::listTags),
-          new Row(sns("TagResource", MANAGE, CHANGES_CATALOG, NEVER, NOTE), TopicActions::tag),
-          new Row(sns("UntagResource", MANAGE, CHANGES_CATALOG, NEVER, NOTE), TopicActions::untag),
+          new Row(sns("TagResource", MANAGE, CHANGES_ROUTES, NEVER, NOTE), TopicActions::tag),
+          new Row(sns("UntagResource", MANAGE, CHANGES_ROUTES, NEVER, NOTE), TopicActions::untag),
           new Row(
-              sns("Subscribe", MANAGE, CHANGES_CATALOG, ALWAYS, NOTE),
+              sns("Subscribe", MANAGE, CHANGES_ROUTES, ALWAYS, NOTE),
               SubscriptionActions::subscribe),
           new Row(
-              sns("Unsubscribe", MANAGE, CHANGES_CATALOG, ALWAYS, NOTES),
+              sns("Unsubscribe", MANAGE, CHANGES_ROUTES, ALWAYS, NOTES),
               SubscriptionActions::unsubscribe),
           new Row(
               sns("GetSubscriptionAttributes", ANY, READS_QUEUE, NEVER, NONE),
               SubscriptionActions::getAttributes),
           new Row(
-              sns("SetSubscriptionAttributes", MANAGE, CHANGES_CATALOG, ALWAYS, NOTE),
+              sns("SetSubscriptionAttributes", MANAGE, CHANGES_ROUTES, ALWAYS, NOTE),
               SubscriptionActions::setAttribute),
           new Row(
               sns("ListSubscriptions", ANY, READS_CATALOG, NEVER, NONE),
