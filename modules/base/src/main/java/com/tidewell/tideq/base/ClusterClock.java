@@ -112,6 +112,7 @@ public final class ClusterClock {
   private final WallClocks wallClocks = new WallClocks();
   private final TimeOfDay timeOfDay;
   private final long startMillis;
+  private final long startOffsetMillis;
   private volatile Count count;
 
   /** What the monotonic clock lacks: the time of day at the start, and what it has left out. */
@@ -136,7 +137,8 @@ public final class ClusterClock {
     this.wallMillis = wallMillis;
     startMillis = wallMillis.getAsLong();
     count = new Count(startMillis, NEVER, 0);
-    offsetMillis = startMillis - monotonicMillis.getAsLong();
+    startOffsetMillis = startMillis - monotonicMillis.getAsLong();
+    offsetMillis = startOffsetMillis;
     timeOfDay = new TimeOfDay(wallMillis, offsetMillis);
     heardMillis = NEVER;
   }
@@ -144,6 +146,11 @@ public final class ClusterClock {
   /** Starts at the time of day, but follows no jump of that, and never falls. */
   public long nowMillis() {
     return monotonicMillis.getAsLong() + offsetMillis;
+  }
+
+  /** For how long this machine has been suspended, as far as peers have shown it. */
+  public long leaptMillis() {
+    return offsetMillis - startOffsetMillis;
   }
 
   /** The monotonic clock, which never leaps, and so gives the least time that has passed. */

@@ -135,10 +135,13 @@ public interface Engine {
   /** Whether it has lately withheld a message, for want of a master key that a gateway had. */
   boolean lacksAKey();
 
-  /** The stream's log time. Callers work out their deadlines from the two clocks. */
+  /**
+   * The stream's log time, plus what it has missed in pauses of this node. Callers work out their
+   * deadlines from the two clocks, so a pause uses a deadline up, though it uses up no lease.
+   */
   long streamMillis();
 
-  /** The state store's log time. */
+  /** The same for the state store. */
   long stateMillis();
 
   /** Answers once, perhaps inside this call. It writes nothing, and asks no other node. */

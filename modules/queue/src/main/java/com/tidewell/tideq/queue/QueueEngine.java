@@ -100,7 +100,9 @@ public final class QueueEngine implements Engine {
           case DELETE, CHANGE_VISIBILITY -> shard.leases().readReceipts(head, call);
           case FIND_SENDS -> {
             var find = (Call.FindSends) Call.decode(head, call);
-            var arrival = new Stream.Arrival().set(head.arrivedMillis(), head.heldMillis());
+            var arrival =
+                new Stream.Arrival()
+                    .set(stores.toLogMillis(head.arrivedMillis()), head.heldMillis());
             yield new ShardExchange(
                 shard,
                 head.arrivedMillis(),
@@ -144,12 +146,12 @@ public final class QueueEngine implements Engine {
 
   @Override
   public long streamMillis() {
-    return stores.streamMillis();
+    return stores.streamMillis() + stores.missedMillis();
   }
 
   @Override
   public long stateMillis() {
-    return stores.stateMillis();
+    return stores.stateMillis() + stores.missedMillis();
   }
 
   @Override

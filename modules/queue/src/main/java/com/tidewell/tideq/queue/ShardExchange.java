@@ -24,9 +24,9 @@ public final class ShardExchange extends Operation {
     return shard;
   }
 
-  /** See {@link com.tidewell.tideq.api.CallHead#arrivedMillis}. */
+  /** A purge's, in log time. See {@link com.tidewell.tideq.api.CallHead#arrivedMillis}. */
   long arrivedMillis() {
-    return arrivedMillis;
+    return shard.stores().toLogMillis(arrivedMillis);
   }
 
   /** The hold is never released, so that closures need none of their own. */

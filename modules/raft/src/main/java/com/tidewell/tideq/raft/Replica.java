@@ -66,6 +66,9 @@ public interface Replica<W extends Waiter> {
   /** Log time now: on the leader, what the next entry would get; elsewhere, an estimate. */
   long timeMillis();
 
+  /** The real time that log time has left out, since this process stood still while it led. */
+  long missedMillis();
+
   /**
    * How many bytes of new messages a sound majority has room for. One full disk does not make it 0.
    * A follower has the figure from the leader's last heartbeat.

@@ -6,7 +6,8 @@ import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.queue.Engine;
 
 /**
- * How long an attempt may take effect, in its shard's log time.
+ * How long an attempt may take effect, in its shard's log time plus the pauses of the shard's
+ * leader.
  *
  * <p>A deadline is counted from a time that the shard had reached before the call can have arrived:
  * one that it has reported, less the most that the call's age can have been by then. That age is by

@@ -133,11 +133,9 @@ public final class ShardHost {
     if (ask.isRouterBusy) credit.countAsBusy(attempt.node, attempt.lane);
     if (head.kind() == CallKind.SEND)
       sends.count(ask.subject, head.count(), transport.loop().nowMillis());
-    if (!leads || !Deadlines.isPlausible(ask, head.waitMillis(), engine)) {
-      answer(attempt, retry());
-    } else if (head.kind().isMove() && ask.term != term) {
-      // Log time stands still in an outage, so its deadline has not passed, yet its source may have
-      // given it up.
+    // Log time stands still between two terms, so an earlier one's deadline may hold though its
+    // caller has given up. A router that still waits asks again.
+    if (!leads || ask.term != term || !Deadlines.isPlausible(ask, head.waitMillis(), engine)) {
       answer(attempt, retry());
     } else if (OpenCalls.isExclusive(head)) {
       handleUnlessLate(attempt);
@@ -152,13 +150,9 @@ public final class ShardHost {
     return !revocations.isStranger(node) && members.add(node);
   }
 
-  /**
-   * Nothing is known here of the attempts that another term's leader answered. A router that still
-   * waits for a call asks again when it is told to.
-   */
   private void handleUnlessLate(Attempt attempt) {
     long nowMillis = transport.loop().nowMillis();
-    if (ask.term != term || repeats.mayBeCopy(attempt, head.kind())) {
+    if (repeats.mayBeCopy(attempt, head.kind())) {
       answer(attempt, retry());
     } else if (repeats.isTooMany(attempt, head.kind(), nowMillis)) {
       answer(attempt, OVERLOADED);

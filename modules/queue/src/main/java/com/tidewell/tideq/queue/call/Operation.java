@@ -98,12 +98,13 @@ public abstract class Operation implements Engine.Pending, Consumer<Boolean>, Pr
     return version;
   }
 
+  /** In log time, which a pause brings no nearer. So ask just before proposing. */
   public final long streamDeadlineMillis() {
-    return streamDeadlineMillis;
+    return core().stores().toLogMillis(streamDeadlineMillis);
   }
 
   public final long stateDeadlineMillis() {
-    return stateDeadlineMillis;
+    return core().stores().toLogMillis(stateDeadlineMillis);
   }
 
   /** Whether the caller's route is to that queue, and current. */

@@ -30,6 +30,8 @@ final class Send extends Operation implements Stream.AppendListener, Encodable {
 
   private long[] sequences = new long[USUAL_COUNT];
   private final Stream.Arrival arrival = new Stream.Arrival();
+  private long arrivedMillis;
+  private long heldMillis;
   private int count;
   private int outcomes;
   private boolean delays;
@@ -56,7 +58,8 @@ final class Send extends Operation implements Stream.AppendListener, Encodable {
     }
     home.reader.forget();
     messages = call;
-    arrival.set(head.arrivedMillis(), head.heldMillis());
+    arrivedMillis = head.arrivedMillis();
+    heldMillis = head.heldMillis();
     count = head.count();
     outcomes = 0;
     if (count > sequences.length) sequences = new long[count];
@@ -133,6 +136,7 @@ final class Send extends Operation implements Stream.AppendListener, Encodable {
     var in = Invariant.present(messages, "a send's messages");
     messages = null;
     long fenceVersion = obstacle != null ? LookUps.BELOW_EVERY_FENCE : version();
+    arrival.set(core().stores().toLogMillis(arrivedMillis), heldMillis);
     hold();
     core().stores().stream()
         .append(subject(), fenceVersion, count, in, arrival, streamDeadlineMillis(), this);

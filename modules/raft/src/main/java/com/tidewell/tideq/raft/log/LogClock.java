@@ -36,6 +36,7 @@ public final class LogClock {
   private long sourceTerm;
   private boolean running;
   private boolean isHeld;
+  private long pausedMillis;
 
   public LogClock(Loop loop, RaftSettings settings) {
     this.loop = loop;
@@ -49,9 +50,17 @@ public final class LogClock {
     long elapsed = now - reachedAtMillis;
     if (!running) return reachedMillis + Math.min(elapsed, settings.heartbeatMillis());
     // Every tick reads the clock, so a longer gap was a pause, which is an outage too.
-    if (!isHeld) reachedMillis += Math.min(elapsed, settings.electionMillis());
+    long counted = Math.min(elapsed, settings.electionMillis());
+    if (!isHeld) reachedMillis += counted;
+    pausedMillis += elapsed - counted;
     reachedAtMillis = now;
     return reachedMillis;
+  }
+
+  /** All that it has left out for pauses of this process, up to now. */
+  public long pausedMillis() {
+    var _ = nowMillis();
+    return pausedMillis;
   }
 
   /** The time by this clock if it goes with the log, and otherwise that of the newest entry. */

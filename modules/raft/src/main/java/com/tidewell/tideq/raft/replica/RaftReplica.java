@@ -114,6 +114,11 @@ public final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public long missedMillis() {
+    return core.clock.pausedMillis() + core.group.loop.clusterClock().leaptMillis();
+  }
+
+  @Override
   public long timeMillis() {
     return core.clock.nowMillis(core.log);
   }
