@@ -138,6 +138,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Suspect replicas](suspect-replicas.md)
 - [A strict roll call](strict-roll-call.md)
 - [Proving that a disk is current](proving-a-disk-current.md)
+- [Witnesses may refute a disk, and never pass one](witnesses-only-refute.md)
 - [Marking every commit](marking-every-commit.md)
 - [Data that does not say whose it is](unmarked-data.md)
 - [An epoch after every full stop](epochs-after-a-restore.md)

@@ -37,4 +37,11 @@ The table has the mean simulated time of a write, from 1,000 in a row on each of
 Three stories of `CatchUpTest` failed. Beside a much slower follower, 430 writes were refused where none may be. A distant follower stayed some 3,400 entries behind on 8 seeds of 10. We did not trace why.
 Four stories with scripted peers failed too, whose peers write no marks.
 
-The loss itself would remain, and only its report be gained. A further attempt should begin with those failures.
+## A second attempt
+
+For 0.4.1 the patch was brought up to date, behind version 10. The known bug's test passed again, and the same three stories failed, with the same figures.
+
+Two of them come from the design. A commit that needs marks takes two round trips, so the same budget for pending entries carries half as many writes. Both passed on all ten seeds once that budget was doubled, as an experiment.
+So one slow or absent replica would halve what a shard can take over long links, which is what those stories forbid. The third, of the distant follower, is still not traced.
+
+The loss itself would remain, and only its report be gained. Since [witnesses pass no disk](witnesses-only-refute.md), it also takes a wrong `vouch`, `diskNeverGoesBack`, a machine restored with its memory, or one that is returned to within 5 minutes. The patch stays out.

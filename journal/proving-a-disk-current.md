@@ -1,6 +1,6 @@
 # Proving that a disk is current
 
-**Decision.** A starting disk counts only once something outside it shows that it is current: a mark in the machine's memory, every other voter, or most of its witnesses.
+**Decision.** A starting disk counts only once something outside it shows that it is current: a mark in the machine's memory, or every other voter. In 0.4.0 most of its witnesses could too, as described below. That [was taken out](witnesses-only-refute.md).
 Otherwise its shards wait for their absent nodes, or for `tideq nodes vouch`. This reverses [an earlier decision](strict-roll-call.md). [Consensus](../docs/internals/lost-data.md#proving-a-disk-current) has the rules.
 
 **The problem.** Node 3 lags, nodes 1 and 2 acknowledge ten sends, node 1 goes down, and node 2's volume goes back to a snapshot. Nodes 2 and 3 then served without the sends, in three real runs of three.

@@ -26,10 +26,9 @@
 **What is left.** These stay silent on the holder. A rolled-back node still logs that a peer has seen more on its disk.
 
 - Every lacking entry was committed in about the last 0.3 s before the holder died. [No node can tell that](../marking-every-commit.md#the-two-histories) from an ordinary power cut, unless each write pays for it. `witnessKeepsAnEntryThatWasCommittedAsItDied` is expected to fail.
-- The holder needs a snapshot, and the upgrade is not finalized.
-- A leader that was restored with its memory goes on in the same term.
+- A leader that was restored with its memory [does not notice in time](../witnesses-only-refute.md#what-remains).
 
-If the stream finds no leader for 5 s, the state store goes on without it. The loss is then reported and the bodies are kept, but an export may leave them out.
+A holder that needed a snapshot was silent only in format 7, which no node writes any more. [A state store that went on without its stream](state-went-on-without-its-twin.md) is fixed.
 
 **Cost.** A peer message and a field of `Tail`, from version 8. A record, and an end of the replica's page, that earlier releases skip. While a member lags, one more small write when a group falls idle. Two stores for each applied command, and a comparison for each entry received. A shard may stay closed until the operator acts, as it did when the node stopped.
 

@@ -100,6 +100,7 @@ public final class TestCluster {
   public final Multiset<List<Integer>> messages = HashMultiset.create();
 
   private final Set<List<Integer>> starved = new HashSet<>();
+  private final Set<Integer> silentPorts = new HashSet<>();
   private final int shards;
   private final int cellSize;
   private final int foundingVersion;
@@ -325,7 +326,13 @@ public final class TestCluster {
     starvePort(id, Ports.raft(group));
   }
 
+  /** None of that group's messages arrive, so it has no leader. */
+  public void silence(int group) {
+    silentPorts.add(Ports.raft(group));
+  }
+
   public void feedAll() {
+    silentPorts.clear();
     starved.clear();
   }
 
@@ -345,6 +352,11 @@ public final class TestCluster {
       @Override
       public boolean letsPass(int to, Encodable message) {
         return to == id || dial(machine, id, to);
+      }
+
+      @Override
+      public boolean carries(int port) {
+        return !silentPorts.contains(port);
       }
 
       @Override

@@ -28,10 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param secret the cluster's permanent secret, in Base64; {@link #readFile} takes it from {@code
  *     secretFile} if that is given
  * @param cellSize 0, as in a file that has none, for a cluster without cells
- * @param diskNeverGoesBack lets a rebooted node count at once, also while a peer is away and too
- *     few witnesses are up. It is off because a disk that does go back can then lose acknowledged
- *     sends. Turn it on for local disks of which no snapshot can be taken. See
- *     journal/proving-a-disk-current.md.
+ * @param diskNeverGoesBack lets a rebooted node count at once, also while a peer is away. It is off
+ *     because a disk that does go back can then lose acknowledged sends. Turn it on for local disks
+ *     of which no snapshot can be taken. See journal/proving-a-disk-current.md.
  * @param movedNodes nodes that are no longer where they joined
  */
 public record NodeConfig(

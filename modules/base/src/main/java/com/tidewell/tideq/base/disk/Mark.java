@@ -95,6 +95,12 @@ public final class Mark {
     return OptionalLong.of(notedMillis - (notedWallMillis - Math.min(notedWallMillis, wallMillis)));
   }
 
+  /** By the machine's clock, or 0 if there is no note. */
+  public long millisSinceNote() {
+    long notedMillis = memory.getLong(NOTED_TIME);
+    return notedMillis == 0 ? 0 : expectedTime().orElse(notedMillis) - notedMillis;
+  }
+
   public void noteTime(long sharedMillis, long wallMillis) {
     store(NOTED_WALL_TIME, wallMillis);
     store(NOTED_TIME, sharedMillis);

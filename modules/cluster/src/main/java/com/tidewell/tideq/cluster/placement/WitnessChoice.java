@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 
-/** The nodes that a node tells how far its disk is written, so that they can vouch for it. */
+/** The nodes that a node tells how far its disk is written, so that they can refute an old one. */
 public final class WitnessChoice {
   /** With the node itself that is three in each of three zones, of which five outlast a zone. */
   private static final int MOST = 8;

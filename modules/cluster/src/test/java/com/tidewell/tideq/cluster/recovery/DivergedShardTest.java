@@ -27,6 +27,37 @@ class DivergedShardTest {
   @ValueSource(longs = {1, 2, 3})
   void stateStoreStaysAsItWasThoughTheWitnessDeposesTheStreamsLeader(long seed) {
     var cluster = new TestCluster(seed, 3, 1);
+    long applied = forgetASendOfNodeOne(cluster);
+
+    // The stream's next leader is slow to be heard.
+    cluster.starve(1, Groups.stream(0));
+    if (cluster.leader(0) != 2) cluster.passLead(0, 2);
+    cluster.start(1);
+    cluster.simulation.runFor(3_000);
+    cluster.feedAll();
+    cluster.simulation.runFor(10_000);
+
+    assertKeepsItsState(cluster, applied);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andThoughTheStreamHasNoLeaderForLong(boolean hasRebooted) {
+    var cluster = new TestCluster(1, 3, 1);
+    long applied = forgetASendOfNodeOne(cluster);
+
+    cluster.silence(Groups.stream(0));
+    if (hasRebooted) cluster.disk(1).reboot();
+    cluster.start(1);
+    cluster.simulation.runFor(30_000);
+    cluster.feedAll();
+    cluster.simulation.runFor(10_000);
+
+    assertKeepsItsState(cluster, applied);
+  }
+
+  /** Node 1 is left down. Returns how much its state store has applied. */
+  private static long forgetASendOfNodeOne(TestCluster cluster) {
     var queue = cluster.create(1, "jobs");
     cluster.simulation.runFor(2_000);
     cluster.kill(3);
@@ -43,15 +74,10 @@ class DivergedShardTest {
       cluster.send(2, queue, "other");
       assertThat(cluster.drain(2, queue)).hasSize(1);
     }
+    return applied;
+  }
 
-    // The stream's next leader is slow to be heard.
-    cluster.starve(1, Groups.stream(0));
-    if (cluster.leader(0) != 2) cluster.passLead(0, 2);
-    cluster.start(1);
-    cluster.simulation.runFor(3_000);
-    cluster.feedAll();
-    cluster.simulation.runFor(10_000);
-
+  private static void assertKeepsItsState(TestCluster cluster, long applied) {
     assertThat(cluster.node(1).divergedShards()).contains(0);
     assertThat(cluster.node(1).replicas().get(Groups.state(0)).appliedIndex())
         .isLessThanOrEqualTo(applied);

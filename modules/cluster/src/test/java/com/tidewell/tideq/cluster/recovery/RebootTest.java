@@ -20,56 +20,21 @@ class RebootTest {
   private List<Queue> queues;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 4, 5, 7, 8})
-  void rebootBesideALostZoneOfNineNodesNeedsNoOperator(int node) {
-    found(node, 9);
-    loseZone();
-
-    for (int reboots = 0; reboots < 2; reboots++) {
-      reboot(node);
-      cluster.simulation.runFor(15_000);
-    }
-
-    assertAllServe(node);
-  }
-
-  @Test
-  void norInALargerClusterThoughOnlyEightAreWitnesses() {
-    found(1, 15);
+  @ValueSource(ints = {9, 15})
+  void rebootBesideALostZoneWaitsHoweverManyNodesRanThroughout(int nodes) {
+    found(1, nodes);
     loseZone();
 
     reboot(1);
+    cluster.simulation.runFor(20_000);
 
+    assertThat(cluster.leaders(Groups.stream(0))).isEmpty();
+    assertThat(vouch(1)).isPositive();
     assertAllServe(1);
   }
 
   @Test
-  void norDoesARebootInTheMomentInWhichTheZoneIsLost() {
-    found(1, 9);
-
-    List.of(1, 3, 6, 9).forEach(cluster::cutPower);
-    cluster.start(1);
-
-    assertAllServe(1);
-  }
-
-  @Test
-  void norAfterARollingRestartOfAnIdleCluster() {
-    found(1, 9);
-    for (int node = 1; node <= 9; node++) {
-      cluster.start(node);
-      cluster.awaitReady();
-    }
-    cluster.simulation.runFor(62_000);
-    loseZone();
-
-    reboot(1);
-
-    assertAllServe(1);
-  }
-
-  @Test
-  void norDoCrashesOfAllThatAreLeftBesideALostZone() {
+  void crashesOfAllThatAreLeftBesideALostZoneNeedNoOperator() {
     found(1, 9);
     loseZone();
 
@@ -160,6 +125,29 @@ class RebootTest {
     var image = cluster.disk(1).image();
     cluster.send(1, queues.getFirst(), "later");
     cluster.simulation.runFor(1_100);
+
+    returnWithout2(() -> {
+      cluster.disk(1).rollBack(image);
+      cluster.disk(1).setNeverGoesBack(true);
+    });
+  }
+
+  /** To its witnesses, this is a node that died when the snapshot was taken. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void witnessesPassNoDiskFromTheLastWriteThatTheyHeardOf(boolean isLongAfter) {
+    found(1, 9, 1);
+    cluster.kill(3);
+    cluster.simulation.runFor(5_000);
+    var image = cluster.disk(1).image();
+    for (int other = 4; other <= 9; other++) {
+      for (int node : List.of(1, 2)) {
+        cluster.network.cut(node, other);
+        cluster.network.cut(other, node);
+      }
+    }
+    if (isLongAfter) cluster.simulation.runFor(15_000);
+    cluster.send(1, queues.getFirst(), "later");
 
     returnWithout2(() -> cluster.disk(1).rollBack(image));
   }

@@ -15,6 +15,9 @@ enum Age {
   /** It lacks something that the node has promised. */
   OLD;
 
+  /** A node that was stopped for longer may have run on another machine, and returned. */
+  private static final long LONGEST_STOP_MILLIS = 300_000;
+
   static Age of(BootHistory history, Mark mark, ClusterVersion version) {
     if (!mark.isNeeded()) return CURRENT;
     boolean hasPromised = mark.run() != Mark.NONE && mark.run() != Mark.FORMATTED;
@@ -25,6 +28,7 @@ enum Age {
     if (!marksAllRuns && last > mark.nextRun()) return UNKNOWN;
     if (hasPromised && history.rankIfForgotten(new Sighting(mark.run(), mark.address())) != 0)
       return OLD;
+    if (mark.millisSinceNote() > LONGEST_STOP_MILLIS) return UNKNOWN;
     return marksAllRuns && (last == mark.run() || last == mark.nextRun()) ? CURRENT : UNKNOWN;
   }
 }

@@ -82,9 +82,8 @@ final class DoubtLedger {
     return wentBackAtCopies;
   }
 
-  synchronized void accept(Proof given) {
-    if (given.toCopies() != proof.toCopies() || given.fromCopies() < proof.fromCopies())
-      proof = given;
+  void accept(Proof given) {
+    proof = given;
   }
 
   Proof proof() {

@@ -22,7 +22,7 @@ public final class Notebook {
   static final int HISTORY = -1;
   static final int DOUBTS = -2;
   static final int GROUP_DOUBTS = -3;
-  static final int WATCH = -4;
+  // Release 0.4.0 has used -4.
   static final int WENT_BACK = -5;
 
   private static final int STORAGE_GROUP = -1;

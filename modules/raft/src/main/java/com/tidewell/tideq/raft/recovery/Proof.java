@@ -1,8 +1,8 @@
 package com.tidewell.tideq.raft.recovery;
 
 /**
- * The word of witnesses or of an operator that the disk did not go back while its count of {@link
- * Doubts#copies} rose from the one number to the other.
+ * The word of an operator that the disk did not go back while its count of {@link Doubts#copies}
+ * rose from the one number to the other.
  */
 record Proof(int fromCopies, int toCopies) {
   static final Proof NONE = new Proof(0, 0);

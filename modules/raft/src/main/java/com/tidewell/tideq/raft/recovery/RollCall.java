@@ -35,6 +35,7 @@ public final class RollCall {
   private final Group group;
   private final ClusterClock clock;
   private final Set<Integer> settled = new HashSet<>();
+  private final Set<Integer> answered = new HashSet<>();
 
   /**
    * The answers of voters whose logs reach the term that this replica led before its start. A
@@ -46,7 +47,6 @@ public final class RollCall {
   private long ledTerm;
   private int ticksLeft;
   private boolean open;
-  private boolean metOtherTerm;
   private int clockBreaks;
 
   /** Lost links count once no more ticks than this are left. */
@@ -62,9 +62,9 @@ public final class RollCall {
   /** Call it once the log is recovered. A suspect waits for every voter anyway. */
   public void begin() {
     if (core.hardStateLog.state().vote() == group.self) ledTerm = core.term();
+    core.divergence.noteAbsence();
     if (core.suspicion.isSuspect()) return;
     open = true;
-    metOtherTerm = false;
     ticksLeft = group.ticks(PATIENCE_MILLIS);
     group.after(0, this::hail);
   }
@@ -79,6 +79,7 @@ public final class RollCall {
 
   void beginAgain() {
     settled.clear();
+    answered.clear();
     holders.clear();
     core.election.standDown();
     var leadership = core.leadership();
@@ -96,11 +97,6 @@ public final class RollCall {
 
   public boolean isOpen() {
     return open;
-  }
-
-  /** Whether a voter has just shown a log that ends in another term than this replica's. */
-  boolean hasJustMetOtherTerm() {
-    return metOtherTerm && ticksLeft > 0;
   }
 
   /** Whether a log lacks entries that this replica may have committed, and a live voter holds. */
@@ -167,11 +163,11 @@ public final class RollCall {
 
   public void onPresent(int node, Present present) {
     if (!open) return;
-    metOtherTerm |= present.lastTerm() != core.log.lastTerm();
     // The time that this replica saved may be a minute old, and it may be the next to lead.
     core.clock.heard(present.time().term(), present.time().millis(), core.log);
     if (ledTerm != 0 && present.lastTerm() >= ledTerm && present.trust() != Trust.LOST)
       holders.put(node, present);
+    answered.add(node);
     settle(node);
   }
 
@@ -209,9 +205,23 @@ public final class RollCall {
     return voter != group.self && !settled.contains(voter);
   }
 
+  private boolean hasHeardEveryVoter() {
+    return core.log.membership().voters().stream()
+        .allMatch(voter -> voter == group.self || answered.contains(voter));
+  }
+
+  /**
+   * The absent voter may hold forgotten entries of this term, which a lineage cannot tell apart.
+   */
+  private void beginNewTerm() {
+    core.enterTerm(core.term() + 1, 0);
+    core.election.hurry();
+  }
+
   private void close() {
     open = false;
     core.suspicion.refresh();
+    if (core.leadership() != null && !hasHeardEveryVoter()) beginNewTerm();
     core.following.acknowledge();
     core.election.afterRollCall();
   }

@@ -29,7 +29,6 @@ public final class RollbackDetector implements Greeter {
 
   private final Loop loop;
   private final Sightings sightings;
-  private final Witnesses witnesses;
   private final DoubtLedger ledger;
   private final Runs runs;
 
@@ -40,10 +39,8 @@ public final class RollbackDetector implements Greeter {
     sightings = new Sightings(notebook, loop);
     ledger = new DoubtLedger(notebook);
     runs = new Runs(storage, loop, notebook, ledger, recoveredAddress);
-    witnesses = new Witnesses(this, notebook, loop);
     var age = runs.age();
     var condition = storage.condition();
-    if (condition != Storage.Condition.SOUND || age == Age.OLD) witnesses.endWatch();
     if (condition != Storage.Condition.SOUND) {
       LOG.warn(
           "The data directory is {}: its replicas are suspect until peers vouch for them",
@@ -60,32 +57,28 @@ public final class RollbackDetector implements Greeter {
       ledger.raise(Doubts::afterCopy);
     } else if (age == Age.UNKNOWN) {
       LOG.info(
-          "This machine has no mark of the disk, as after a reboot. Its replicas count once other"
-              + " nodes have shown that it is current");
+          "This machine has no recent mark of the disk, as after a reboot. Its replicas count once"
+              + " all their peers are up");
       ledger.raise(Doubts::afterCopy);
     }
     if (age == Age.OLD) ledger.noteWentBack();
     runs.start();
   }
 
-  /** Call it on the housekeeping loop. It is given the nodes that are to watch this one. */
+  /** Call it on the housekeeping loop. It is given the nodes that are to be kept told. */
   public void startWitnesses(Peers peers, Supplier<List<Integer>> choice) {
-    witnesses.start(peers, choice);
+    new Witnesses(this, loop, peers, choice).start();
   }
 
   /** Takes an operator's word that the disk is current. What is known to be old stays so. */
   public void vouch() {
     LOG.warn("An operator has vouched for this node's disk");
-    accept(new Proof(ledger.wentBackAtCopies(), doubts().copies()));
+    ledger.accept(new Proof(ledger.wentBackAtCopies(), doubts().copies()));
   }
 
   /** Whether the mark has shown the disk to lack something since a replica was cleared so. */
   boolean hasGoneBackSince(Doubts cleared) {
     return cleared.copies() < ledger.wentBackAtCopies();
-  }
-
-  void accept(Proof given) {
-    ledger.accept(given);
   }
 
   Proof proof() {

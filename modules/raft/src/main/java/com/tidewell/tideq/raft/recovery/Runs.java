@@ -171,8 +171,8 @@ final class Runs {
     if (leaps == longLeaps) return;
     if (mark.isNeeded()) {
       LOG.warn(
-          "This machine was suspended, or restored with its memory. Its replicas count once other"
-              + " nodes have shown that its disk is current");
+          "This machine was suspended, or restored with its memory. Its replicas count once all"
+              + " their peers are up");
       // Should the process die before the doubt is saved, its next start has the same.
       mark.erase();
       ledger.raiseUnsaved(Doubts::afterCopy);

@@ -182,8 +182,34 @@ class OldDiskTest {
     assertWaitsFor(trio, witness, 20);
   }
 
+  /** The machine that it had left still has its disk, and a mark that fits that. */
   @Story
-  void nodeThatWasStoppedForLongServesBesideADeadOne(long seed) {
+  void soDoesANodeThatWasStoppedLongEnoughToHaveRunElsewhere(long seed) {
+    var trio = calmTrio(seed);
+    int moved = trio.follower(0);
+    int behind = trio.follower(1);
+    int witness = trio.leader();
+    trio.nodes.crash(behind);
+    trio.simulation.runFor(2_000);
+    trio.nodes.crash(moved);
+    var image = trio.nodes.image(moved);
+    var memory = trio.nodes.disk(moved).memory();
+    trio.nodes.disk(moved).reboot();
+    trio.nodes.restart(moved);
+    trio.nodes.vouch(moved);
+    trio.write(6, 20);
+    List.of(moved, witness).forEach(trio.nodes::crash);
+
+    trio.nodes.putBack(moved, image);
+    trio.nodes.disk(moved).restoreMemory(memory);
+    trio.simulation.runFor(301_000);
+    List.of(moved, behind).forEach(trio.nodes::restart);
+
+    assertWaitsFor(trio, witness, 20);
+  }
+
+  @Story
+  void nodeThatWasStoppedForAMinuteServesBesideADeadOne(long seed) {
     var trio = calmTrio(seed);
     trio.simulation.runFor(2_000);
     List.of(1, 2).forEach(trio.nodes::crash);

@@ -228,6 +228,32 @@ class ReturningDiskTest {
     assertThat(trio.values(behind)).doesNotContain(6L);
   }
 
+  /** In its old term, the absent voter could not tell its new entries from forgotten ones. */
+  @Story
+  void leaderThatMayHaveBeenRestoredBeginsANewTermUnlessEveryVoterAnswers(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    int sleeper = trio.leader();
+    long term = trio.replica(sleeper).status().term();
+    trio.nodes.crash(trio.follower(0));
+    // A leader that has lately stood still waits longer for its followers than a roll call takes.
+    trio.nodes.pause(sleeper);
+    trio.simulation.runFor(2_000);
+    trio.nodes.resume(sleeper);
+    trio.write(6, 6);
+    assertThat(trio.replica(sleeper).status().term()).isEqualTo(term);
+    trio.nodes.isolate(sleeper);
+    trio.nodes.process(sleeper).suspend();
+    trio.simulation.runFor(3_000);
+    trio.nodes.heal();
+    trio.nodes.resume(sleeper);
+    trio.simulation.runFor(RollCall.PATIENCE_MILLIS + 2_000);
+
+    trio.write(7, 7);
+
+    assertThat(trio.replica(trio.leader()).status().term()).isGreaterThan(term);
+  }
+
   /** The forgotten run wrote 8 where the restored one has written 7. */
   @Story
   void restoredLeaderGivesUpWhatItWroteInPlaceOfForgottenEntries(long seed) {

@@ -12,8 +12,7 @@ import java.util.function.Consumer;
 
 /**
  * Faults that lose synced data. They keep to the fault model: one node at a time, from a sound
- * cluster. Damage needs a running witness. An old disk needs none, unless its machine reboots
- * before its witnesses can have heard of what it lacks.
+ * cluster. Damage needs a running witness. An old disk needs none.
  */
 final class DataLoss {
   private static final long SOUND_WITHIN_MILLIS = 5_000;
@@ -21,16 +20,13 @@ final class DataLoss {
   /** Enough for a restarted node to greet its peers. */
   private static final long GREETING_MILLIS = 300;
 
-  /** Enough for a node to call its witnesses. */
-  private static final long CALL_MILLIS = 1_200;
-
   private static final long PETITION_MILLIS = 60_000;
 
   private enum Sign {
     /** The node finds out by itself. */
     ON_THE_MACHINE,
-    /** Its machine reboots, and any nodes that stayed up may be asked. */
-    AMONG_WITNESSES,
+    /** Its machine reboots, so nothing tells. */
+    NONE,
     /** Only a peer that has seen more can tell, and so one is kept running. */
     WITH_A_PEER
   }
@@ -59,7 +55,7 @@ final class DataLoss {
   }
 
   void rollBack(Machine victim) {
-    var sign = dice.oneIn(2) ? Sign.ON_THE_MACHINE : Sign.AMONG_WITNESSES;
+    var sign = dice.oneIn(2) ? Sign.ON_THE_MACHINE : Sign.NONE;
     strike(victim, sign, backup -> victim.disk().rollBack(backup));
   }
 
@@ -90,23 +86,17 @@ final class DataLoss {
   private void strike(Machine victim, Sign sign, Consumer<SimDisk.Image> loss) {
     if (!becomesSound()) return;
     var fresh = victim.disk().image();
-    var storage = victim.boot().storage();
-    long endAddress = storage.syncedAddress() + storage.stats().unsyncedBytes();
     var old = backups.put(victim.id(), fresh);
     // With a bystander left behind, commits rest on the copy that is about to be lost.
     var bystander = dice.anyOf(world.machines());
     if (!bystander.equals(victim)) partitions.isolateUntilHealed(bystander);
     world.simulation.runFor(dice.between(200, 2_000));
-    boolean reboots = sign == Sign.AMONG_WITNESSES;
-    boolean needsWitness =
-        sign == Sign.WITH_A_PEER || (reboots && victim.boot().promisedAddress() <= endAddress);
-    if (reboots) world.simulation.runFor(CALL_MILLIS);
     world.trace.say("fault", "%s loses data, with %s as the bystander", victim, bystander);
     world.trace.count("losses of data", 1);
     victim.tamper();
     loss.accept(old != null && dice.oneIn(2) ? old : fresh);
-    if (reboots) victim.disk().reboot();
-    if (needsWitness) {
+    if (sign == Sign.NONE) victim.disk().reboot();
+    if (sign == Sign.WITH_A_PEER) {
       victim.start();
       world.simulation.runFor(GREETING_MILLIS);
     }

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.simulator.world;
 
-import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Network;
@@ -23,7 +22,6 @@ public final class Boot {
   private final SimProcess process;
   private final NodeStorage storage;
   private @Nullable Node node;
-  private @Nullable Greeter greeter;
 
   Boot(
       int id,
@@ -58,11 +56,6 @@ public final class Boot {
 
   public Node node() {
     return Invariant.present(node, "the started node");
-  }
-
-  /** How far it tells its peers that its log is synced. */
-  public long promisedAddress() {
-    return greeter == null ? 0 : greeter.stamp();
   }
 
   /** By group, in order. */
@@ -100,10 +93,7 @@ public final class Boot {
             shape.raft(),
             storage,
             loops,
-            own -> {
-              greeter = own;
-              return (backup == null ? links : backup.over(links)).join(own);
-            });
+            own -> (backup == null ? links : backup.over(links)).join(own));
     node = started;
     if (backup != null) loops.getFirst().execute(() -> backup.start(started));
   }
