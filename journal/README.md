@@ -135,6 +135,8 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Cuts: backing up a cluster that serves](cuts.md)
 - [Showing that a cut is whole](showing-a-cut-whole.md)
 - [Restoring a queue to just before its purge](undoing-a-purge.md)
+- [Telling purges apart, and which was the last](ordering-purges.md)
+- [Linking a backup's chains, and knowing that the old site has stopped](linking-chains.md)
 - [Suspect replicas](suspect-replicas.md)
 - [A strict roll call](strict-roll-call.md)
 - [Proving that a disk is current](proving-a-disk-current.md)

@@ -106,6 +106,11 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [After a loss of the state store alone, an added shard was not asked for its moves](bugs/state-loss-missed-an-added-shard.md)
 - [Handshakes lost their limit on a saturated node](bugs/handshakes-lost-their-limit.md)
+- [One bad object made a restore take an older chain](bugs/damaged-beginning-hid-a-chain.md)
+- [A rehearsal led to the live site, and could back up in its place](bugs/rehearsal-reached-the-live-site.md)
+- [A restore said that the old site stops, and it served on](bugs/restore-left-the-old-site-serving.md)
+- [A second restore revived revoked keys and suspended tenants](bugs/second-restore-revived-keys.md)
+- [`--before-purge` gave an earlier purge, or part of one](bugs/purge-search-trusted-clocks-and-silence.md)
 - [A cold copy stored its cuts in the original's backup](bugs/copy-wrote-to-the-originals-backup.md)
 - [Cuts held shards that a cold copy had undone](bugs/cuts-held-undone-shards.md)
 - [The admin key opened every backup, for good](bugs/admin-key-opened-backups.md)

@@ -20,4 +20,4 @@ Reading the search showed another way. Two purges with no ID have one `call`, an
 
 **Cost.** An overflow on any shard makes every tenant name the time of a purge from before it.
 
-**Left.** If a part was empty in the second of two such purges, its late note of the first is still taken.
+**Later.** If a part was empty in the second of two such purges, its late note of the first was still taken, [until purges got numbers](purge-search-trusted-clocks-and-silence.md).

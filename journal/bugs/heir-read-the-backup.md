@@ -10,4 +10,4 @@
 
 **Test.** `RestoreQueueTest.aTenantThatTakesADestroyedOnesAccountReadsNothingOfIt`, and the test of keys in `SiteBackupTest`. Both fail without the comparison.
 
-**Left.** A tenant that was created and destroyed between two cuts is in neither, so one that takes its ID before the second can read what its removal took.
+**Second fix.** A review found that this left a tenant of the same name, and one that had lived between two cuts. Names are no longer compared: [a queue belongs to a tenant's life](../ordering-purges.md#a-tenants-life). That test now takes the name too, and `QueueSearchTest` has the other case.

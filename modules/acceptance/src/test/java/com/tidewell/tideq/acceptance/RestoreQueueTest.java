@@ -1,7 +1,12 @@
 package com.tidewell.tideq.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.client.Outcome;
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.Client;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -122,7 +127,26 @@ class RestoreQueueTest {
   }
 
   @Test
-  void aTenantThatTakesADestroyedOnesAccountReadsNothingOfIt(@TempDir Path store) throws Exception {
+  void aPurgeWithNoIdComesBackFromEveryPartOfAWideQueue(@TempDir Path store) throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "3");
+        var tenant = new Tenant(cluster)) {
+      String url = tenant.createQueue("jobs", "Width", "3");
+      cluster.run("backup", "start", "--to", store, "--every=1").succeeds();
+      for (int i = 0; i < 30; i++) tenant.send(url, "job " + i);
+      try (var client = new Client(1)) {
+        byte[] request = "{\"QueueUrl\":\"%s\"}".formatted(url).getBytes(UTF_8);
+        var purge =
+            new Call(tenant.credentials(), Actions.sqs("PurgeQueue"), request, Call.DEFAULT_TIMEOUT, null);
+        assertThat(client.connection(cluster.endpoint(1)).call(purge).join())
+            .matches(outcome -> outcome instanceof Outcome.Answered answer && answer.isSuccess());
+      }
+
+      assertThat(restoreBeforePurge(tenant, "jobs").succeeds()).contains("Restored 30 messages");
+    }
+  }
+
+  @Test
+  void aTenantThatTakesADestroyedOnesAccountReadsNothingOfIt(@TempDir Path store, @TempDir Path elsewhere) throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1");
         var former = new Tenant(cluster)) {
       String url = former.createQueue("jobs");
@@ -130,17 +154,22 @@ class RestoreQueueTest {
       cluster.run("backup", "start", "--to", store, "--every=1").succeeds();
       String at = awaitCutAfter(cluster, Instant.EPOCH);
       former.sqs().purgeQueue(purge -> purge.queueUrl(url));
-      cluster.run("tenant", "remove", former.name(), "--now", "--yes").succeeds();
-      cluster.run("tenant", "create", "heir", "--account-id", former.accountId()).succeeds();
+      var saved = elsewhere.resolve("catalog.json");
+      cluster.run("catalog", "backup", saved).succeeds();
+      String name = former.name();
+      cluster.run("tenant", "remove", name, "--now", "--yes").succeeds();
+      cluster.run("tenant", "create", name, "--account-id", former.accountId()).succeeds();
 
-      assertThat(
-              cluster.run("backup", "restore-queue", "heir/jobs", "--into=x", "--at", at).fails())
-          .contains("has no queue jobs");
-      assertThat(
-              cluster
-                  .run("backup", "restore-queue", "heir/jobs", "--into=x", "--before-purge")
-                  .fails())
-          .contains("no purge or deletion");
+      Object[] atCut = {"backup", "restore-queue", name + "/jobs", "--into=x", "--at", at};
+      Object[] purged = {"backup", "restore-queue", name + "/jobs", "--into=y", "--before-purge"};
+      assertThat(cluster.run(atCut).fails()).contains("has no queue jobs");
+      assertThat(cluster.run(purged).fails()).contains("no purge or deletion");
+
+      cluster.run("tenant", "remove", name, "--now", "--yes").succeeds();
+      cluster.run("catalog", "restore", saved, "--tenant", name).succeeds();
+      cluster.run("tenant", "resume", name).succeeds();
+      assertThat(cluster.run(atCut).succeeds()).contains("Restored 1 message");
+      assertThat(cluster.run(purged).succeeds()).contains("Restored 1 message");
     }
   }
 

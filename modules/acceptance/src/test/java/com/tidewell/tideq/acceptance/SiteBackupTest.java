@@ -183,6 +183,53 @@ class SiteBackupTest {
     }
   }
 
+  @Test
+  void aRevocationStartsACutAndARestoreFromTheFormerPlaceHeedsItAndStopsTheSite() throws Exception {
+    var former = Files.createDirectory(dir.resolve("former"));
+    var store = Files.createDirectory(dir.resolve("store"));
+    Credentials revoked;
+    try (var old = DevCluster.start(1, "--shards", "1");
+        var tenant = new Tenant(old)) {
+      revoked = tenant.credentials();
+      old.run("backup", "start", "--to", former, "--every=30").succeeds();
+      var chosen = newestCut(old);
+      old.run("backup", "start", "--to", store, "--every=30").succeeds();
+      var first = newestCut(old);
+      old.admin("RevokeKey", Map.of("accessKey", revoked.accessKey()));
+      var next = first;
+      while (next.equals(first)) next = newestCut(old);
+      assertThat(next).as("before the next was due").isBefore(first.plusSeconds(28));
+      old.run("backup", "start", "--to", store, "--every=1").succeeds();
+
+      var restore = restoring(old, former.toString(), 1);
+      assertThat(Program.run(restore.toArray()).fails()).contains("went on in " + store);
+      restore.addAll(List.of("--at", chosen));
+      Program.run(restore.toArray()).succeeds();
+      old.process(1).onExit().get();
+    }
+
+    try (var site = startRestored(1);
+        var thief = site.sdk(1, revoked.accessKey(), revoked.secretKey()).build()) {
+      Tenant.assertRefused("InvalidClientTokenId", thief::listQueues);
+    }
+  }
+
+  @Test
+  void aSiteThatDoesNotLookForTheSealIsReplacedOnlyAtTheOperatorsWord() throws Exception {
+    var store = Files.createDirectory(dir.resolve("store"));
+    try (var old = DevCluster.start(1, "--shards", "1")) {
+      old.run("backup", "start", "--to", store, "--every=1").succeeds();
+      old.run("backup", "stop").succeeds();
+
+      var restore = restoring(old, store.toString(), 1);
+      assertThat(Program.run(restore.toArray()).fails()).contains("--old-site-is-off");
+      assertThat(dir.resolve("new")).doesNotExist();
+
+      restore.add("--old-site-is-off");
+      Program.run(restore.toArray()).succeeds();
+    }
+  }
+
   private static long sentBy(DevCluster site, String tenant) {
     return site.admin("GetUsage", Map.of("tenant", tenant)).findValues("sent").stream()
         .mapToLong(JsonNode::asLong)

@@ -8,13 +8,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * A queue as the backup of messages has it.
  *
- * @param tenant its name, since a destroyed tenant's account may go to another
+ * @param creation the revision that made its tenant, whose name and account may have been another's
  * @param isBeforePurge whether it is wanted as it was just before its last purge or deletion that
  *     took a message, and not as the last cut has it
  * @param untilMillis the time of day after which neither is looked for
  */
 public record SavedQueue(
-    String tenant, long account, String name, boolean isBeforePurge, long untilMillis) {
+    String tenant, long creation, long account, String name, boolean isBeforePurge, long untilMillis) {
+  /** As a client asks for it. The cluster adds the creation. */
+  public SavedQueue(String tenant, long account, String name, boolean isBeforePurge, long untilMillis) {
+    this(tenant, 0, account, name, isBeforePurge, untilMillis);
+  }
+
+  public SavedQueue ofCreation(long revision) {
+    return new SavedQueue(tenant, revision, account, name, isBeforePurge, untilMillis);
+  }
+
+  public SavedQueue until(long timeMillis) {
+    return new SavedQueue(tenant, creation, account, name, isBeforePurge, timeMillis);
+  }
+
   /**
    * What was found.
    *
@@ -42,7 +55,7 @@ public record SavedQueue(
     }
   }
 
-  /** The token of the first page. A purge that is over by that time of day will be found. */
+  /** The token of the first page. Only 0.4.0 goes by its time, and a negative one waits for no cut. */
   public static Bytes firstToken(long wallMillis) {
     return new Encoder(Long.BYTES).fixed64(wallMillis).toBytes();
   }

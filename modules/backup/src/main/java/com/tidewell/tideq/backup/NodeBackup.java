@@ -1,5 +1,6 @@
 package com.tidewell.tideq.backup;
 
+import com.tidewell.tideq.api.TenantKey;
 import com.google.common.hash.Hashing;
 import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.Envelope;
@@ -97,7 +98,7 @@ public final class NodeBackup {
           coordinator = null;
           session = begun;
           node.backupDesk()
-              .readQueuesFrom(begun == null ? null : readingsOf(home, begun.archive()));
+              .readQueuesFrom(begun == null ? null : readingsOf(home, begun.archive(), node.catalog().tables()));
           if (begun == null) return;
           begun.watchForSeal(isSealed -> {
             if (isSealed) sealed.complete(true);
@@ -110,6 +111,11 @@ public final class NodeBackup {
     table.listen((_, before, after) -> {
       if (!Objects.equals(before, after)) follow.accept(after);
     });
+    Revocations.listen(
+        node.catalog().tables(),
+        () -> {
+          if (coordinator != null) coordinator.hasten();
+        });
     var row = table.get(Tables.BACKUP_KEY);
     if (row != null) follow.accept(row);
     if (session == null) firstLook.complete(true);
@@ -155,9 +161,16 @@ public final class NodeBackup {
     return new BackupDesk.Standing(news.cutMillis() >= 0, news.ageMillis() / 1000, news.problem());
   }
 
-  private QueueReadings readingsOf(Loop home, Archive archive) {
+  private QueueReadings readingsOf(Loop home, Archive archive, Tables tables) {
     return new QueueReadings(
-        home, means.errands, queue -> new QueueReader(archive, queue, means.objectBytes));
+        home, means.errands, queue -> new QueueReader(archive, queue, () -> keyIdsOf(queue.account(), tables), means.objectBytes));
+  }
+
+  private static List<String> keyIdsOf(long account, Tables tables) {
+    return tables.keys.sorted().values().stream()
+        .filter(key -> key.account() == account)
+        .map(TenantKey::id)
+        .toList();
   }
 
   private @Nullable Session open(Loop home, Bytes row) {

@@ -92,6 +92,11 @@ public interface Engine {
     default boolean isBackedUp() {
       return false;
     }
+
+    /** From version 10. An earlier node would take a part of a numbered purge for the whole. */
+    default boolean numbersPurges() {
+      return true;
+    }
   }
 
   /** A call that has not been answered. It is another call's once this one has been. */

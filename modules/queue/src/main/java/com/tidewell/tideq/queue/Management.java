@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.queue.cleanup.PurgeNote;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Refusal;
@@ -177,7 +179,7 @@ final class Management {
     finishPurge(exchange, key, earlier.sequence(), new Reply.Purged(standing, earlier.attempt()));
   }
 
-  private void finishPurge(ShardExchange exchange, Stream.Key key, long last, Reply reply) {
+  private void finishPurge(ShardExchange exchange, Stream.Key key, long last, Reply.Purged reply) {
     Runnable purge =
         () ->
             stores.purgeThrough(
@@ -188,8 +190,15 @@ final class Management {
         () ->
             shard
                 .purgeHolds()
-                .note(exchange.subject(), key.low() | 1, last, exchange.ifSure(purge));
+                .note(exchange.subject(), callOf(key, reply.attempt()), last, exchange.ifSure(purge));
     shard.arrivalNoter().awaitNotes(exchange.ifSure(note));
+  }
+
+  /** The other parts of a wide queue get a key that has the doubtful attempt in it already. */
+  private long callOf(Stream.Key key, long attempt) {
+    if (!shard.names().numbersPurges()) return key.low() | 1;
+    long request = AttemptTag.isDoubtful(attempt) ? key.high() ^ attempt : key.high();
+    return PurgeNote.numberOf(key.low(), request);
   }
 
   /**

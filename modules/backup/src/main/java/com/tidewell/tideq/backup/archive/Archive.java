@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  * CHAIN/then/N          a {@link Sequel}
  * CHAIN/sealed          a restore has replaced the site, whose newest cut it names
  * CHAIN/cuts/TIME       a {@link Manifest}
- * CHAIN/purges/TIME     the purges whose messages that cut has, if there are any
+ * CHAIN/purges/TIME     the purges whose messages that cut has, if any: see {@link PurgeLists}
  * CHAIN/data/TIME-ID/N  the objects of a {@link Run}
  * </pre>
  */
@@ -139,12 +139,8 @@ public record Archive(Store store, Envelope envelope, String chain) {
   /**
    * The times of the cuts that list purges, oldest first. Some of those may not have been stored.
    */
-  public List<Long> cutsWithPurges() throws IOException {
+  List<Long> cutsWithPurges() throws IOException {
     return numbersIn(PURGES, -1);
-  }
-
-  public List<PurgeNote> purges(long timeMillis) throws IOException {
-    return new Decoder(read(nameOfPurges(timeMillis))).list(PurgeNote::decode);
   }
 
   List<Long> numbersIn(String folder, long after) throws IOException {
@@ -161,8 +157,8 @@ public record Archive(Store store, Envelope envelope, String chain) {
   public void add(Manifest cut, List<PurgeNote> purges) throws IOException {
     if (isSealed()) throw new IOException("a restore has sealed the backup");
     long time = cut.timeMillis();
-    boolean isListed =
-        purges.isEmpty() || create(nameOfPurges(time), new Encoder(0).list(purges).toBytes());
+    var list = new Encoder(0).list(purges).signed(cut.listedBeforeMillis());
+    boolean isListed = purges.isEmpty() || create(nameOfPurges(time), list.toBytes());
     if (!isListed || !create(nameOfCut(time), cut.toBytes()))
       throw new IOException("another node has stored a cut of the same time");
   }

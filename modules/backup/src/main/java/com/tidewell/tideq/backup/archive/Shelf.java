@@ -24,7 +24,7 @@ public record Shelf(List<Archive> chains) {
   }
 
   /** Longer than two cuts lie apart. */
-  private static final long GAP_MILLIS = 60_000;
+  public static final long GAP_MILLIS = 60_000;
 
   /** Other clusters' chains are left out. If there are only such, it says so. */
   public static Shelf in(Store store, Envelope envelope) throws IOException {
@@ -63,6 +63,14 @@ public record Shelf(List<Archive> chains) {
       Sequel.followedBy(next.chain(), site).addTo(chains.getLast());
     }
     return next;
+  }
+
+  /** With that chain as the newest, as it is for the site that writes it. */
+  public Shelf endingWith(Archive own) {
+    var ordered = new ArrayList<>(chains);
+    ordered.remove(own);
+    ordered.add(own);
+    return new Shelf(ordered);
   }
 
   /** By their times. */

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.backup.cut;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.backup.archive.BadObjectException;
@@ -29,6 +30,9 @@ public final class Coordinator {
   /** A cut is spoiled by any election, so one failure is no news. */
   private static final int FAILURES_TO_WARN = 3;
 
+  /** So many early cuts may come in a row. In the long run there is one for each regular cut. */
+  private static final int EARLY_CUTS = 4;
+
   private static final int LONGEST_PROBLEM = 500;
   private static final String ELSEWHERE =
       "it was started at other addresses. If the cluster has moved, run 'tideq backup start' again. If this is a copy, run 'tideq backup stop'";
@@ -45,6 +49,14 @@ public final class Coordinator {
   private long expiryDueMillis;
   private int failures;
 
+  /** Null during an attempt. */
+  private @Nullable Object awaitedTick;
+
+  private boolean isHastened;
+
+  /** Each early cut puts this off by one interval. */
+  private long earlyFromMillis = Long.MIN_VALUE;
+
   public Coordinator(int self, Catalog catalog, RpcExchange exchange, Session session) {
     this.self = self;
     this.catalog = catalog;
@@ -56,7 +68,32 @@ public final class Coordinator {
   }
 
   public void start() {
-    home.onNextBeat(tickMillis(), this::tick);
+    var awaited = new Object();
+    awaitedTick = awaited;
+    home.onNextBeat(tickMillis(), () -> tickIf(awaited));
+  }
+
+  /** Takes a cut now, or once the one that is under way has ended. */
+  public void hasten() {
+    if (isHastened || !catalog.isLeader()) return;
+    isHastened = true;
+    var awaited = awaitedTick;
+    if (awaited != null) home.execute(() -> tickIf(awaited));
+  }
+
+  private void tickIf(Object awaited) {
+    if (!awaited.equals(awaitedTick)) return;
+    awaitedTick = null;
+    tick();
+  }
+
+  /** A tenant that replaces its keys all the time must not keep the cluster cutting. */
+  private boolean takesEarlyCut() {
+    long everyMillis = session.terms.everyMillis();
+    if (!isHastened || failures > 0 || home.nowMillis() < earlyFromMillis) return false;
+    earlyFromMillis =
+        Math.max(earlyFromMillis, home.nowMillis() - (EARLY_CUTS - 1) * everyMillis) + everyMillis;
+    return true;
   }
 
   /** The time of the last cut that it may have stored, or -1 unless it is the chain's writer. */
@@ -71,11 +108,12 @@ public final class Coordinator {
   private void tick() {
     if (session.isOver()) return;
     if (!catalog.isLeader()) tip = new Tip();
-    if (!catalog.isLeader() || home.nowMillis() < dueMillis) {
+    if (!catalog.isLeader() || (home.nowMillis() < dueMillis && !takesEarlyCut())) {
       start();
       return;
     }
     dueMillis = home.nowMillis() + session.terms.everyMillis() - tickMillis() / 2;
+    isHastened = false;
     long knownMillis = tip.cutMillis;
     // Nothing is frozen while the store is down.
     session.errands.run(home, () -> look(knownMillis), this::begin, this::ended);

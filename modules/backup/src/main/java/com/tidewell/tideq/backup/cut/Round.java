@@ -221,7 +221,7 @@ final class Round {
   }
 
   private void publish() {
-    var cut = new Manifest(timeMillis, List.copyOf(tip.parts.values()));
+    var cut = new Manifest(timeMillis, List.copyOf(tip.parts.values()), tip.listedMillis, !purges.isEmpty());
     session.errands.run(
         session.home,
         () -> {
@@ -230,6 +230,7 @@ final class Round {
         },
         _ -> {
           tip.cutMillis = timeMillis;
+          tip.listedMillis = cut.listedMillis();
           done.accept("");
         },
         done);

@@ -13,6 +13,9 @@ final class Tip {
   /** The time of the newest cut that it has stored or read, or -1. */
   long cutMillis = -1;
 
+  /** That of the newest with a list of purges, or -1. */
+  long listedMillis = -1;
+
   /** The time of the last round that came to upload. These rise, whatever the clocks do. */
   long triedMillis = -1;
 
@@ -24,6 +27,7 @@ final class Tip {
     parts.clear();
     cut.parts().forEach(part -> parts.put(part.group(), part));
     cutMillis = cut.timeMillis();
+    listedMillis = cut.listedMillis();
     isOwn = isClaimed || parts.isEmpty();
   }
 }

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.backup.restore;
 
+import com.google.common.collect.Iterables;
+import java.util.function.Supplier;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.SavedQueue;
@@ -52,6 +54,9 @@ public final class QueueReader {
     }
   }
 
+  /** Added to the time of the newest cut in a first token. To 0.4.0 that is a time yet to come. */
+  private static final long AFTER_CUT = 1L << 62;
+
   /** A page ends after so many, even if none had a body of the queue. */
   private static final int OBJECTS_PER_PAGE = 16;
 
@@ -60,26 +65,38 @@ public final class QueueReader {
 
   private final Archive current;
   private final SavedQueue wanted;
+  private final Supplier<List<String>> keyIds;
   private final int objectBytes;
+
+  /** The last first token, and what it became, for a client that goes on giving the former. */
+  private long asked = -1;
+
+  private long answered = -1;
 
   private @Nullable Plan plan;
   private @Nullable Stretch stretch;
   private String objectName = "";
   private Bytes object = Bytes.EMPTY;
 
-  /** It also looks in the other chains of that store. */
-  public QueueReader(Archive current, SavedQueue wanted, int objectBytes) {
+  /**
+   * It also looks in the other chains of that store.
+   *
+   * @param keyIds gives those of the tenant that asks
+   */
+  public QueueReader(
+      Archive current, SavedQueue wanted, Supplier<List<String>> keyIds, int objectBytes) {
     this.current = current;
     this.wanted = wanted;
+    this.keyIds = keyIds;
     this.objectBytes = objectBytes;
   }
 
-  /** It gives the same token back while the cut that must show a purge is still to come. */
+  /** It gives an empty page while the cut that must show a purge is still to come. */
   public Page read(Bytes token) throws IOException {
     if (token.length() == Long.BYTES) {
-      long askedMillis = Math.min(new Decoder(token).fixed64(), wanted.untilMillis());
-      if (wanted.isBeforePurge() && current.cutsAfter(askedMillis).isEmpty())
-        return Page.empty(token);
+      long first = new Decoder(token).fixed64();
+      if (wanted.isBeforePurge() && first >= 0 && mustWait(first))
+        return Page.empty(SavedQueue.firstToken(answered));
       var found = search(wanted.untilMillis());
       return new Page(found.found(), List.of(), 0, startOf(found, 0));
     }
@@ -98,11 +115,22 @@ public final class QueueReader {
     return read(known, stretch, position);
   }
 
+  /** The cut after the one that was newest at the call may have begun before that. */
+  private boolean mustWait(long first) throws IOException {
+    if (first >= AFTER_CUT) {
+      answered = first;
+      asked = first;
+    } else if (first != asked) {
+      answered = AFTER_CUT + Iterables.getLast(current.cuts(), 0L);
+      asked = first;
+    }
+    return current.cutsAfter(answered - AFTER_CUT).size() < 2
+        && (wanted.untilMillis() > AFTER_CUT || current.cutsAfter(wanted.untilMillis()).isEmpty());
+  }
+
   private Plan search(long untilMillis) throws IOException {
-    var until =
-        new SavedQueue(
-            wanted.tenant(), wanted.account(), wanted.name(), wanted.isBeforePurge(), untilMillis);
-    plan = new QueueSearch(Shelf.in(current.store(), current.envelope()), until).find();
+    var shelf = Shelf.in(current.store(), current.envelope()).endingWith(current);
+    plan = new QueueSearch(shelf, wanted.until(untilMillis), keyIds.get()).find();
     return plan;
   }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import java.util.Collection;
 import com.google.common.collect.Iterables;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Bytes;
@@ -59,23 +60,22 @@ public final class CatalogImage {
     return new Tables().queues.remove(queue).key();
   }
 
-  /** Null if the page is that of a removal. */
-  public static @Nullable QueueEntry queueIn(Bytes page) {
-    var tables = new Tables();
-    tables.show(CatalogEntry.decode(new Decoder(page)));
-    return Iterables.getFirst(tables.queues.sorted().values(), null);
+  public static Bytes keyOfTenant(String name) {
+    return new Tables().tenants.remove(name).key();
   }
 
-  /** The key of that account's page. */
-  public static Bytes keyOf(long account) {
-    return new Tables().accounts.remove(account).key();
+  public static Bytes keyOfAccessKey(String id) {
+    return new Tables().keys.remove(id).key();
   }
 
-  /** Null if the page is that of a removal. */
-  public static @Nullable Tenant tenantIn(Bytes page) {
+  /** With only the rows of those pages. */
+  public static Tables tablesOf(Collection<Bytes> pages) {
     var tables = new Tables();
-    tables.show(CatalogEntry.decode(new Decoder(page)));
-    return Iterables.getFirst(tables.accounts.sorted().values(), null);
+    for (var page : pages) {
+      var entry = CatalogEntry.decode(new Decoder(page));
+      if (!entry.isRemoval()) tables.show(entry);
+    }
+    return tables;
   }
 
   /** For a replica of the catalog. */

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.topic.QueueLink;
@@ -115,6 +116,11 @@ record CatalogNames(
       heirs.add(next.fresh().subject());
     }
     return heirs;
+  }
+
+  @Override
+  public boolean numbersPurges() {
+    return catalog.version().atLeast(ClusterVersion.V10);
   }
 
   @Override

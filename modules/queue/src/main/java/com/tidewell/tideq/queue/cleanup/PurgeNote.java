@@ -10,7 +10,8 @@ import com.tidewell.tideq.base.Encoder;
  * What a purge or a deletion took from one part of a queue: those of a range of messages that were
  * not finished.
  *
- * @param call the same in each part that one purge meets, and 0 for a deletion
+ * @param call the same in each part that one purge meets, and 0 for a deletion. It is even if it
+ *     is a {@linkplain #numberOf number}, and odd if purges with no ID share it, as before version 10.
  * @param afterSequence the floor before it
  * @param isHeld whether the range's bodies and records are all still there
  * @param isOverflow whether it also stands for the purges that its shard has had no room to note,
@@ -27,6 +28,25 @@ public record PurgeNote(
     boolean isHeld,
     boolean isOverflow)
     implements Encodable {
+
+  /**
+   * What tells a purge from every other. Its low half is that of the odd form, since the parts of
+   * one purge may hear of version 10 at different times.
+   *
+   * @param request differs between the purges that have one key, and is the same in all parts
+   */
+  public static long numberOf(long keyLow, long request) {
+    return (keyLow ^ ((long) Long.hashCode(request) << Integer.SIZE)) & ~1L;
+  }
+
+  public boolean isNumbered() {
+    return (call & 1) == 0;
+  }
+
+  /** By all that the two forms of a call have in common. */
+  public boolean mayBeOfOnePurgeWith(PurgeNote other) {
+    return queue.id() == other.queue.id() && (int) (call | 1) == (int) (other.call | 1);
+  }
 
   PurgeNote letGo() {
     return new PurgeNote(

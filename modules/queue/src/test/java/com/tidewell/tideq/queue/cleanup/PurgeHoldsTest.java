@@ -3,6 +3,8 @@ package com.tidewell.tideq.queue.cleanup;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.queue.QueueEngine;
@@ -52,6 +54,21 @@ class PurgeHoldsTest {
     shards.simulation.runFor(1_000);
     queueWithAMessage().purge();
     assertThat(ask(PurgeHolds::list).notes()).singleElement().matches(PurgeNote::isHeld);
+  }
+
+  @Test
+  void twoPurgesWithNoIdHaveNumbersOfTheirOwn() {
+    var queue = queueWithAMessage();
+    for (int request = 1; request <= 2; request++) {
+      long attempt = AttemptTag.doubtful(AttemptTag.ANONYMOUS, request);
+      queue.call(new Call.Purge(new DedupKey(5, 6, attempt)));
+      shards.simulation.runFor(80_000);
+      queue.send("job " + request);
+    }
+
+    var notes = ask(PurgeHolds::list).notes();
+    assertThat(notes).hasSize(2).allMatch(PurgeNote::isNumbered);
+    assertThat(notes).extracting(PurgeNote::call).doesNotHaveDuplicates();
   }
 
   private TestQueue queueWithAMessage() {

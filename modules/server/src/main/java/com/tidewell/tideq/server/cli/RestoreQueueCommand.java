@@ -143,6 +143,7 @@ final class RestoreQueueCommand implements Callable<Integer> {
     for (var waited = Stopwatch.createStarted(); waited.elapsed().compareTo(PATIENCE) < 0; ) {
       var page = session.insist("ReadQueueBackup", request);
       if (page.has("Time")) return page;
+      request.put("NextToken", page.path("NextToken").asString());
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
     throw new UserException(

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.backup.archive.PurgeLists;
 import com.tidewell.tideq.backup.archive.BadObjectException;
 import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.archive.Shelf;
@@ -58,6 +59,7 @@ final class VerifyBackupCommand implements Callable<Integer> {
       var findings = checkOf(cut, bytes, output).ofAll();
       var faults = new ArrayList<>(findings.lines(cut.catalog()));
       faults.addAll(opened.shelf().faults());
+      faults.addAll(PurgeLists.faultsIn(entry.archive()));
       String time = BackupSource.timeOf(entry.timeMillis());
       var answer = JsonMapper.shared().createObjectNode().put("time", time);
       faults.forEach(answer.put("objects", objects).put("bytes", bytes).putArray("faults")::add);

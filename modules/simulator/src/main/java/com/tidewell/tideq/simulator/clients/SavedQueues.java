@@ -91,7 +91,7 @@ record SavedQueues(World site, Archive archive, List<Event> events) {
     QueueReader reader = null;
     for (var token = SavedQueue.firstToken(-1); token.length() > 0; ) {
       if (reader == null || site.dice.oneIn(3))
-        reader = new QueueReader(archive, wanted, site.dice.powerOfTwo(10, 14));
+        reader = new QueueReader(archive, wanted, List::of, site.dice.powerOfTwo(10, 14));
       try {
         var page = reader.read(token);
         if (page.lost() > 0)
