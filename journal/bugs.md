@@ -111,6 +111,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A restore said that the old site stops, and it served on](bugs/restore-left-the-old-site-serving.md)
 - [A second restore revived revoked keys and suspended tenants](bugs/second-restore-revived-keys.md)
 - [`--before-purge` gave an earlier purge, or part of one](bugs/purge-search-trusted-clocks-and-silence.md)
+- [A restore took a finished directory for an interrupted one](bugs/restore-took-a-used-directory.md)
+- [Giving the backup new keys deleted its older cuts](bugs/second-start-expired-cuts.md)
+- [A restore sealed the old site though `master-keys` was out of date](bugs/restore-with-stale-master-keys.md)
 - [A cold copy stored its cuts in the original's backup](bugs/copy-wrote-to-the-originals-backup.md)
 - [Cuts held shards that a cold copy had undone](bugs/cuts-held-undone-shards.md)
 - [The admin key opened every backup, for good](bugs/admin-key-opened-backups.md)

@@ -4,20 +4,34 @@
 
 ## The problem
 
-`restore-queue --before-purge` exited with 0 and gave the wrong messages in five ways: see [the bug](bugs/purge-search-trusted-clocks-and-silence.md). It matched and ordered notes by their leaders' clocks, and took silence for "no purge".
+`restore-queue --before-purge` exited with 0 and gave the wrong messages in seven ways: see [the bug](bugs/purge-search-trusted-clocks-and-silence.md). It matched and ordered notes by their leaders' clocks, and took silence for "no purge".
+
+The options below were weighed by argument. Only the chosen ones were built.
 
 ## One number for all parts
 
 | Option | Against |
 |---|---|
 | The first part counts its purges, and passes the count on | A new form of the call, of its reply and of the note. A retry must get its first count again, so the stream's marks would have to keep it. |
-| An empty part leaves a note too | Tests that purge empty queues would fill the 512 notes of a shard. It does not match the parts either. |
+| Every empty part leaves a note | Tests that purge empty queues would fill the 512 notes of a shard. It does not match the parts either. |
 | **Use what the parts share already** | It tells purges apart, and does not order them. |
 
 The second look at `WideCalls` showed the number to be there. A purge with no ID has one hash for all its like, but the first part admits one *request*, and the other parts get a key with that request's tag mixed in. The note had kept only the half of the key that lacks it. It now has both, and is even, where the old form is odd. So no form changes.
 It still waits for version 10: a node of 0.4.0 would take two forms for two purges, and give a part for the whole.
 
-Order needs no counter. A later cut lists a later purge. Within one cut, two purges that met the same part are ordered by its sequence numbers, a deletion is last, and a queue that is created again has later subjects. What remains is two purges between two cuts that took messages from different parts only. That is refused, with both times.
+Order needs no counter. A later cut lists a later purge. Within one cut, two purges that met the same part are ordered by its sequence numbers, a deletion is last, and a queue that is created again has later subjects. Where none of that orders two purges, the search is refused, with both times.
+
+## Two purges at once
+
+A tester then had two clients purge one wide queue at the same moment. Each took the parts that it reached first, and the search gave one's share. Their notes look just like those of two purges in a row that each found some parts empty.
+
+| Option | Against |
+|---|---|
+| Refuse | The tenant would have to restore twice, after a plain double click. |
+| Join purges that lie within some seconds | Two in a row would be joined too, and the first one's messages would come back unasked. |
+| **A purge that finds a part empty leaves a note, if another's is still there** | One more commit in such a purge. These notes stop at a quarter of a shard's room. |
+
+Two purges are joined if their ranges overlap, or if each was first in some part. The tester's script then gave 200 of 200 for all 30 queues.
 
 ## Missing lists
 
@@ -41,4 +55,5 @@ A tenant that `catalog restore` has brought back has a new revision, and must st
 
 - Before finalizing, notes go together by their clocks. Where that leaves two readings, the search is refused.
 - A search reads the lists of 36 minutes before the purge, where it read one minute's: a retry may finish a purge so late. That was not timed against S3.
+- Two purges at once are not joined if one is held up for longer than a cut, or if sends between them leave no part in which the later was first. The later one's share is then restored, and `--until` gives the other's.
 - Messages on their way to a dead-letter queue [are not restored](undoing-a-purge.md#left).

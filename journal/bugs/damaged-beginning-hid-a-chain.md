@@ -8,7 +8,7 @@
 
 **Fix.** Any one sound object shows whose a chain is. Its cuts do not need `begun`, so the restore takes them with a warning, and `verify` names the object. A node now obeys a seal in a chain that lacks `begun`.
 
-The same mistake gave an older chain's cut when the newest chain was missing whole, when it had no cut, when `--at` named a time whose cuts had expired, and when its clock was behind. [Chains are now numbered and linked](../linking-chains.md). The first three are refused with the missing thing's name and the `--at` that takes the older cut.
+The same mistake gave an older chain's cut when the newest chain was missing whole, when it had no cut, when `--at` named a time whose cuts had expired, and when its clock was behind that of the chain before, which another tester showed. [Chains are now numbered and linked](../linking-chains.md). The first three are refused with the missing thing's name and the `--at` that takes the older cut.
 
 **Test.** `ChainsTest`. The tester's script now finds 101 messages, and the key refused.
 

@@ -3,10 +3,10 @@ package com.tidewell.tideq.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Client;
+import com.tidewell.tideq.client.Outcome;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -136,7 +136,12 @@ class RestoreQueueTest {
       try (var client = new Client(1)) {
         byte[] request = "{\"QueueUrl\":\"%s\"}".formatted(url).getBytes(UTF_8);
         var purge =
-            new Call(tenant.credentials(), Actions.sqs("PurgeQueue"), request, Call.DEFAULT_TIMEOUT, null);
+            new Call(
+                tenant.credentials(),
+                Actions.sqs("PurgeQueue"),
+                request,
+                Call.DEFAULT_TIMEOUT,
+                null);
         assertThat(client.connection(cluster.endpoint(1)).call(purge).join())
             .matches(outcome -> outcome instanceof Outcome.Answered answer && answer.isSuccess());
       }
@@ -146,7 +151,8 @@ class RestoreQueueTest {
   }
 
   @Test
-  void aTenantThatTakesADestroyedOnesAccountReadsNothingOfIt(@TempDir Path store, @TempDir Path elsewhere) throws Exception {
+  void aTenantThatTakesADestroyedOnesAccountReadsNothingOfIt(
+      @TempDir Path store, @TempDir Path elsewhere) throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1");
         var former = new Tenant(cluster)) {
       String url = former.createQueue("jobs");
@@ -166,7 +172,7 @@ class RestoreQueueTest {
       assertThat(cluster.run(purged).fails()).contains("no purge or deletion");
 
       cluster.run("tenant", "remove", name, "--now", "--yes").succeeds();
-      cluster.run("catalog", "restore", saved, "--tenant", name).succeeds();
+      cluster.run("catalog", "restore", saved, "--tenant", name, "--yes").succeeds();
       cluster.run("tenant", "resume", name).succeeds();
       assertThat(cluster.run(atCut).succeeds()).contains("Restored 1 message");
       assertThat(cluster.run(purged).succeeds()).contains("Restored 1 message");

@@ -230,6 +230,34 @@ class SiteBackupTest {
     }
   }
 
+  @Test
+  void aSecondStartKeepsTheOptionsAndNoDrillOrOldMasterKeysPassForTodays() throws Exception {
+    var store = Files.createDirectory(dir.resolve("store"));
+    try (var old = DevCluster.start(1, "--shards", "1")) {
+      old.run("backup", "start", "--to", store, "--every=1", "--keep-hours=720").succeeds();
+      assertThat(old.run("backup", "start", "--to", store).succeeds())
+          .contains("every 1 s, and cuts are kept for 720 hours");
+
+      var restore = restoring(old, store.toString(), 1);
+      var rehearsal = Stream.concat(restore.stream(), Stream.of("--rehearse")).toArray();
+      Program.run(rehearsal).succeeds();
+      assertThat(Program.run(rehearsal).fails()).contains("holds an earlier rehearsal");
+      restore.add("--old-keys");
+      assertThat(Program.run(restore.toArray()).fails()).contains("begun as a rehearsal");
+
+      String key = old.tideq("encryption", "new-key").path("keyId").asString();
+      old.run("encryption", "use", key).succeeds();
+      var _ = bytesOfNextCut(old);
+      Files.writeString(old.clusterFile().resolveSibling("master-keys"), "");
+      restore.set(restore.indexOf("--dir") + 1, dir.resolve("other"));
+      assertThat(Program.run(restore.toArray()).fails()).contains("lacks the key " + key);
+      assertThat(old.run("backup", "verify").output()).contains("lacks the key " + key);
+      try (var files = Files.walk(store)) {
+        assertThat(files.filter(file -> file.endsWith("sealed"))).isEmpty();
+      }
+    }
+  }
+
   private static long sentBy(DevCluster site, String tenant) {
     return site.admin("GetUsage", Map.of("tenant", tenant)).findValues("sent").stream()
         .mapToLong(JsonNode::asLong)

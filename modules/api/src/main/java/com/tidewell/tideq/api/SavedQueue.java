@@ -14,9 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param untilMillis the time of day after which neither is looked for
  */
 public record SavedQueue(
-    String tenant, long creation, long account, String name, boolean isBeforePurge, long untilMillis) {
+    String tenant,
+    long creation,
+    long account,
+    String name,
+    boolean isBeforePurge,
+    long untilMillis) {
   /** As a client asks for it. The cluster adds the creation. */
-  public SavedQueue(String tenant, long account, String name, boolean isBeforePurge, long untilMillis) {
+  public SavedQueue(
+      String tenant, long account, String name, boolean isBeforePurge, long untilMillis) {
     this(tenant, 0, account, name, isBeforePurge, untilMillis);
   }
 
@@ -55,7 +61,9 @@ public record SavedQueue(
     }
   }
 
-  /** The token of the first page. Only 0.4.0 goes by its time, and a negative one waits for no cut. */
+  /**
+   * The token of the first page. Only 0.4.0 goes by its time, and a negative one waits for no cut.
+   */
   public static Bytes firstToken(long wallMillis) {
     return new Encoder(Long.BYTES).fixed64(wallMillis).toBytes();
   }

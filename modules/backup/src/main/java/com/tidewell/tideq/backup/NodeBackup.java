@@ -1,7 +1,7 @@
 package com.tidewell.tideq.backup;
 
-import com.tidewell.tideq.api.TenantKey;
 import com.google.common.hash.Hashing;
+import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Errands;
@@ -98,7 +98,10 @@ public final class NodeBackup {
           coordinator = null;
           session = begun;
           node.backupDesk()
-              .readQueuesFrom(begun == null ? null : readingsOf(home, begun.archive(), node.catalog().tables()));
+              .readQueuesFrom(
+                  begun == null
+                      ? null
+                      : readingsOf(home, begun.archive(), node.catalog().tables()));
           if (begun == null) return;
           begun.watchForSeal(isSealed -> {
             if (isSealed) sealed.complete(true);
@@ -163,7 +166,11 @@ public final class NodeBackup {
 
   private QueueReadings readingsOf(Loop home, Archive archive, Tables tables) {
     return new QueueReadings(
-        home, means.errands, queue -> new QueueReader(archive, queue, () -> keyIdsOf(queue.account(), tables), means.objectBytes));
+        home,
+        means.errands,
+        queue ->
+            new QueueReader(
+                archive, queue, () -> keyIdsOf(queue.account(), tables), means.objectBytes));
   }
 
   private static List<String> keyIdsOf(long account, Tables tables) {

@@ -1,13 +1,13 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.queue.cleanup.PurgeNote;
-import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Purged.Standing;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.queue.cleanup.PurgeNote;
 import com.tidewell.tideq.queue.retry.LookUps;
 import com.tidewell.tideq.queue.store.Profile;
 import com.tidewell.tideq.queue.store.Spaces;
@@ -190,7 +190,8 @@ final class Management {
         () ->
             shard
                 .purgeHolds()
-                .note(exchange.subject(), callOf(key, reply.attempt()), last, exchange.ifSure(purge));
+                .note(
+                    exchange.subject(), callOf(key, reply.attempt()), last, exchange.ifSure(purge));
     shard.arrivalNoter().awaitNotes(exchange.ifSure(note));
   }
 

@@ -13,7 +13,9 @@ import java.util.List;
  * @param listedBeforeMillis the time of the last cut before it with a list of purges. It is -1 if
  *     none is known, as in a manifest of 0.4.0, which reads no further than the parts.
  */
-public record Manifest(long timeMillis, List<Part> parts, long listedBeforeMillis, boolean hasPurges) implements Encodable {
+public record Manifest(
+    long timeMillis, List<Part> parts, long listedBeforeMillis, boolean hasPurges)
+    implements Encodable {
   public Manifest(long timeMillis, List<Part> parts) {
     this(timeMillis, parts, -1, false);
   }

@@ -59,18 +59,23 @@ public final class Trail implements AutoCloseable {
   /** Why a site with none of those addresses might serve on in spite of a seal, or empty. */
   public String whyUnstoppable(List<String> heir) throws IOException {
     if (!breach.isEmpty()) return breach;
-    var last = Iterables.getLast(sequels, null);
     if (newest().hasSeal()) {
       // The same addresses cannot serve twice.
-      return last != null && last.kind() == Sequel.Kind.RESTORED && overlap(last.site(), heir)
+      return isLastRestoredAt(heir)
           ? ""
           : "an earlier restore has made a site that is not backed up here";
     }
-    if (last != null) return "the backup was stopped, so its site looks for no seal";
+    if (!sequels.isEmpty()) return "the backup was stopped, so its site looks for no seal";
     // It may be the very site that this restore has made on other hosts.
     return overlap(Shelf.beginningOf(newest()).site(), heir)
         ? "a site at the new addresses is backed up here already"
         : "";
+  }
+
+  /** Whether the last thing that happened to the backup was a restore at those addresses. */
+  public boolean isLastRestoredAt(List<String> heir) {
+    var last = Iterables.getLast(sequels, null);
+    return last != null && last.kind() == Sequel.Kind.RESTORED && overlap(last.site(), heir);
   }
 
   /** Stops whichever site looks for a seal, in favour of the one at those addresses. */

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.backup.cut;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.backup.archive.BadObjectException;
@@ -12,6 +11,7 @@ import com.tidewell.tideq.cluster.rpc.RpcExchange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -221,7 +221,9 @@ final class Round {
   }
 
   private void publish() {
-    var cut = new Manifest(timeMillis, List.copyOf(tip.parts.values()), tip.listedMillis, !purges.isEmpty());
+    var cut =
+        new Manifest(
+            timeMillis, List.copyOf(tip.parts.values()), tip.listedMillis, !purges.isEmpty());
     session.errands.run(
         session.home,
         () -> {

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.backup.archive.BadObjectException;
 import com.tidewell.tideq.backup.archive.Errands;
 import com.tidewell.tideq.backup.archive.Part;
+import com.tidewell.tideq.backup.archive.PurgeLists;
 import com.tidewell.tideq.backup.archive.Records;
 import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.base.Bytes;
@@ -65,7 +66,7 @@ public record CutCheck(Cut cut, Errands errands, LongConsumer progress) {
       if (part.repack() == null) continue;
       for (var name : Run.namesOf(part.repack().runs())) look(findings, () -> archive.read(name));
     }
-    for (long time : archive.cutsWithPurges()) look(findings, () -> archive.purges(time));
+    PurgeLists.faultsIn(archive).forEach(findings::fault);
     return findings;
   }
 

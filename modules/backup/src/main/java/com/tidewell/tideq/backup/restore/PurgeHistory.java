@@ -1,6 +1,7 @@
 package com.tidewell.tideq.backup.restore;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multimaps;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.SavedQueue;
@@ -105,7 +106,7 @@ final class PurgeHistory {
     // A note is listed until its shard hears that a cut has it, and only its first cut counts.
     newest =
         listed.values().stream()
-            .filter(each -> isInTime(each.note()))
+            .filter(each -> isWanted(each.note()))
             .mapToInt(Listed::index)
             .max()
             .orElse(-1);
@@ -118,13 +119,14 @@ final class PurgeHistory {
   /** The one of just the wanted time, else the last up to it. Null if there is none. */
   @Nullable Purge last() {
     for (var each : listed.values()) {
-      if (each.note().wallMillis() == wanted.untilMillis())
-        return Purge.around(each, listed.values());
+      if (isWanted(each.note()) && each.note().wallMillis() == wanted.untilMillis())
+        return Purge.around(each, listed.values()).joinedWith(purgesIn(each.index(), 1));
     }
+    var near = purgesIn(newest, 1);
     var rivals =
-        listed.values().stream()
-            .filter(each -> each.index() == newest && isInTime(each.note()))
-            .map(each -> Purge.around(each, listed.values()))
+        purgesIn(newest, 0).stream()
+            .filter(purge -> purge.taken().stream().anyMatch(each -> isWanted(each.note())))
+            .map(purge -> purge.joinedWith(near))
             .distinct()
             .toList();
     if (rivals.isEmpty()) return null;
@@ -134,9 +136,20 @@ final class PurgeHistory {
         "The backup cannot tell which purge of %s was the last. Give the time of one: %s."
             .formatted(
                 wanted.name(),
-                (last.isEmpty() ? rivals : last).stream()
-                    .map(each -> QueueSearch.textOf(each.timeMillis()))
-                    .collect(Collectors.joining(", "))));
+                (last.isEmpty() ? rivals : last)
+                    .stream()
+                        .map(each -> QueueSearch.textOf(each.timeMillis()))
+                        .collect(Collectors.joining(", "))));
+  }
+
+  /** Those that took something, by a note in that cut or so many from it. */
+  private List<Purge> purgesIn(int index, int distance) {
+    var byCall = Multimaps.index(listed.values(), each -> each.note().call());
+    return listed.values().stream()
+        .filter(each -> !each.note().isEmpty() && Math.abs(each.index() - index) <= distance)
+        .map(each -> Purge.around(each, byCall.get(each.note().call())))
+        .distinct()
+        .toList();
   }
 
   /** One in which a later purge may lie, that the caller would rather have. */
@@ -201,7 +214,7 @@ final class PurgeHistory {
     return other >= 0 && cuts.get(one).archive().equals(cuts.get(other).archive());
   }
 
-  private boolean isInTime(PurgeNote note) {
-    return note.wallMillis() <= wanted.untilMillis();
+  private boolean isWanted(PurgeNote note) {
+    return !note.isEmpty() && note.wallMillis() <= wanted.untilMillis();
   }
 }

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.backup.restore;
 
 import com.google.common.collect.Iterables;
-import java.util.function.Supplier;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.SavedQueue;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

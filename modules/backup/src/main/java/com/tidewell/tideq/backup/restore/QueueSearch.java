@@ -94,10 +94,13 @@ record QueueSearch(Shelf shelf, SavedQueue wanted, List<String> keyIds) {
               .formatted(time));
     return new Plan(
         new SavedQueue.Found(purge.timeMillis(), queue == null ? null : queue.settings()),
-        purge.parts().values().stream()
+        purge.taken().stream()
             .map(each ->
                 new Source(
-                    cuts.get(each.index()), each.note().part().shard(), each.subject(), each.note()))
+                    cuts.get(each.index()),
+                    each.note().part().shard(),
+                    each.subject(),
+                    each.note()))
             .toList());
   }
 

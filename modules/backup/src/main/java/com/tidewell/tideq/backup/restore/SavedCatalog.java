@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * What one cut's catalog says of a wanted queue, and of whoever had its account then.
  *
  * @param entry null unless the queue was there, and the caller's
- * @param creation that of the tenant as the cut has it, or {@link Long#MAX_VALUE} if that is not the
- *     caller
+ * @param creation that of the tenant as the cut has it, or {@link Long#MAX_VALUE} if that is not
+ *     the caller
  */
 record SavedCatalog(@Nullable QueueEntry entry, long creation) {
   /**
@@ -37,7 +37,8 @@ record SavedCatalog(@Nullable QueueEntry entry, long creation) {
     var tables = CatalogImage.tablesOf(pages.rows.values());
     long creation = tables.tenants.revisionOf(wanted.tenant());
     return creation == wanted.creation() || !tables.keys.sorted().isEmpty()
-        ? new SavedCatalog(tables.queues.get(new QueueName(wanted.account(), wanted.name())), creation)
+        ? new SavedCatalog(
+            tables.queues.get(new QueueName(wanted.account(), wanted.name())), creation)
         : new SavedCatalog(null, Long.MAX_VALUE);
   }
 

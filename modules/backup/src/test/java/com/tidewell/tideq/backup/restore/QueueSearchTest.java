@@ -3,37 +3,37 @@ package com.tidewell.tideq.backup.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.tidewell.tideq.cluster.catalog.CatalogImage;
-import com.tidewell.tideq.backup.archive.Run;
-import com.tidewell.tideq.backup.archive.Records;
-import com.tidewell.tideq.backup.archive.PurgeLists;
-import com.tidewell.tideq.base.Encoder;
-import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.api.TenantKey;
-import com.tidewell.tideq.api.Scope;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import com.google.common.base.Splitter;
-import java.nio.file.Files;
-import java.util.ArrayList;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.SavedQueue;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Manifest;
 import com.tidewell.tideq.backup.archive.Part;
+import com.tidewell.tideq.backup.archive.PurgeLists;
+import com.tidewell.tideq.backup.archive.Records;
+import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.archive.Shelf;
 import com.tidewell.tideq.backup.store.Place;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.cluster.catalog.CatalogImage;
 import com.tidewell.tideq.queue.cleanup.PurgeNote;
 import com.tidewell.tideq.raft.log.Lineage;
 import com.tidewell.tideq.raft.log.SnapshotPoint;
 import com.tidewell.tideq.raft.membership.Membership;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueueSearchTest {
   private static final Owner JOBS = new Owner(1, 7, "jobs");
@@ -167,6 +167,30 @@ class QueueSearchTest {
   }
 
   @Test
+  void twoPurgesAtOnceThatShareThePartsComeBackTogether() throws IOException {
+    cut(100_000, numbered(1, 0, 10, 95_000), numbered(1, 1, 10, 95_002).after(10));
+    cut(110_000, numbered(2, 0, 10, 95_001).after(10), numbered(2, 1, 10, 95_001));
+    assertThat(find(LAST).sources()).extracting(QueueSearch.Source::shard).containsExactly(0, 1);
+
+    cut(200_000);
+    cut(
+        210_000,
+        numbered(3, 0, 20, 205_000),
+        numbered(3, 1, 20, 205_000),
+        numbered(4, 0, 20, 205_001));
+    assertThat(find(LAST).sources()).extracting(QueueSearch.Source::shard).containsExactly(0, 1);
+  }
+
+  @Test
+  void anEmptyNoteOrdersTwoPurgesAndIsNoPurgeItself() throws IOException {
+    var second = numbered(2, 1, 10, 94_000);
+    var third = numbered(3, 1, 10, 99_000).after(10);
+    cut(100_000, numbered(1, 0, 10, 95_000), numbered(2, 0, 10, 96_000).after(10), second, third);
+
+    assertThat(find(LAST).sources()).extracting(QueueSearch.Source::purge).containsExactly(second);
+  }
+
+  @Test
   void aPurgeIsOnlyForItsTenantsLifeOrForOneThatHasItsKeys() throws IOException {
     creation = 2;
     key = "former";
@@ -227,7 +251,10 @@ class QueueSearchTest {
     var own = new TenantKey(key, Bytes.utf8("secret"), 7, Scope.ALL, 0, TenantKey.NEVER);
     var rows = new Encoder(0);
     for (var edit : List.of(tables.tenants.put("acme", 7L), tables.keys.put(key, own)))
-      Records.writeRow(rows, edit.key(), new Encoder(0).bytes(edit.key()).number(creation).bytes(edit.value()).toBytes());
+      Records.writeRow(
+          rows,
+          edit.key(),
+          new Encoder(0).bytes(edit.key()).number(creation).bytes(edit.value()).toBytes());
     var run = new Run(timeMillis, 1, 1, rows.size());
     assertThat(archive.create(run.name(0), rows.toBytes())).isTrue();
     var point = new SnapshotPoint(1, 1, 0, Membership.ofVoters(List.of(1)));
@@ -241,7 +268,7 @@ class QueueSearchTest {
   private static PurgeNote numbered(long request, int shard, long lastSequence, long millis) {
     var part = new com.tidewell.tideq.api.Part(shard, 10 + shard);
     long call = PurgeNote.numberOf(1, request);
-    return new PurgeNote(JOBS, part, call, 0, lastSequence, millis, 0, true, false);
+    return new PurgeNote(JOBS, part, call, lastSequence - 10, lastSequence, millis, 0, true, false);
   }
 
   private static PurgeNote purge(int shard, long millis) {

@@ -1,19 +1,16 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import java.util.Collection;
-import com.google.common.collect.Iterables;
-import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.storage.Storage;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The catalog as the pages of a backup have it, for the nodes that are restored from it. */
 public final class CatalogImage {

@@ -49,7 +49,9 @@ public final class BackupDesk {
     if (reader == null)
       job.reject(
           "Messages are not backed up. An operator turns that on with 'tideq backup start'.");
-    else reader.read(job, queue.ofCreation(catalog.tables().tenants.revisionOf(queue.tenant())), token);
+    else
+      reader.read(
+          job, queue.ofCreation(catalog.tables().tenants.revisionOf(queue.tenant())), token);
   }
 
   /** Null while no backup is set. Safe for any thread. */

@@ -1,9 +1,9 @@
 package com.tidewell.tideq.cluster.hosting;
 
-import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.topic.QueueLink;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;

@@ -80,11 +80,12 @@ public final class PurgeHolds {
     var owner = profile.owner();
     long floor = stores.state().floor(Spaces.messages(subject)).key();
     boolean isFull = notes.size() >= MOST_NOTES;
-    if (!isBackedUp.getAsBoolean()
-        || owner == null
-        || profile.isTopic()
-        || floor >= lastSequence
-        || isEmpty(subject, lastSequence)
+    if (!isBackedUp.getAsBoolean() || owner == null || profile.isTopic()) {
+      done.accept(true);
+      return;
+    }
+    boolean takesNothing = floor >= lastSequence || isEmpty(subject, lastSequence);
+    if ((takesNothing && !followsAnother(subject, call))
         || (isFull && notes.values().stream().anyMatch(each -> each.note.isOverflow()))) {
       done.accept(true);
       return;
@@ -98,11 +99,11 @@ public final class PurgeHolds {
             owner,
             part,
             call,
-            floor,
+            takesNothing ? lastSequence : floor,
             lastSequence,
             wallMillis,
             stores.stateMillis(),
-            /* isHeld= */ !isFull,
+            /* isHeld= */ !isFull && !takesNothing,
             /* isOverflow= */ isFull),
         done);
   }
@@ -158,6 +159,21 @@ public final class PurgeHolds {
     if (notes.isEmpty() || isReviewDue) return;
     isReviewDue = true;
     stores.loop().schedule(REVIEW_MILLIS, this::review);
+  }
+
+  /**
+   * Two purges at once may each be the first in some parts of a wide queue, which only their notes
+   * in the others can show. Those never take much of the room, and wait for version 10.
+   */
+  private boolean followsAnother(long subject, long call) {
+    if ((call & 1) != 0 || notes.size() >= MOST_NOTES / 4) return false;
+    var own =
+        notes.values().stream()
+            .map(Stored::note)
+            .filter(note -> note.part().subject() == subject)
+            .toList();
+    return own.stream().noneMatch(note -> note.call() == call)
+        && own.stream().anyMatch(note -> note.isNumbered() && !note.isEmpty());
   }
 
   /** So that a second purge, or a deletion, does not hide the one that mattered. */

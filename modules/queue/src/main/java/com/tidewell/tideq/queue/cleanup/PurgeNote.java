@@ -10,8 +10,8 @@ import com.tidewell.tideq.base.Encoder;
  * What a purge or a deletion took from one part of a queue: those of a range of messages that were
  * not finished.
  *
- * @param call the same in each part that one purge meets, and 0 for a deletion. It is even if it
- *     is a {@linkplain #numberOf number}, and odd if purges with no ID share it, as before version 10.
+ * @param call the same in each part that one purge meets, and 0 for a deletion. It is even if it is
+ *     a {@linkplain #numberOf number}, and odd if purges with no ID share it, as before version 10.
  * @param afterSequence the floor before it
  * @param isHeld whether the range's bodies and records are all still there
  * @param isOverflow whether it also stands for the purges that its shard has had no room to note,
@@ -39,6 +39,11 @@ public record PurgeNote(
     return (keyLow ^ ((long) Long.hashCode(request) << Integer.SIZE)) & ~1L;
   }
 
+  /** Such a note shows only that its purge came to this part after another had. */
+  public boolean isEmpty() {
+    return afterSequence >= lastSequence;
+  }
+
   public boolean isNumbered() {
     return (call & 1) == 0;
   }
@@ -48,7 +53,12 @@ public record PurgeNote(
     return queue.id() == other.queue.id() && (int) (call | 1) == (int) (other.call | 1);
   }
 
-  PurgeNote letGo() {
+  public PurgeNote after(long sequence) {
+    return new PurgeNote(
+        queue, part, call, sequence, lastSequence, wallMillis, stateMillis, isHeld, isOverflow);
+  }
+
+  public PurgeNote letGo() {
     return new PurgeNote(
         queue, part, call, afterSequence, lastSequence, wallMillis, stateMillis, false, isOverflow);
   }

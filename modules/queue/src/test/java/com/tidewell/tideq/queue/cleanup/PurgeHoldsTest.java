@@ -3,10 +3,10 @@ package com.tidewell.tideq.queue.cleanup;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.api.retry.DedupKey;
-import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.queue.QueueEngine;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
@@ -69,6 +69,24 @@ class PurgeHoldsTest {
     var notes = ask(PurgeHolds::list).notes();
     assertThat(notes).hasSize(2).allMatch(PurgeNote::isNumbered);
     assertThat(notes).extracting(PurgeNote::call).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPurgeThatFindsNothingLeavesANoteOnlyBehindAnothers() {
+    var queue = queueWithAMessage();
+    queue.purge();
+    queue.purge();
+    var listing = ask(PurgeHolds::list);
+    assertThat(listing.notes()).extracting(PurgeNote::isEmpty).containsExactly(false, true);
+
+    var _ =
+        ask(holds -> {
+          holds.saved(listing.throughKey());
+          return true;
+        });
+    shards.simulation.runFor(1_000);
+    queue.purge();
+    assertThat(ask(PurgeHolds::list).notes()).isEmpty();
   }
 
   private TestQueue queueWithAMessage() {

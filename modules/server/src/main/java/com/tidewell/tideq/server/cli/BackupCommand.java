@@ -17,6 +17,7 @@ import com.tidewell.tideq.server.BackupRuntime;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.cli.BackupSource.Current;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
@@ -38,6 +39,9 @@ import tools.jackson.databind.json.JsonMapper;
 final class BackupCommand extends Subcommand {
   private static final Duration FIRST_CUT = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration USUAL_EVERY = Duration.ofSeconds(10);
+  private static final Duration USUAL_KEEP = Duration.ofHours(24);
+  private static final double HOUR_MILLIS = 3_600_000;
   private static final int MOST_HOURS = 24 * 30;
 
   @Command(
@@ -56,26 +60,35 @@ final class BackupCommand extends Subcommand {
       @Option(
               names = "--keep-hours",
               paramLabel = "N",
-              defaultValue = "24",
-              description = "Older cuts are deleted (default: ${DEFAULT-VALUE}).")
-          double keepHours,
+              description = "Older cuts are deleted (default: as it is set, else 24).")
+          @Nullable Double keepHours,
       @Option(
               names = "--every",
               paramLabel = "SECONDS",
-              defaultValue = "10",
-              description = "From 1 to 30 (default: ${DEFAULT-VALUE}).")
-          int everySeconds,
+              description = "From 1 to 30 (default: as it is set, else 10).")
+          @Nullable Integer everySeconds,
       @Mixin Output output)
       throws IOException {
-    UserException.require(everySeconds >= 1 && everySeconds <= 30, "--every must be from 1 to 30");
     UserException.require(
-        keepHours > 0 && keepHours <= MOST_HOURS,
+        everySeconds == null || (everySeconds >= 1 && everySeconds <= 30),
+        "--every must be from 1 to 30");
+    UserException.require(
+        keepHours == null || (keepHours > 0 && keepHours <= MOST_HOURS),
         "--keep-hours must be above 0, and at most " + MOST_HOURS);
     var place = options.placeAt(to);
     var before = Current.of(tideq());
     long nowMillis = System.currentTimeMillis();
     var site = site();
-    var here = settingAt(before, place);
+    var former = settingOf(before);
+    var here = former.filter(each -> each.place().isSameStore(place));
+    long everyMillis =
+        everySeconds != null
+            ? everySeconds * 1000L
+            : former.map(Setting::everyMillis).orElse(USUAL_EVERY.toMillis());
+    long keepMillis =
+        keepHours != null
+            ? Math.round(keepHours * HOUR_MILLIS)
+            : former.map(Setting::keepMillis).orElse(USUAL_KEEP.toMillis());
     try (var store = place.open()) {
       Archive archive;
       try {
@@ -93,8 +106,8 @@ final class BackupCommand extends Subcommand {
               site,
               kept.map(Setting::startedMillis).orElse(nowMillis),
               lastMillis,
-              everySeconds * 1000L,
-              Math.round(keepHours * Duration.ofHours(1).toMillis()));
+              everyMillis,
+              keepMillis);
       String row = Base64.getEncoder().encodeToString(setting.close(before.envelope()).toArray());
       replace(before.row(), row);
       var first = awaitCut(archive, lastMillis);
@@ -112,10 +125,13 @@ final class BackupCommand extends Subcommand {
       output.print(
           answer,
           _ ->
-              "The cluster is backed up to %s every %d s. %s\nA restore needs founding.yaml, cluster.json and any master-keys. Keep them away from this site."
+              "The cluster is backed up to %s every %d s, and cuts are kept for %s hours. %s\nA restore needs founding.yaml, cluster.json and any master-keys. Keep them away from this site."
                   .formatted(
                       place,
-                      everySeconds,
+                      everyMillis / 1000,
+                      BigDecimal.valueOf(keepMillis / HOUR_MILLIS)
+                          .stripTrailingZeros()
+                          .toPlainString(),
                       first.isPresent()
                           ? "A cut is stored."
                           : "Nothing can be restored until 'tideq backup list' shows the first cut."));
@@ -173,11 +189,10 @@ final class BackupCommand extends Subcommand {
     return shelf.begin(store, envelope, site, new SecureRandom().nextLong());
   }
 
-  /** The setting so far, if it names that place. */
-  private static Optional<Setting> settingAt(Current current, Place place) throws IOException {
+  private static Optional<Setting> settingOf(Current current) throws IOException {
     if (current.row().isEmpty()) return Optional.empty();
     try {
-      return Optional.of(current.setting()).filter(each -> each.place().isSameStore(place));
+      return Optional.of(current.setting());
     } catch (BadObjectException _) {
       return Optional.empty();
     }

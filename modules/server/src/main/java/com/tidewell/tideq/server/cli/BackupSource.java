@@ -4,18 +4,23 @@ import com.tidewell.tideq.backup.Setting;
 import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Shelf;
 import com.tidewell.tideq.backup.archive.Trail;
+import com.tidewell.tideq.backup.restore.Cut;
 import com.tidewell.tideq.backup.store.Place;
 import com.tidewell.tideq.backup.store.Store;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.encryption.MasterKey;
+import com.tidewell.tideq.server.MasterKeyFile;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.YamlFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +93,23 @@ final class BackupSource {
     var current = Current.of(tideq);
     return Opened.at(
         from == null ? current.setting().place() : store.placeAt(from), current.envelope);
+  }
+
+  /** For the {@code master-keys} that a restore with these options would take. */
+  List<String> lackingMasterKeys(Cut cut, Tideq tideq) throws IOException {
+    return lackingMasterKeys(cut, founding != null ? founding : tideq.clusterFile());
+  }
+
+  /** If there is no such file beside that one, the nodes get their keys in another way. */
+  static List<String> lackingMasterKeys(Cut cut, Path beside) throws IOException {
+    var file = beside.resolveSibling(MasterKeyFile.NAME);
+    if (!Files.exists(file)) return List.of();
+    var held = new MasterKeyFile(file).ids();
+    return cut.catalog().tables().masterKeys.sorted().values().stream()
+        .map(MasterKey::show)
+        .filter(id -> !held.contains(id))
+        .map(id -> "%s lacks the key %s, which the cut uses".formatted(file, id))
+        .toList();
   }
 
   /** What {@code --at} names, or the end of time. */

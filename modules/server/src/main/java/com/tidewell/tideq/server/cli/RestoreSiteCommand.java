@@ -137,6 +137,7 @@ final class RestoreSiteCommand implements Callable<Integer> {
       var site = plan(old, cut, hosts, trail);
       String time = note.time();
       if (begun == null) note.write(dir);
+      else requireResumable(begun, trail, hosts, site);
       restoreNodes(cut, site);
       writeOperatorsFiles(site);
       if (cut.manifest().parts().stream().anyMatch(part -> !part.lost().isEmpty()))
@@ -155,15 +156,35 @@ final class RestoreSiteCommand implements Callable<Integer> {
   private RestoreNote decide(Shelf shelf, Trail trail, Founding old, Hosts hosts)
       throws IOException {
     var chosen = shelf.cutAt(BackupSource.millisOf(at));
+    var cut = read(chosen);
+    var lacking = BackupSource.lackingMasterKeys(cut, foundingFile);
+    UserException.require(
+        lacking.isEmpty(),
+        String.join("; ", lacking)
+            + ". Use today's file. If that key is lost for good, move the file away, and give it to each node yourself.");
     if (!rehearses) {
-      var cut = read(chosen);
       var site = plan(old, cut, hosts, trail);
       var _ = withAccessOf(cut, laterThan(chosen, trail));
       requireRestorable(cut, site);
       stopOldSite(trail, old, site);
       chosen = shelf.cutAt(BackupSource.millisOf(at));
     }
-    return RestoreNote.of(chosen, manner(), laterThan(chosen, trail));
+    return RestoreNote.of(chosen, manner(), hosts, laterThan(chosen, trail));
+  }
+
+  /** A directory that an earlier restore or drill has left must not pass for today's. */
+  private void requireResumable(RestoreNote begun, Trail trail, Hosts hosts, NewSite site) {
+    boolean isFinished =
+        Files.exists(dir.resolve("cluster.json"))
+            && (only == null
+                || only.stream().allMatch(node -> Files.exists(NodeConfig.file(nodeDir(node)))));
+    UserException.require(
+        rehearses ? !isFinished : trail.isLastRestoredAt(site.addresses()),
+        "%s holds an earlier %s, of the cut of %s. Choose another --dir."
+            .formatted(dir, rehearses ? "rehearsal" : "restore", begun.time()));
+    UserException.require(
+        begun.hosts().equals(RestoreNote.textOf(hosts)),
+        dir + " was begun with other hosts. Give the same, or choose another --dir.");
   }
 
   private void stopOldSite(Trail trail, Founding old, NewSite site) throws IOException {
@@ -234,7 +255,7 @@ final class RestoreSiteCommand implements Callable<Integer> {
   private Shelf.Entry choose(Shelf shelf, RestoreNote note) throws IOException {
     UserException.require(
         note.manner().equals(manner()),
-        "%s was begun as a %s. Run it in the same way, or choose another --dir."
+        "%s was begun as a %s. For anything else, choose another --dir."
             .formatted(dir, note.manner()));
     var cut = shelf.cutAt(BackupSource.millisOf(at == null ? note.time() : at));
     UserException.require(

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.backup.archive.PurgeLists;
 import com.tidewell.tideq.backup.archive.BadObjectException;
 import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.archive.Shelf;
@@ -50,7 +49,8 @@ final class VerifyBackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (var opened = source.open(Objects.requireNonNull(parent).tideq())) {
+    var tideq = Objects.requireNonNull(parent).tideq();
+    try (var opened = source.open(tideq)) {
       var entry = opened.shelf().cutAt(BackupSource.millisOf(at));
       var cut = read(entry);
       var runs = cut.manifest().runs();
@@ -59,7 +59,8 @@ final class VerifyBackupCommand implements Callable<Integer> {
       var findings = checkOf(cut, bytes, output).ofAll();
       var faults = new ArrayList<>(findings.lines(cut.catalog()));
       faults.addAll(opened.shelf().faults());
-      faults.addAll(PurgeLists.faultsIn(entry.archive()));
+      boolean isStoreSound = faults.isEmpty();
+      faults.addAll(source.lackingMasterKeys(cut, tideq));
       String time = BackupSource.timeOf(entry.timeMillis());
       var answer = JsonMapper.shared().createObjectNode().put("time", time);
       faults.forEach(answer.put("objects", objects).put("bytes", bytes).putArray("faults")::add);
@@ -69,8 +70,11 @@ final class VerifyBackupCommand implements Callable<Integer> {
               faults.isEmpty()
                   ? "The cut of %s is whole: %s, %s."
                       .formatted(time, Terminal.counted(objects, "object"), Terminal.bytes(bytes))
-                  : "%s\nThe cut of %s %s. Run 'tideq backup stop' and 'start', which stores everything anew."
-                      .formatted(String.join("\n", faults), time, wordsFor(findings.verdict())));
+                  : isStoreSound
+                      ? String.join("\n", faults) + "\nKeep today's master-keys with founding.yaml."
+                      : "%s\nThe cut of %s %s. Run 'tideq backup stop' and 'start', which stores everything anew."
+                          .formatted(
+                              String.join("\n", faults), time, wordsFor(findings.verdict())));
       return faults.isEmpty() ? 0 : 1;
     }
   }
