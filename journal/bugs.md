@@ -73,6 +73,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A resumed tenant got 403, and a deleted key still worked](bugs/nodes-answered-by-a-lagging-copy.md)
 - [A state store went on while its stream had yet to diverge](bugs/state-went-on-without-its-twin.md)
 - [Witnesses passed an old disk whose last writes they had not heard of](bugs/witnesses-passed-an-old-disk.md)
+- [The manual's HTTP/2 advice failed stored sends with older JavaScript SDKs](bugs/older-javascript-dropped-calls.md)
 - [Behind HAProxy, one odd request cut other tenants' calls](bugs/odd-request-cut-a-shared-connection.md)
 - [The balancer refused a stored send with a 408](bugs/balancer-refused-a-stored-send.md)
 - [A repack dropped a live message, and `verify` called the cuts whole](bugs/repack-dropped-the-last-send.md)

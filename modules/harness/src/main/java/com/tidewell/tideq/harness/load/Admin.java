@@ -70,6 +70,17 @@ public final class Admin {
     change("SetQuotas", Map.of("name", tenant.name(), "storedMb", mostMb));
   }
 
+  /** No bytes stand for no limit. */
+  public void limitRates(Tenant tenant, int requests, int bytes, int connections) {
+    change(
+        "SetQuotas",
+        Map.of(
+            "name", tenant.name(),
+            "requestsPerSecond", requests,
+            "bytesPerSecond", bytes,
+            "connections", connections));
+  }
+
   public void awaitMasterKey(String id) {
     Wait.until(
         "every node to hold key " + id,

@@ -9,7 +9,7 @@ import java.nio.file.Path;
  * @param dir an empty directory, for the nodes, their logs and the history
  * @param small whether to use sizes that suit two cores and a test suite
  * @param seed chooses the faults. Real processes and threads do not replay exactly.
- * @param seconds how long {@code random} goes on making faults
+ * @param seconds how long {@code random} and {@code forward} go on making faults
  * @param nodes how many nodes {@code random} has
  */
 public record Options(

@@ -36,6 +36,7 @@ public enum Scenario {
   LAGGING_CANDIDATE(Elections::laggingCandidate),
   RETENTION(Limits::retention),
   SPENT_QUOTA(Limits::spentQuota),
+  FORWARD(Forwarding::run),
   CONTENDED_RECEIVE(Leases::contendedReceive),
   EXPIRY_RACE(Leases::expiryRace),
   DEEP_PURGE(Backlogs::deepPurge),
