@@ -2,6 +2,7 @@ package com.tidewell.tideq.server.forward;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -28,7 +29,11 @@ final class QueueFacts {
     boolean isTurn = nowMillis - last >= PERIOD_MILLIS && readMillis.compareAndSet(last, nowMillis);
     if (!isTurn && !arn.isEmpty()) return true;
     var names = Map.of("AttributeNames", List.of("QueueArn", "VisibilityTimeout"));
-    var attributes = receiver.insist("GetQueueAttributes", names, isWanted).path("Attributes");
+    // Once they are known, trouble with this call must not keep a worker from its jobs.
+    var hasTried = new AtomicBoolean();
+    BooleanSupplier mayTry =
+        () -> isWanted.getAsBoolean() && (arn.isEmpty() || !hasTried.getAndSet(true));
+    var attributes = receiver.insist("GetQueueAttributes", names, mayTry).path("Attributes");
     if (attributes.has("QueueArn")) {
       retrySeconds = attributes.path("VisibilityTimeout").asInt();
       arn = attributes.path("QueueArn").asString();

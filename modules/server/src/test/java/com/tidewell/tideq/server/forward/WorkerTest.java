@@ -146,6 +146,17 @@ class WorkerTest {
         .isBetween(43_000_000L, 43_200_000L);
   }
 
+  @Test
+  void jobsGoOnWhileTheQueuesAttributesCannotBeReadAgain() throws Exception {
+    var busy = refusal(503, "ServiceUnavailable", "");
+    world.at(1_000, () -> world.fault = call -> call.action().startsWith("Get") ? busy : null);
+    world.at(70_000, () -> world.add("job"));
+
+    world.run(world.forwarder(90), 80_000);
+
+    assertRanOnceInHiding(world.jobs.getFirst());
+  }
+
   private static void assertRanOnceInHiding(FakeWorld.Job job) {
     assertThat(job.hasLapsed).as("it lapsed").isFalse();
     assertThat(job.runs).isEqualTo(1);
