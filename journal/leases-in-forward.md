@@ -35,3 +35,23 @@ What that costs:
 ## Deletes
 
 A delete is tried until it is answered. Once it is late, no worker of the command receives, since that could bring the same message back. So one silent part of a wide queue stops the command's receives from the others too, while it holds a finished job of that part.
+
+## Under faults
+
+`bin/faults forward` has two commands work a FIFO queue of 10,000 jobs, some of two minutes. Each round hangs a node for 30 s, cuts a command off for 45 s, and sets three tight quotas for 100 s. One run each, with seed 1:
+
+| Build | Rounds | Verdict |
+|---|---|---|
+| 0.4.0 | 2 | 170 deliveries too many |
+| This design | 4, in 750 s | None |
+
+## Speed
+
+Messages of 4 KB a second, to a Python handler that does nothing. Both commands used the same three nodes, alternately, on four cores of a busy shared machine.
+
+| Workers | 0.4.0 | This design |
+|---|---|---|
+| 1 | 865, 877, 1,036 | 523, 584, 787 |
+| 8 | 434, 442, 450 | 427, 418, 435 |
+
+One worker loses a third, for the renewal before each post. Eight were slower than one in both builds, probably because of that handler, so their row shows little.

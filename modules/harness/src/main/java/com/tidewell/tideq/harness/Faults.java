@@ -49,7 +49,9 @@ public final class Faults implements Callable<Integer> {
   @Option(names = "--seed", description = "Chooses the faults. Default: a new one.")
   private long seed = ThreadLocalRandom.current().nextLong(1_000_000);
 
-  @Option(names = "--seconds", description = "How long random and forward go on (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--seconds",
+      description = "How long random and forward go on (${DEFAULT-VALUE}).")
   private int seconds = 120;
 
   @Option(names = "--nodes", description = "How many nodes random has (${DEFAULT-VALUE}).")

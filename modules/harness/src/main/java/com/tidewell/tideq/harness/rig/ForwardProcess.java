@@ -31,7 +31,8 @@ public final class ForwardProcess implements Closeable {
     direct.withNodes(nodes).write(file);
     var command =
         new ArrayList<>(
-            List.of(Build.current().launcher().toString(), "--cluster", file.toString(), "forward"));
+            List.of(
+                Build.current().launcher().toString(), "--cluster", file.toString(), "forward"));
     command.addAll(arguments);
     var builder =
         new ProcessBuilder(command)
