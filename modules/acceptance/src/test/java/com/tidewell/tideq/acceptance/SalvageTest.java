@@ -2,18 +2,21 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
+import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Node 3 accepts the loss of nodes 1 and 2, which then serve by themselves, and so diverge. */
@@ -80,6 +83,61 @@ class SalvageTest {
       assertThat(imported.findValuesAsString("Body")).containsExactly("first", "second");
       assertThat(imported.findValuesAsString("StringValue")).containsExactly("7", "7");
     }
+  }
+
+  @Test
+  void aCopyWhoseLogIsCutShortIsNotCalledWhole() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      cluster.tideq("queue", "create", "jobs");
+      cluster.tideq("send", "jobs", "order");
+      cluster.kill(1);
+      try (var logs = Files.list(cluster.nodeDir(1).resolve("data/log"))) {
+        for (var log : logs.toList()) Program.run("truncate", "-s", "-4096", log).succeeds();
+      }
+
+      assertThat(salvage(cluster).fails()).contains("The copy is damaged");
+      assertThat(dir.resolve("salvaged/node1/done")).doesNotExist();
+    }
+  }
+
+  /** A longer retention is cut to seconds above the message's age, just before the node dies. */
+  @Test
+  void noMessageExpiresWhileItsCopyIsRead() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "1");
+        var sqs = cluster.sdk(1).build()) {
+      sqs.createQueue(r -> r.queueName("jobs"));
+      var sinceSend = Stopwatch.createStarted();
+      sqs.sendMessage(r -> r.queueUrl("jobs").messageBody("order"));
+      sqs.createQueue(r -> r.queueName("backlog"));
+      var ten =
+          IntStream.range(0, 10)
+              .mapToObj(i ->
+                  SendMessageBatchRequestEntry.builder()
+                      .id("e" + i)
+                      .messageBody("is read first")
+                      .build())
+              .toList();
+      for (int i = 0; i < 3_000; i++) sqs.sendMessageBatch(r -> r.queueUrl("backlog").entries(ten));
+      Thread.sleep(Math.max(0, 60_000 - sinceSend.elapsed().toMillis()));
+      sqs.sendMessage(r -> r.queueUrl("jobs").messageBody("brings the log's time up to date"));
+      var retention = Map.of("MessageRetentionPeriod", "" + (sinceSend.elapsed().toSeconds() + 4));
+      sqs.setQueueAttributes(r -> r.queueUrl("jobs").attributesWithStrings(retention));
+      cluster.ids().forEach(cluster::kill);
+
+      salvage(cluster).succeeds();
+
+      assertThat(bodies(dir.resolve("salvaged/node1/messages/dev/jobs.jsonl"))).contains("order");
+    }
+  }
+
+  private Program salvage(DevCluster cluster) throws Exception {
+    return cluster.run(
+        "salvage",
+        cluster.nodeDir(1),
+        "--to",
+        dir.resolve("salvaged"),
+        "--port=" + FreePorts.take(3),
+        "--stand-in-mb=256");
   }
 
   private static void diverge(DevCluster cluster) throws Exception {

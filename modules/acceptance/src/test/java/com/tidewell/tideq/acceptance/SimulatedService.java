@@ -128,6 +128,7 @@ final class SimulatedService {
             600_000,
             Weighing.DEFAULT,
             ViewCaps.DEFAULT,
+            /* expiresMessages= */ true,
             () -> new PayloadMatcher(keyring, SECRET, (_, _, _) -> false),
             Audience::admits);
     var tap =

@@ -23,6 +23,7 @@ import java.util.function.Supplier;
  * @param cpuMillis the CPU time that this process has used
  * @param memoryBytes what {@link NodeMemory} divides
  * @param replaceAfterMillis how long a node may be down before its replicas are rebuilt elsewhere
+ * @param expiresMessages false only on a copy that is being read out
  * @param matchers makes one for each loop
  * @param admitsTopic whether a queue's policy lets a topic deliver to it
  */
@@ -38,6 +39,7 @@ public record NodeSpec(
     long replaceAfterMillis,
     Weighing weighing,
     ViewCaps viewCaps,
+    boolean expiresMessages,
     Supplier<Matcher> matchers,
     BiPredicate<Owner, Queue> admitsTopic) {
   public static final long DEFAULT_REPLACE_AFTER_MILLIS = 600_000;

@@ -307,6 +307,7 @@ public final class TestCluster {
             replaceAfterMillis,
             WEIGHING,
             viewCaps,
+            /* expiresMessages= */ true,
             () -> matchers.apply(id),
             (_, queue) -> !queue.settings().documents().containsKey("Policy"));
     Network dialled =

@@ -19,7 +19,8 @@ public record EngineLimits(
     BodyMemory bodyBytes,
     int loadSteps,
     QueueMemory memory,
-    ViewCaps caps) {
+    ViewCaps caps,
+    boolean expiresMessages) {
   /** About what the engine and its host keep for a receive that waits, with room to spare. */
   public static final int WAITING_RECEIVE_BYTES = 1024;
 
@@ -37,6 +38,7 @@ public record EngineLimits(
         new BodyMemory(bodyBytes * 3 / 2, bodyBytes / 2, 1),
         loadSteps,
         memory,
-        caps);
+        caps,
+        /* expiresMessages= */ true);
   }
 }

@@ -13,17 +13,34 @@ public final class NodeChildren {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final int LOG_LINES_SHOWN = 5;
 
+  private static final String SCRATCH_COPY = "TIDEQ_SCRATCH_COPY";
+
+  private final boolean areScratchCopies;
   private final Map<Path, Process> processes = new ConcurrentHashMap<>();
   private volatile boolean stopping;
 
+  /**
+   * Scratch copies are there only to be read out, however long that takes. Their messages do not
+   * expire, and no backup's seal stops them.
+   */
+  public NodeChildren(boolean areScratchCopies) {
+    this.areScratchCopies = areScratchCopies;
+  }
+
+  /** Whether this process was started as one. */
+  static boolean isScratchCopy() {
+    return System.getenv(SCRATCH_COPY) != null;
+  }
+
   /** Returns the node's process ID. */
   public long start(Path nodeDir) throws IOException {
-    var process =
+    var builder =
         new ProcessBuilder(
                 System.getProperty("tideq.launcher"), "node", "--dir", nodeDir.toString())
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(log(nodeDir).toFile()))
-            .start();
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log(nodeDir).toFile()));
+    if (areScratchCopies) builder.environment().put(SCRATCH_COPY, "1");
+    var process = builder.start();
     processes.put(nodeDir, process);
     var _ =
         process

@@ -58,7 +58,7 @@ public final class NodeProcess {
     masterKeys.load(server.keyring());
     masterKeys.follow(server.keyring());
     node = server.node();
-    server.backup().whenSealed(() -> SiteSeal.obey(nodeDir));
+    if (!NodeChildren.isScratchCopy()) server.backup().whenSealed(() -> SiteSeal.obey(nodeDir));
     addresses.learnFrom(node::peerAddress);
     var _ = server.servePeers();
     new MoveWatch(configFile, config, server).start();

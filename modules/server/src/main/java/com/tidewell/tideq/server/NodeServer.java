@@ -122,6 +122,7 @@ public final class NodeServer implements AutoCloseable {
             config.replaceAfterMillis(),
             Weighing.DEFAULT,
             ViewCaps.DEFAULT,
+            !NodeChildren.isScratchCopy(),
             () -> new PayloadMatcher(keyring, config.secretBytes(), this::mayHaveInherited),
             Audience::admits);
     var raftSettings = ShardSizes.raft(spec);

@@ -42,7 +42,8 @@ public record ShardSizes(
             new BodyMemory(forCalls(node, Share.BODIES), forCalls(node, Share.MOVES), shards),
             Math.clamp(node.bytes() / MEMORY_BYTES_PER_LOAD_STEP, 1, 8192),
             memory,
-            spec.viewCaps());
+            spec.viewCaps(),
+            spec.expiresMessages());
     long statePages = node.bytes(Share.STATE_CACHES) / shards / STATE_PAGE_BYTES;
     return new ShardSizes(
         StreamSettings.of(node.bytes(Share.STREAM_CACHES) / shards, dedupBudget),

@@ -15,6 +15,8 @@ public final class Retention {
    */
   private static final long STEP_MILLIS = 1000;
 
+  private static final long CENTURY_MILLIS = 100 * 365 * 86_400_000L;
+
   private final Stores stores;
 
   public Retention(Stores stores) {
@@ -89,6 +91,6 @@ public final class Retention {
   }
 
   private static long retentionMillis(QueueView view) {
-    return view.rules().retentionSeconds() * 1000L;
+    return view.context.expiresMessages ? view.rules().retentionSeconds() * 1000L : CENTURY_MILLIS;
   }
 }

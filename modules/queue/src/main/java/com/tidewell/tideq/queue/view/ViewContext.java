@@ -14,6 +14,7 @@ public final class ViewContext {
   private static final int WALK_SLICES_PER_TURN = 8;
 
   public final Stores stores;
+  public final boolean expiresMessages;
   final QueueMemory memory;
   final ViewCaps caps;
   final Reservations reservations = new Reservations();
@@ -22,7 +23,8 @@ public final class ViewContext {
 
   private final MessageRecord record = new MessageRecord();
 
-  ViewContext(Stores stores, QueueMemory memory, ViewCaps caps) {
+  ViewContext(Stores stores, QueueMemory memory, ViewCaps caps, boolean expiresMessages) {
+    this.expiresMessages = expiresMessages;
     this.stores = stores;
     this.memory = memory;
     this.caps = caps;

@@ -89,7 +89,8 @@ public final class Views implements Stream.Listener, StateStore.Listener {
     this.limits = limits;
     this.stores = stores;
     this.observer = observer;
-    this.context = new ViewContext(stores, limits.memory(), limits.caps());
+    this.context =
+        new ViewContext(stores, limits.memory(), limits.caps(), limits.expiresMessages());
   }
 
   public void start() {

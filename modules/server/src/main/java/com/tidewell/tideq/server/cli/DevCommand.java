@@ -41,7 +41,7 @@ final class DevCommand implements Callable<Integer> {
 
   @Spec private @Nullable CommandSpec command;
 
-  private final NodeChildren children = new NodeChildren();
+  private final NodeChildren children = new NodeChildren(/* areScratchCopies= */ false);
 
   @Override
   public Integer call() throws IOException, InterruptedException {

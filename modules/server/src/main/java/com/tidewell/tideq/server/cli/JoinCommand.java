@@ -101,7 +101,7 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
     boolean drainsFirst = isJoining(added);
     if (drainsFirst) drainReplaced();
     if (start) {
-      var children = new NodeChildren();
+      var children = new NodeChildren(/* areScratchCopies= */ false);
       record(node.withPid(children.start(dir.toAbsolutePath())));
       Readiness.await(List.of(node.endpoint()), cluster.trust(), children);
       if (isJoining(added)) added = awaitJoined(id, children);

@@ -20,9 +20,11 @@ import java.util.stream.Collectors;
  * A stopped node's directory, which is only read.
  *
  * @param shards those that it has a replica of, whether or not they are placed there
+ * @param damage what a start would find, and leave out with all that follows it
  * @param fingerprint tells it from an earlier or later copy of the same node
  */
-public record NodeCopy(Path dir, NodeConfig config, Set<Integer> shards, String fingerprint) {
+public record NodeCopy(
+    Path dir, NodeConfig config, Set<Integer> shards, List<String> damage, String fingerprint) {
 
   /** Refuses the directory of a node that runs. */
   public static NodeCopy read(Path dir) throws IOException {
@@ -34,13 +36,13 @@ public record NodeCopy(Path dir, NodeConfig config, Set<Integer> shards, String 
     UserException.require(
         Files.exists(data.resolve("identity")), data + " holds no node's data. Copy all of it.");
     try (var disk = LocalDisk.openToInspect(data)) {
+      var report = new Inspector(disk).report();
       var shards =
-          new Inspector(disk)
-              .report().groups().stream()
-                  .filter(each -> each.group() >= 0)
-                  .map(each -> Groups.shardOf(each.group()))
-                  .collect(Collectors.toSet());
-      return new NodeCopy(dir.toRealPath(), config, shards, fingerprintOf(data));
+          report.groups().stream()
+              .filter(each -> each.group() >= 0)
+              .map(each -> Groups.shardOf(each.group()))
+              .collect(Collectors.toSet());
+      return new NodeCopy(dir.toRealPath(), config, shards, report.problems(), fingerprintOf(data));
     }
   }
 

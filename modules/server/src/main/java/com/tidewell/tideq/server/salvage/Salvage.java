@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -111,7 +112,14 @@ public final class Salvage implements AutoCloseable {
       var catalog = out.resolve("catalog.backup");
       Files.deleteIfExists(catalog);
       means.commands.backUpCatalog(sandbox.clusterFile(), catalog);
-      return new Harvest(file, client, admin, out).run();
+      var harvest = new Harvest(file, client, admin, out).run();
+      var damage =
+          copy.damage().stream()
+              .map(each ->
+                  "The copy is damaged, so its latest messages may be missing: %s. Salvage another node's too."
+                      .formatted(each));
+      return new Outcome(
+          harvest.messages, Stream.concat(damage, harvest.problems.stream()).toList());
     }
   }
 

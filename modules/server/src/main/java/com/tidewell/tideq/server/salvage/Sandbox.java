@@ -41,7 +41,7 @@ final class Sandbox implements AutoCloseable {
   private final Authority authority = Authority.create();
   private final List<Integer> ids;
   private final Set<Integer> running = new TreeSet<>();
-  private final NodeChildren children = new NodeChildren();
+  private final NodeChildren children = new NodeChildren(/* areScratchCopies= */ true);
   private final Thread atExit = new Thread(children::kill, "sandbox");
 
   /** It starts no node yet, and clears what an earlier one has left in that directory. */

@@ -45,7 +45,7 @@ public final class QueueDump {
     return count;
   }
 
-  /** Empty if the message has expired meanwhile. */
+  /** Empty if the message has left meanwhile. */
   private static List<JsonNode> read(
       RemoteQueue queue, JsonNode listed, AtomicReference<UserException> failure) {
     String id = listed.path("MessageId").asString();

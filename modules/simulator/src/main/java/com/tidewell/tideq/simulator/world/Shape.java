@@ -101,6 +101,7 @@ public record Shape(
         replaceAfterMillis,
         weighing,
         ViewCaps.DEFAULT,
+        /* expiresMessages= */ true,
         () -> Matcher.RAW,
         hasGateways ? Audience::admits : (_, _) -> true);
   }
