@@ -10,6 +10,7 @@ import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.gateway.actions.Context;
 import com.tidewell.tideq.gateway.actions.Doubt;
 import com.tidewell.tideq.gateway.actions.Exchange;
+import com.tidewell.tideq.gateway.actions.Kind;
 import com.tidewell.tideq.gateway.actions.Outcome;
 import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.gateway.auth.Signature;
@@ -83,7 +84,8 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
 
   @Override
   public boolean usesReceipts() {
-    return exchange.usesReceipts();
+    var kind = exchange.foreseeKind();
+    return kind == Kind.DELETE || kind == Kind.CHANGE_VISIBILITY;
   }
 
   @Override
@@ -93,7 +95,9 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
 
   @Override
   public Runnable prepareRefusal(Throwable reason) {
-    var others = Doubt.ofUnadmitted(call, signature, tenants, reason);
+    var others =
+        Doubt.ofUnadmitted(call, signature, tenants, reason)
+            .or(Doubt.ofThrottledPoll(exchange, reason));
     return call.holdRefusal(failures.answer(call.headers(), call.id(), reason, others));
   }
 

@@ -349,6 +349,26 @@ class KeysAndQuotasTest {
     assertThat(call(TENANT, "SendMessage", SEND).code()).isEqualTo("RequestThrottled");
   }
 
+  /** Celery's receives have no ID, and its worker ends at any 4xx but 408. */
+  @Test
+  void aThrottledReceiveGets503InBothProtocols() {
+    node.loop.runFor(1_000);
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(1, 100, 100, 0)));
+    call(TENANT, "SendMessage", SEND);
+    byte[] form = "Action=ReceiveMessage&QueueUrl=app-jobs".getBytes(UTF_8);
+    var sockets =
+        List.of(
+            node.connect().write(node.request("ReceiveMessage", POLL)),
+            node.connect().write(node.sign(TENANT, TestNode.head("/"), form)));
+    node.loop.runFor(2_000);
+
+    for (var socket : sockets) {
+      var refused = socket.read();
+      assertThat(refused.status()).isEqualTo(503);
+      assertThat(refused.head()).contains("RequestThrottled", "Retry-After: 1");
+    }
+  }
+
   @Test
   void aFloodOfDeletesGetsOneBurstAndThenTheQuota() {
     node.loop.runFor(1_000);

@@ -74,6 +74,12 @@ public final class Doubt {
         .or(ofTurnedAway(call.headers(), failure));
   }
 
+  /** Celery's worker ends at a 403, so a receive with no ID is told what one with an ID is. */
+  public static Trace ofThrottledPoll(Exchange unstarted, Throwable failure) {
+    return unknownIf(
+        Refusals.isError(failure, SqsError.THROTTLED) && unstarted.foreseeKind() == Kind.RECEIVE);
+  }
+
   /** The call has {@code begun} if the failure came from what its action found in the cluster. */
   public static Trace ofAdmitted(Exchange exchange, Throwable failure, boolean begun) {
     var ofKey =

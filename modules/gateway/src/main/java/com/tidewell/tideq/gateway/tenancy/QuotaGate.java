@@ -27,9 +27,6 @@ public final class QuotaGate {
   /** A second's receives can bring ten times as many messages, each with a delete of its own. */
   private static final long RECEIPTS_CREDIT_MILLIS = 10_000;
 
-  /** Ten receipts with the longest IDs fit, in any protocol. */
-  private static final int MOST_RECEIPTS_BYTES = 8 << 10;
-
   private final SqsException overRate =
       SqsError.THROTTLED.because("The tenant is over its quota of requests a second.");
   private final SqsException overBytes =
@@ -92,8 +89,7 @@ public final class QuotaGate {
    * polls can take. A debt of bytes does not stop them, since receives can run up any.
    */
   private boolean mayFinishJobs(Permit permit, long excessCalls) {
-    return permit.bodyBytes <= MOST_RECEIPTS_BYTES
-        && excessCalls <= permit.mostCalls()
+    return excessCalls <= permit.mostCalls()
         && permit.caller.usage.owesLessThan(RECEIPTS_CREDIT_MILLIS, loop)
         && permit.applicant.usesReceipts();
   }
