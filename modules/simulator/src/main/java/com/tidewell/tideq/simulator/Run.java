@@ -113,6 +113,7 @@ final class Run {
     else if (dice.oneIn(4)) restoreOneBackupAgainAndAgain(backup);
     else if (dice.oneIn(2)) boundAStall();
     if (backup != null) backup.demandAWholeArchive();
+    if (ShortDisksRun.isPartOf(world)) catchUpOnShortDisks();
     if (!ReuseRun.isPartOf(world)) return;
     phase("dedup IDs are used again");
     new ReuseRun(world, raftWatch, this::recover).play(workload::makeRoomInCatalog);
@@ -206,6 +207,15 @@ final class Run {
     for (int strikes = dice.between(0, 2); strikes > 0; strikes--) nemesis.strike();
     recover();
     queues.demandThemBack();
+    audit.demandEqualReplicas();
+  }
+
+  private void catchUpOnShortDisks() {
+    recover();
+    workload.makeRoomInCatalog();
+    phase("a deep replica catches up on short disks");
+    new ShortDisksRun(world).play();
+    recover();
     audit.demandEqualReplicas();
   }
 

@@ -34,6 +34,7 @@ class SimulationTest {
             "bodies silently damaged",
             "copies of bodies read",
             "cold reads",
+            "catch-ups on short disks",
             "crashes during recovery",
             "losses of data",
             "refused DISK_FULL",
