@@ -106,6 +106,9 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [On nearly full disks a deep replica never caught up](bugs/short-disks-never-caught-up.md)
 - [A replica that answered late was never offered its snapshot](bugs/late-answer-got-no-snapshot.md)
+- [On full disks, purging the largest queues freed nothing](bugs/purge-freed-nothing.md)
+- [`status` called a sound disk damaged](bugs/freed-log-called-damage.md)
+- [One full disk widened a small queue for good](bugs/one-full-disk-widened-a-queue.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [After a loss of the state store alone, an added shard was not asked for its moves](bugs/state-loss-missed-an-added-shard.md)
 - [Handshakes lost their limit on a saturated node](bugs/handshakes-lost-their-limit.md)

@@ -35,6 +35,10 @@ On three real nodes with disks of 1,000 MB, 725 used, and one tenant that sent 1
 
 A slow replica that still gains now sets the pace of the largest tenants, on short disks. A send pays one more pass over its followers, which was not timed.
 
+## Tests
+
+`CatchUpOnShortDisksTest`, and `ReclaimTest` for the bound. The simulator has a last chapter, `ShortDisksRun`, in about one seed of 25. All of its first six seeds failed after the claim had been built: for [another bug](bugs/late-answer-got-no-snapshot.md), or the first wrong guess above.
+
 ## What is left
 
 These are from reading.

@@ -128,6 +128,10 @@ final class ColdFiles {
     return file(number).bytes >= file(number).syncedBytes;
   }
 
+  synchronized boolean isInUse(long number) {
+    return files.containsKey(number);
+  }
+
   synchronized int count() {
     return files.size();
   }

@@ -84,6 +84,8 @@ final class Compactor {
   /** If so, no body is given time to die, and copying is urgent. Later it would find no room. */
   private boolean isCrowded;
 
+  private boolean repacksDenseFiles;
+
   /** What copies have lately taken of their originals in the log: a third, for tiny bodies. */
   private double copyShare;
 
@@ -144,6 +146,8 @@ final class Compactor {
     var segments = reclaimer.unwanted();
     long inLog = segments.stream().mapToLong(file -> reclaimer.liveBytes(file.number())).sum();
     isCrowded = inLog * CROWDED_DIVISOR > room.comfortableBytes();
+    // Copies in the log would be as dense again, and any may take the room that a claim needs.
+    repacksDenseFiles = room.isPressed() && copiesGoCold() && !reclaimer.holdsClaimedLog();
     for (var files : List.of(segments, reclaimer.thinColdFiles())) {
       for (var file : files) {
         long live = reclaimer.liveBytes(file.number());
@@ -167,12 +171,18 @@ final class Compactor {
 
   private boolean isDue(Source source) {
     double share = source.liveShare();
-    if (room.isShort()) return share <= Reclaimer.MOST_LIVE_SHARE || shrinks(source);
+    if (room.isShort())
+      return isWorthItsRoom(source)
+          || (repacksDenseFiles && share <= Reclaimer.MOST_LIVE_SHARE_WHEN_PRESSED);
     if (!Addresses.isCold(source.number))
       return isOld(source) && (source.liveQuarters() == 1 || sorts());
     if (room.bytes() < room.logBytes()) return share <= THIN_SHARE_WHEN_HALF_FULL;
     // One that is being drained will soon be gone anyway.
     return share <= THIN_SHARE && isOld(source);
+  }
+
+  private boolean isWorthItsRoom(Source source) {
+    return source.liveShare() <= Reclaimer.MOST_LIVE_SHARE || shrinks(source);
   }
 
   /** Whether a segment that is too full to copy frees room all the same, or has yet to show it. */
@@ -241,10 +251,13 @@ final class Compactor {
     var chosen = new ArrayList<Source>();
     long takenBytes = 0;
     long mostBytes = Math.max(settings.segmentBytes(), roundBytes());
+    // Dense files free little, so their copies must not take what small tenants still have.
+    long mostWithDense = Math.min(mostBytes, Math.max(2L * settings.segmentBytes(), room.unreservedBytes() / 4));
     for (var source : due) {
       long roomBytes = roomFor(source) / 2;
       // The first may be larger than today's segments.
-      long budgetBytes = takenBytes == 0 ? roomBytes : Math.min(mostBytes, roomBytes);
+      long roundBytes = isWorthItsRoom(source) ? mostBytes : mostWithDense;
+      long budgetBytes = takenBytes == 0 ? roomBytes : Math.min(roundBytes, roomBytes);
       if (takenBytes + source.liveBytes > budgetBytes) continue;
       takenBytes += source.liveBytes;
       chosen.add(source);

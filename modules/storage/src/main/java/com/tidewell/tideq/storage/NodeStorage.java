@@ -81,7 +81,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     writer.afterEachSync(checkpointer::noteSync);
     writer.waitWhile(checkpointer::holdsLogBack);
     scrubber = new PageScrubber(recovered.pages());
-    var coldReads = new ColdReads(disk, logId, buffer, ahead, settings, reclaimer::noteDamage);
+    var coldReads = new ColdReads(disk, logId, buffer, ahead, settings, reclaimer::noteFailedRead);
     shared =
         new Group.Shared(
             settings,

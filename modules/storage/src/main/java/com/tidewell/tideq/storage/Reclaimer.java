@@ -27,6 +27,9 @@ final class Reclaimer {
   /** A file with more live bytes than this is not worth copying for its room. */
   static final double MOST_LIVE_SHARE = 0.8;
 
+  /** The same while tenants are refused. A byte that is freed then costs up to 32 of copies. */
+  static final double MOST_LIVE_SHARE_WHEN_PRESSED = 0.97;
+
   private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
 
   /** A cold file counts as lying still while its live share stays within one of these. */
@@ -112,9 +115,10 @@ final class Reclaimer {
           damaged.size());
   }
 
-  /** Safe for any thread. A segment that has merely been freed is forgotten again. */
-  void noteDamage(long segment) {
-    damaged.add(segment);
+  /** Safe for any thread. Peers ask for log that has been freed, which is no damage. */
+  void noteFailedRead(long segment) {
+    if (Addresses.isCold(segment) ? coldFiles.isInUse(segment) : segments.isInUse(segment))
+      damaged.add(segment);
   }
 
   /** Safe for any thread. */
@@ -195,6 +199,11 @@ final class Reclaimer {
     return unwanted.reversed();
   }
 
+  /** Whether some segments stay only for a peer that catches up. */
+  boolean holdsClaimedLog() {
+    return firstClaimedSegment() < firstUncoveredSegment;
+  }
+
   private long firstClaimedSegment() {
     if (!room.bearsClaims()) return Long.MAX_VALUE;
     return Addresses.segment(groups.claimFrom(Addresses.start(firstUnbrokenSegment)));
@@ -219,7 +228,7 @@ final class Reclaimer {
     double share = (double) liveBytes(coldFile) / Math.max(1, coldFiles.bytes(coldFile));
     long band = (long) (share * BANDS);
     var before = thinColdFiles.get(coldFile);
-    if (share > MOST_LIVE_SHARE) thinColdFiles.remove(coldFile);
+    if (share > MOST_LIVE_SHARE_WHEN_PRESSED) thinColdFiles.remove(coldFile);
     else if (before == null || before.band != band)
       thinColdFiles.put(coldFile, new Thin(band, worker.nowMillis()));
   }

@@ -19,6 +19,8 @@ final class Room {
   /** Tenants are refused from about a sixteenth, and dead records must have gone before that. */
   private static final int SHORT_DIVISOR = 12;
 
+  private static final int PRESSED_DIVISOR = 14;
+
   private final StorageSettings settings;
   private final LongSupplier maxBytes;
   private final LogBuffer buffer;
@@ -138,6 +140,11 @@ final class Room {
         (leftBytes - (logBytes - freedBytes) / SHORT_DIVISOR)
             / (SHORT_DIVISOR + 1)
             * SHORT_DIVISOR);
+  }
+
+  /** Whether tenants are refused, or are about to be. */
+  boolean isPressed() {
+    return unreservedBytes() <= logBytes / PRESSED_DIVISOR && isShort();
   }
 
   boolean isNearlyShort() {

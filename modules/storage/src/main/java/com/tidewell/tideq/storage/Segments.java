@@ -180,6 +180,10 @@ final class Segments {
     }
   }
 
+  boolean isInUse(long number) {
+    return inUse.containsKey(number);
+  }
+
   Collection<Segment> newestFirst() {
     return inUse.descendingMap().values();
   }

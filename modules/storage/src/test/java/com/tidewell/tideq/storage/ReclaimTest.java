@@ -65,6 +65,36 @@ class ReclaimTest {
   }
 
   @Test
+  void readOfAFreedRecordIsNoSignOfDamage() {
+    var record = node.commit(1, "a");
+    node.churn(2, 1_000_000);
+
+    assertThat(node.read(1, record)).isNull();
+
+    assertThat(node.storage.stats().damagedSegments()).isZero();
+  }
+
+  @Test
+  void claimedLogTakesTheRoomOfSendsButLeavesMostOfTheReserve() {
+    var wanted = node.commit(1, "wanted");
+    node.group(1).claimFrom(wanted.address());
+    node.disk.leaveFree(SETTINGS.reserveBytes() * 3 / 2);
+    node.simulation.runFor(1_000);
+    while (!node.group(1).isFull()) node.churn(2, 4_000);
+    node.simulation.runFor(5_000);
+    assertThat(node.read(1, wanted)).isNotNull();
+
+    for (int i = 0; i < 100; i++) {
+      node.churn(2, 4_000);
+      node.simulation.runFor(100);
+      assertThat(node.group(1).isExhausted()).isFalse();
+    }
+
+    assertThat(node.read(1, wanted)).isNull();
+    assertThat(node.group(1).isFull()).as("a claim with a hole holds nothing").isFalse();
+  }
+
+  @Test
   void logIsKeptForLaggingPeersWithinItsBound() {
     var wanted = node.commit(1, "wanted");
     node.group(1).keepFrom(wanted.address());
@@ -126,6 +156,46 @@ class ReclaimTest {
     assertThat(small.storage.stats().roomBytes()).isGreaterThan(SETTINGS.reserveBytes() * 5 / 4);
     var unread = second.verifyBodies();
     small.simulation.runUntil(() -> unread.get() == 0);
+  }
+
+  @Test
+  void fullDiskGetsBackATenthThatIsSpreadOverAllFilesAndThenRests() {
+    var small = TestNode.started(1, SETTINGS.withMaxDiskBytes(16 << 20));
+    var shelf = new Shelf(small.group(1), new Shelf.History());
+    for (int round = 0; round < 5; round++) {
+      while (!small.group(1).isFull()) {
+        shelf.add();
+        small.simulation.runFor(20);
+      }
+      small.simulation.runFor(10_000);
+    }
+    long liveBytes = small.storage.stats().liveBytes();
+
+    shelf.removeOneIn(10);
+    small.simulation.runFor(60_000);
+
+    assertThat(small.group(1).roomBytes()).isGreaterThan(liveBytes / 20);
+    long copiedBytes = small.storage.stats().evacuatedBytes();
+    small.simulation.runFor(60_000);
+    assertThat(small.storage.stats().evacuatedBytes()).isEqualTo(copiedBytes);
+    var unread = shelf.verifyBodies();
+    small.simulation.runUntil(() -> unread.get() == 0);
+  }
+
+  @Test
+  void fullDiskWithNothingDeadStopsCopying() {
+    var small = TestNode.started(1, SETTINGS.withMaxDiskBytes(4 << 20));
+    var shelf = new Shelf(small.group(1), new Shelf.History());
+    while (!small.group(1).isFull()) {
+      shelf.add();
+      small.simulation.runFor(20);
+    }
+    small.simulation.runFor(120_000);
+    long copiedBytes = small.storage.stats().evacuatedBytes();
+
+    small.simulation.runFor(60_000);
+
+    assertThat(small.storage.stats().evacuatedBytes()).isEqualTo(copiedBytes);
   }
 
   /** In the later cases, one old segment has more survivors than a new one holds. */

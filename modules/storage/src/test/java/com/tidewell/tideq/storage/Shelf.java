@@ -89,6 +89,12 @@ final class Shelf {
     take(new Step(Verb.REMOVE, item == null ? index.firstKey() : item));
   }
 
+  void removeOneIn(int every) {
+    for (int item : List.copyOf(index.keySet())) {
+      if (item % every == 0) take(new Step(Verb.REMOVE, item));
+    }
+  }
+
   private void take(Step step) {
     var head =
         new Encoder(16).number(history.steps.size()).choice(step.verb).number(step.item).toBytes();

@@ -109,10 +109,14 @@ public final class AutoWidener {
             held,
             shard ->
                 shard.getValue() > DEEP_TIMES_MEAN * mean
-                    && catalog.topology().placement(shard.getKey()).replicas().stream()
-                        .anyMatch(node ->
-                            room.getOrDefault(node, Long.MAX_VALUE)
-                                < ROOM_TIMES_DEEP * shard.getValue())));
+                    && mostHaveLess(shard.getKey(), room, ROOM_TIMES_DEEP * shard.getValue())));
+  }
+
+  /** A shard goes by the room of its majority, so one full disk says nothing of its backlog. */
+  private boolean mostHaveLess(int shard, Map<Integer, Long> room, long bytes) {
+    var nodes = catalog.topology().placement(shard).replicas();
+    return nodes.stream().filter(node -> room.getOrDefault(node, Long.MAX_VALUE) < bytes).count()
+        > nodes.size() / 2;
   }
 
   private void widenBusy(Survey survey, int widest, long now) {

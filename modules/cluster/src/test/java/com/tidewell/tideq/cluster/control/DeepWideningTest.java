@@ -54,6 +54,17 @@ class DeepWideningTest {
   }
 
   @Test
+  void oneDiskThatAnotherProgramFillsWidensNoSmallQueue() {
+    limitDisks();
+    int shard = TestCluster.shardOf(cluster.create(1, "jobs"));
+    fill("jobs", 10, 0);
+
+    cluster.disk(cluster.hosts(shard).getLast()).leaveFree(0);
+
+    assertThat(fill("jobs", 100, 1_000).parts()).hasSize(1);
+  }
+
+  @Test
   void deadLetterQueueStaysNarrow() {
     limitDisks();
     var rule = new Rules.DeadLetter(cluster.create(1, "dead").parts().getFirst(), 1);
