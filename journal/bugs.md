@@ -109,6 +109,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [On full disks, purging the largest queues freed nothing](bugs/purge-freed-nothing.md)
 - [`status` called a sound disk damaged](bugs/freed-log-called-damage.md)
 - [One full disk widened a small queue for good](bugs/one-full-disk-widened-a-queue.md)
+- [After a loss, a replaced tail ran a job twice, or swallowed a send](bugs/replaced-tail-met-the-newer-store.md)
 - [A device with no room stalls its node](bugs/device-with-no-room.md)
 - [After a loss of the state store alone, an added shard was not asked for its moves](bugs/state-loss-missed-an-added-shard.md)
 - [Handshakes lost their limit on a saturated node](bugs/handshakes-lost-their-limit.md)

@@ -34,7 +34,7 @@ A first attempt under a unique invocation ID can be late, or a proxy's repeat. I
 
 | Case | One history | The other, with the same bytes | Why the double is chosen |
 |---|---|---|---|
-| A first attempt in the tail, whose lost retry a worker holds, or had moved to a shard that lost the arrival too | The entry never committed, and the lease or move is its retry's. | The entry was acknowledged, and the lease or move is another lost send's. Neither names a key: only the lost rows did. | To drop the entry would lose an acknowledged send. |
+| A first attempt in the tail of a survivor that [heard no later leader](bugs/replaced-tail-met-the-newer-store.md), whose lost retry a worker holds, or had moved to a shard that lost the arrival too | The entry never committed, and its retry was delivered or moved. | The entry was acknowledged, and never delivered. The lease or move was only on the lost disks. | To drop the entry would lose an acknowledged send. |
 | A first attempt with no dedup ID, signed after the recovery by its sender's clock | The clock is ahead, a proxy held the request, and its retry is lost. | The clock is right, and the send is new. | To refuse it would refuse every send, for as long as a signature may be ahead. |
 
 ## Arrivals with no note

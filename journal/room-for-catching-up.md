@@ -21,7 +21,7 @@ A replica stops asking while its disk is stalled or exhausted, if the snapshot's
 
 ## Wrong guesses
 
-- **That the room of a majority would do.** A trusted laggard takes no log, so it has room, and with one more node it made a majority. The other node filled, gave up the claim, and got the lead back when its peer filled in turn. Two seeds of six showed that. Now, while a follower is being restored, the room is that of the replicas which carry the commits.
+- **That the room of a majority would do.** A trusted laggard takes no log, so it has room, and with one more node it made a majority. The other node filled, gave up the claim, and got the lead back when its peer filled in turn. Two seeds of six failed until this was changed, and we traced one. Now, while a follower is being restored, the room is that of the replicas which carry the commits.
 - **That the first test's refusals after the catch-up were the claim's.** On disks of 8 MB, the log of one checkpoint spans the gap between *short* and *refused*. The test has 16 MB.
 
 ## Cost

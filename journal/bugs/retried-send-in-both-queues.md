@@ -51,7 +51,7 @@ Our first three forms of its test proved nothing. In two the shard had never tra
 
 ## What remains
 
-[Later work](../missing-evidence.md#first-attempts-in-the-tail) closed three gaps: doubtful IDs, tails of over 32,768 sends, and a subscription's dead-letter queue. These are from reading. Each leaves a double, and loses nothing.
+[Later work](../missing-evidence.md#first-attempts-in-the-tail) closed three gaps: doubtful IDs, tails of over 32,768 sends, and a subscription's dead-letter queue. These are from reading. Each leaves a double, loses nothing, and needs a survivor that [heard no later leader](replaced-tail-met-the-newer-store.md). The shared hash has a known-bug test.
 
 - The retry came more than a window after the first attempt, or shared its hash with another call.
 - The move's target lost its inbox row too.

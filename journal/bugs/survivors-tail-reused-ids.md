@@ -70,4 +70,4 @@ From reading, a key's row does not wake the sweeper. It stays until a move or a 
 
 From reading, a tail's copy whose queue was deleted after taking the retry goes to the subscription's dead-letter queue, which has no row of its key.
 
-From reading, sequence numbers can also mislead a state store that survives from the newer history beside a stream from the older one. That takes two different survivors, or a cut of one group alone.
+From reading, sequence numbers can also mislead a state store that survives from the newer history beside a stream from the older one. That has [since been fixed](replaced-tail-met-the-newer-store.md), but for two different survivors.

@@ -72,6 +72,12 @@ public record Lineage(List<Reign> reigns) implements Encodable {
         || (own.mark != 0 && theirs.mark != 0 && own.mark != theirs.mark);
   }
 
+  /** Whether a later term has taken the place of that entry, which then can never commit. */
+  public boolean hasReplaced(long index, long term) {
+    var own = at(index);
+    return own != null && own.term > term;
+  }
+
   /** Whether it has dropped the term of that entry to make room. */
   public boolean hasForgotten(long index) {
     return at(index) == null && reigns.getFirst().mark != 0;

@@ -137,6 +137,17 @@ public final class RaftLog {
     awaitSync();
   }
 
+  /** Removes the entries that a leader with that past has replaced. Returns whether any were. */
+  public boolean removeReplacedBy(Lineage leaders) {
+    if (lastTerm() >= leaders.lastTerm()) return false;
+    long first = lastIndex() + 1;
+    while (first - 1 > appliedIndex && leaders.hasReplaced(first - 1, window.term(first - 1)))
+      first--;
+    if (first > lastIndex()) return false;
+    removeFrom(first);
+    return true;
+  }
+
   /** Takes an entry that was on disk at the start. */
   public void restore(LogEntry entry, Location location) {
     add(entry, location.address(), location.length());
