@@ -51,7 +51,7 @@ public final class Backlog {
     var body = Bytes.wrap(new byte[bytes]);
     return new Call.Send(
         Stream.generate(
-                () -> new Call.Outgoing(Letter.newDedupKey(world.dice), delaySeconds, 0, body))
+                () -> new Call.Outgoing(Letter.newFirstAttempt(world.dice), delaySeconds, 0, body))
             .limit(count)
             .toList());
   }
