@@ -41,7 +41,9 @@ A slow replica that still gains now sets the pace of the largest tenants, on sho
 
 ## What is left
 
-These are from reading.
+**Refused sends, receives and deletes still write log.** If that passes a quarter of the reserve before the snapshot ends, the claim goes, and the snapshot is repeated. Seed 3000047 met this, with chunks of 512 bytes, a snapshot of 16 s and a quarter of 128 KB. The chapter now leaves that chunk size out and takes 4 KB instead, and the case has a known-bug test. Left to try: refuse a first attempt with no entry in the log.
+
+The rest is from reading.
 
 - Only shards whose majority is short refuse sends. Where the two current replicas' other shards have roomy majorities, those can fill the log past the claim, and the snapshot is repeated.
 - A claim can make a node full if all tenants are small. It then gives up what it holds for `--before-purge`, as any full node does.

@@ -1,6 +1,6 @@
 # On nearly full disks a deep replica never caught up
 
-**Fixed.** It lost nothing, but left a shard on two copies for as long as traffic lasted.
+**Fixed,** unless the log of refused sends fills a quarter of the reserve meanwhile. It lost nothing, but left a shard on two copies for as long as traffic lasted.
 
 **Found by** a tester (a model), on three real nodes of 0.4.0.
 

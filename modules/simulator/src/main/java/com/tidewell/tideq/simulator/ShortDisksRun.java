@@ -20,13 +20,17 @@ final class ShortDisksRun {
     dice = world.dice;
   }
 
-  /** It draws nothing. Other shapes have quick snapshots, or keep too little log on any disk. */
+  /**
+   * It draws nothing. Other shapes have quick snapshots, keep too little log on any disk, or meet
+   * the known bug in {@code CatchUpOnShortDisksTest}.
+   */
   static boolean isPartOf(World world) {
     var shape = world.shape;
     return world.simulation.seed() % 8 != 0
         && world.machines().size() == 3
         && shape.raft().windowEntries() >= 256
-        && shape.raft().batchBytes() <= 2 << 10
+        && shape.raft().batchBytes() >= 1 << 10
+        && shape.raft().batchBytes() <= 4 << 10
         && shape.storage().keepBytes() >= 128 << 10;
   }
 
@@ -55,7 +59,8 @@ final class ShortDisksRun {
         .allMatch(group ->
             world
                 .leaderStatus(group)
-                .filter(status -> status.members().stream().allMatch(each -> each.lagEntries() < 10))
+                .filter(
+                    status -> status.members().stream().allMatch(each -> each.lagEntries() < 10))
                 .isPresent());
   }
 }

@@ -252,7 +252,8 @@ final class Compactor {
     long takenBytes = 0;
     long mostBytes = Math.max(settings.segmentBytes(), roundBytes());
     // Dense files free little, so their copies must not take what small tenants still have.
-    long mostWithDense = Math.min(mostBytes, Math.max(2L * settings.segmentBytes(), room.unreservedBytes() / 4));
+    long mostWithDense =
+        Math.min(mostBytes, Math.max(2L * settings.segmentBytes(), room.unreservedBytes() / 4));
     for (var source : due) {
       long roomBytes = roomFor(source) / 2;
       // The first may be larger than today's segments.

@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.RaftSettings;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,7 @@ class CatchUpOnShortDisksTest {
     }
   }
 
+  @CanIgnoreReturnValue
   private boolean trySend(Queue queue, String body) {
     var sent = cluster.call(1, queue, cluster.sendOf(body));
     cluster.simulation.runUntil(sent::isDone);
@@ -135,6 +137,24 @@ class CatchUpOnShortDisksTest {
       assertThat(job).as("jobs while it catches up").isLessThan(600);
       runOneJob();
       assertThat(cluster.storage(1).stats().full()).isFalse();
+    }
+  }
+
+  @Test
+  @KnownBug("On full disks, a deep replica may catch up only once traffic falls")
+  void replicaGetsLevelThoughRefusedSendsWouldFillWhatIsLeft() {
+    fillUntilShort(1);
+    cluster.kill(3);
+    runJobs(100);
+    long reserveBytes = StorageSettings.tiny().reserveBytes();
+    for (int node = 1; node <= 2; node++) cluster.disk(node).leaveFree(reserveBytes / 2);
+    putFarAway(3);
+    cluster.start(3);
+
+    for (int job = 0; job < 20 || !isCloseBehind(3); job++) {
+      assertThat(job).as("jobs while it catches up").isLessThan(400);
+      runOneJob();
+      for (int retry = 0; retry < 3; retry++) trySend(jobs, LARGE);
     }
   }
 
