@@ -69,6 +69,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`salvage` called a copy whole, and had left messages out](bugs/salvage-called-a-part-whole.md)
 - [One throttled receive ended a Celery worker](bugs/throttled-receive-ended-celery.md)
 - [A purge that had got 503 took sends of two minutes later](bugs/refused-purge-outlasted-a-pause.md)
+- [The remedy for a leaked key left the keys that its thief had made](bugs/remedy-for-a-leak-left-made-keys.md)
+- [A leaked key outlived its rotation where one clock was wrong](bugs/rotated-key-outlived-a-clock.md)
 - [A tenant was billed for the last one with its account ID](bugs/heir-was-billed.md)
 - [One wrong clock billed hours that had not passed](bugs/wrong-clock-billed-the-future.md)
 - [An outage used up a removal's grace period](bugs/outage-used-up-grace.md)

@@ -60,6 +60,19 @@ class OwnKeysTest {
   }
 
   @Test
+  void aRevocationListsTheKeysThatWentWithIt() throws Exception {
+    var kept = credentials(call(tenant.credentials(), "CreateAccessKey", "{}"));
+    var ended = credentials(call(kept, "CreateAccessKey", "{}"));
+
+    cluster.run("key", "revoke", tenant.credentials().accessKey(), "--keep-made-keys").succeeds();
+    assertThat(call(ended, "ListAccessKeys", "{}").status()).isEqualTo(200);
+
+    assertThat(cluster.run("key", "revoke", kept.accessKey()).succeeds())
+        .contains(ended.accessKey());
+    assertThat(call(ended, "ListAccessKeys", "{}").status()).isEqualTo(403);
+  }
+
+  @Test
   void aKeyMakesNoneThatAllowsMore() {
     var maker = limited(tenant.credentials(), "{'Rights':['manage','send'],'Prefix':'app-'}");
 

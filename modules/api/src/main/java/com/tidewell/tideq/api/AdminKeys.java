@@ -39,7 +39,7 @@ public interface AdminKeys {
     return expireOthers(asking, expiresSeconds, null);
   }
 
-  /** Gives all the keys. */
+  /** Takes {@link TenantKey#AT_ONCE} too. Gives all the keys. */
   CompletableFuture<List<TenantKey>> expireOthers(
       TenantKey asking, long expiresSeconds, @Nullable CallStamp call);
 

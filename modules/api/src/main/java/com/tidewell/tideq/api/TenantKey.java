@@ -24,10 +24,13 @@ public record TenantKey(
     implements Encodable {
   public static final long NEVER = Long.MAX_VALUE;
 
+  /** Asked for as a key's expiry, it has the key removed, so that no clock has a say. */
+  public static final long AT_ONCE = 0;
+
   /**
    * What only a key of version 9 can have.
    *
-   * @param madeBy the ID of the tenant's own key that made it, or empty
+   * @param madeBy the IDs of the tenant's own keys that it was made with: see {@link Lineage}
    * @param inactiveSeconds when its tenant switched it off, or {@link #NEVER}
    * @param role if it has one, nobody is given its secret: it only vouches for sessions
    * @param duty that of an admin key

@@ -3,7 +3,6 @@ package com.tidewell.tideq.api;
 import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.Trace;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -19,6 +18,21 @@ public interface Tenants {
   record Access(Tenant tenant, TenantKey key) {}
 
   record Details(Tenant tenant, int queues, List<TenantKey> keys) {}
+
+  /**
+   * How a rotation ends a key.
+   *
+   * @param expiresSeconds may be {@link TenantKey#AT_ONCE}
+   * @param endsMadeKeys whether those of its {@link Lineage} are removed
+   */
+  record Ending(String keyId, long expiresSeconds, boolean endsMadeKeys) {}
+
+  /**
+   * What an attempt at a revocation has removed. That is nothing, after one that succeeded.
+   *
+   * @param key null if it had gone
+   */
+  record Revoked(@Nullable TenantKey key, List<String> madeKeyIds) {}
 
   /** Rises once this node's copy shows any change of a tenant or a key, an admin key too. */
   long version();
@@ -142,21 +156,28 @@ public interface Tenants {
   CompletableFuture<TenantKey> addKey(
       TenantKey key, Predicate<Tenant> isMeant, @Nullable CallStamp call);
 
-  default CompletableFuture<TenantKey> rotateKey(
+  default CompletableFuture<List<String>> rotateKey(
       TenantKey key, String oldId, long oldExpiresSeconds) {
-    return rotateKey(key, oldId, oldExpiresSeconds, null);
+    return rotateKey(key, new Ending(oldId, oldExpiresSeconds, /* endsMadeKeys= */ false), null);
   }
 
-  /** Adds a key, and in the same step sets when another of that tenant's expires. */
-  CompletableFuture<TenantKey> rotateKey(
-      TenantKey key, String oldId, long oldExpiresSeconds, @Nullable CallStamp call);
+  /**
+   * Adds a key, and in the same step ends another of that tenant's. Gives the IDs of the further
+   * keys that have gone with that.
+   */
+  CompletableFuture<List<String>> rotateKey(TenantKey key, Ending old, @Nullable CallStamp call);
 
-  default CompletableFuture<Optional<TenantKey>> revokeKey(String keyId) {
+  default CompletableFuture<Revoked> revokeKey(String keyId) {
     return revokeKey(keyId, null);
   }
 
-  /** Gives the key, or nothing if an earlier attempt at the call has revoked it. */
-  CompletableFuture<Optional<TenantKey>> revokeKey(String keyId, @Nullable CallStamp call);
+  default CompletableFuture<Revoked> revokeKey(String keyId, @Nullable CallStamp call) {
+    return revokeKey(keyId, /* endsMadeKeys= */ true, call);
+  }
+
+  /** The keys that were made with it can be ended even once it has gone. */
+  CompletableFuture<Revoked> revokeKey(
+      String keyId, boolean endsMadeKeys, @Nullable CallStamp call);
 
   /** Those of roles too, as far as this node's copy knows. */
   List<TenantKey> keysOf(long account);

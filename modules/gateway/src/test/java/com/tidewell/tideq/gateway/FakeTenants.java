@@ -18,7 +18,6 @@ import com.tidewell.tideq.gateway.tenancy.Vault;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -193,15 +192,16 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<TenantKey> rotateKey(
-      TenantKey key, String oldId, long oldExpiresSeconds, @Nullable CallStamp call) {
+  public CompletableFuture<List<String>> rotateKey(
+      TenantKey key, Ending old, @Nullable CallStamp call) {
     return refused(Refusal.UNAVAILABLE);
   }
 
   @Override
-  public CompletableFuture<Optional<TenantKey>> revokeKey(String keyId, @Nullable CallStamp call) {
+  public CompletableFuture<Revoked> revokeKey(
+      String keyId, boolean endsMadeKeys, @Nullable CallStamp call) {
     version++;
-    return completedFuture(Optional.ofNullable(keys.remove(keyId)));
+    return completedFuture(new Revoked(keys.remove(keyId), List.of()));
   }
 
   @Override

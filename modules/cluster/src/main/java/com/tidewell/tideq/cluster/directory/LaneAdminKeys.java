@@ -59,12 +59,7 @@ final class LaneAdminKeys implements AdminKeys {
         call,
         (attempt, keys) -> {
           attempt.makeAnew();
-          if (keys.contains(key)) return List.of();
-          var edits = new ArrayList<>(List.of(table.put(key.id(), key)));
-          keys.stream()
-              .filter(other -> other.expiresSeconds() <= key.createdSeconds())
-              .forEach(expired -> edits.add(table.remove(expired.id())));
-          return edits;
+          return keys.contains(key) ? List.of() : List.of(table.put(key.id(), key));
         });
   }
 
@@ -78,7 +73,10 @@ final class LaneAdminKeys implements AdminKeys {
             keys.stream()
                 .filter(key -> !key.id().equals(asking.id()))
                 .filter(key -> key.expiresSeconds() > expiresSeconds)
-                .map(key -> table.put(key.id(), key.expiringBy(expiresSeconds)))
+                .map(key ->
+                    expiresSeconds == TenantKey.AT_ONCE
+                        ? table.remove(key.id())
+                        : table.put(key.id(), key.expiringBy(expiresSeconds)))
                 .toList());
   }
 

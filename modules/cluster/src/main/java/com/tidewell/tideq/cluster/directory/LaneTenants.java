@@ -11,6 +11,7 @@ import com.tidewell.tideq.api.retry.CallStamp;
 import com.tidewell.tideq.api.retry.Trace;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.PeriodicTask;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.retry.ChangeAttempt;
 import com.tidewell.tideq.cluster.retry.RecentCalls;
@@ -24,6 +25,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -223,21 +225,46 @@ public final class LaneTenants implements Tenants {
   @Override
   public CompletableFuture<TenantKey> addKey(
       TenantKey key, Predicate<Tenant> isMeant, @Nullable CallStamp call) {
-    return attempt(
-        call, (job, attempt) -> keys.addKey(job, key, isMeant, null, TenantKey.NEVER, attempt));
+    return this.<List<String>>attempt(
+            call, (job, attempt) -> keys.addKey(job, key, isMeant, null, attempt))
+        .thenApply(_ -> key);
   }
 
   @Override
-  public CompletableFuture<TenantKey> rotateKey(
-      TenantKey key, String oldId, long oldExpiresSeconds, @Nullable CallStamp call) {
-    return attempt(
-        call,
-        (job, attempt) -> keys.addKey(job, key, _ -> true, oldId, oldExpiresSeconds, attempt));
+  public CompletableFuture<List<String>> rotateKey(
+      TenantKey key, Ending old, @Nullable CallStamp call) {
+    return attempt(call, (job, attempt) -> keys.addKey(job, key, _ -> true, old, attempt));
   }
 
   @Override
-  public CompletableFuture<Optional<TenantKey>> revokeKey(String keyId, @Nullable CallStamp call) {
-    return attempt(call, (job, attempt) -> keys.revokeKey(job, keyId, call, attempt));
+  public CompletableFuture<Revoked> revokeKey(
+      String keyId, boolean endsMadeKeys, @Nullable CallStamp call) {
+    return attempt(call, (job, attempt) -> keys.revokeKey(job, keyId, endsMadeKeys, attempt));
+  }
+
+  /**
+   * The removals of the keys that have expired, so that no clock which goes back revives one. A
+   * leader that may have the wrong date leaves them.
+   */
+  Stream<PeriodicTask.Task<Boolean>> expiredKeys() {
+    if (!loop.clusterClock().isDateSure() && catalog.topology().members().size() > 1)
+      return Stream.empty();
+    long nowSeconds = loop.wallMillis() / 1000;
+    return index.expiringKeys().stream()
+        .filter(key -> key.expiresSeconds() <= nowSeconds)
+        .map(key -> new PeriodicTask.Task<>(key.id(), true, job -> removeExpired(job, key)));
+  }
+
+  private void removeExpired(Job<Boolean> job, TenantKey key) {
+    if (key.account() == AdminKeys.ACCOUNT)
+      catalog.write(
+          job,
+          catalog.revision(),
+          List.of(tables.adminKeys.remove(key.id())),
+          _ -> job.succeed(true));
+    else
+      recent.attempt(
+          job, AdminKeys.ACCOUNT, null, (part, attempt) -> keys.removeExpired(part, key, attempt));
   }
 
   @Override

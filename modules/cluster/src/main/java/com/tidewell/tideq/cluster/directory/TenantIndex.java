@@ -6,11 +6,13 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class TenantIndex {
   private final NavigableSet<Long> removed = new ConcurrentSkipListSet<>();
   private final NavigableSet<Long> metered = new ConcurrentSkipListSet<>();
   private final NavigableSet<String> usedAndGone = new ConcurrentSkipListSet<>();
+  private final Map<String, TenantKey> expiring = new ConcurrentSkipListMap<>();
   private final Map<Long, ImmutableSortedSet<String>> keyIds = new ConcurrentHashMap<>();
 
   /** Make it before the catalog starts. */
@@ -35,6 +38,11 @@ public final class TenantIndex {
       table.listen((id, _, _) -> {
         if (tables.keys.get(id) == null && tables.lastUses.get(id) != null) usedAndGone.add(id);
         else usedAndGone.remove(id);
+      });
+    for (var table : List.of(tables.keys, tables.adminKeys))
+      table.listen((id, _, key) -> {
+        if (key == null || key.expiresSeconds() == TenantKey.NEVER) expiring.remove(id);
+        else expiring.put(id, key);
       });
     tables.adminKeys.listen((_, _, _) -> version.incrementAndGet());
     tables.accounts.listen((account, _, after) -> changed(account, after));
@@ -54,6 +62,11 @@ public final class TenantIndex {
   /** The IDs of the keys that have left a row of their last use behind. */
   NavigableSet<String> usedAndGone() {
     return usedAndGone;
+  }
+
+  /** Those that have an expiry, past or to come, admin keys too. */
+  Collection<TenantKey> expiringKeys() {
+    return expiring.values();
   }
 
   int queuesOf(long account) {

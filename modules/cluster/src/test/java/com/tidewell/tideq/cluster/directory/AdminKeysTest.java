@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class AdminKeysTest {
+  private static final long LATER = 4_000_000_000L;
   private static final TenantKey FOUNDING = key("founding", 0);
   private static final TenantKey SECOND = key("second", 100);
 
@@ -27,18 +28,19 @@ class AdminKeysTest {
   @Test
   void theFoundingKeyIsStoredWithTheFirstNewOneAndGoesOnceItHasExpired() {
     assertThat(list()).containsExactly(FOUNDING, SECOND);
+    long soon = cluster.node(1).backend(0).loop().wallMillis() / 1000 + 5;
 
-    cluster.on(1, node -> node.tenants().adminKeys().expireOthers(SECOND, 150));
-    cluster.on(2, node -> node.tenants().adminKeys().expireOthers(SECOND, 900));
-    assertThat(list()).containsExactly(FOUNDING.expiringBy(150), SECOND);
+    cluster.on(1, node -> node.tenants().adminKeys().expireOthers(SECOND, soon));
+    cluster.on(2, node -> node.tenants().adminKeys().expireOthers(SECOND, LATER));
+    assertThat(list()).containsExactly(FOUNDING.expiringBy(soon), SECOND);
 
-    cluster.on(3, node -> node.tenants().adminKeys().add(key("third", 200), SECOND));
-    assertThat(list()).containsExactly(SECOND, key("third", 200));
+    cluster.simulation.runFor(7_000);
+    assertThat(list()).containsExactly(SECOND);
   }
 
   @Test
   void aKeyInItsGraceCannotMakeItselfAnHeir() {
-    cluster.on(1, node -> node.tenants().adminKeys().expireOthers(SECOND, 900));
+    cluster.on(1, node -> node.tenants().adminKeys().expireOthers(SECOND, LATER));
 
     var heir = cluster.begin(5, node -> node.tenants().adminKeys().add(key("heir", 200), FOUNDING));
 
@@ -51,8 +53,8 @@ class AdminKeysTest {
   void ofTwoKeysThatExpireEachOtherExactlyOneLasts() {
     var racers =
         List.of(
-            cluster.begin(1, node -> node.tenants().adminKeys().expireOthers(FOUNDING, 500)),
-            cluster.begin(2, node -> node.tenants().adminKeys().expireOthers(SECOND, 500)));
+            cluster.begin(1, node -> node.tenants().adminKeys().expireOthers(FOUNDING, LATER)),
+            cluster.begin(2, node -> node.tenants().adminKeys().expireOthers(SECOND, LATER)));
 
     cluster.eventually(10_000, () -> racers.stream().allMatch(CompletableFuture::isDone));
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TenantsTest {
+  private static final long LATER = 4_000_000_000L;
   private static final Tenant ACME = new Tenant("acme", ACCOUNT);
 
   private final TestCluster cluster = new TestCluster(1, 5, 5);
@@ -68,7 +69,7 @@ class TenantsTest {
 
     cluster.on(2, node -> node.tenants().addKey(key("next"), attempt(2)));
     cluster.on(1, node -> node.tenants().revokeKey("lost"));
-    cluster.on(1, node -> node.tenants().rotateKey(key("rotated"), "next", 500));
+    cluster.on(1, node -> node.tenants().rotateKey(key("rotated"), "next", LATER));
 
     assertThat(cluster.refusal(3, node -> node.tenants().addKey(key("late"), attempt(3))))
         .isEqualTo(Refusal.UNAVAILABLE);
@@ -131,11 +132,11 @@ class TenantsTest {
 
   @Test
   void rotatingAgainCannotExtendTheOldKeysLife() {
-    cluster.on(1, node -> node.tenants().rotateKey(key("second"), "first", 500));
-    cluster.on(2, node -> node.tenants().rotateKey(key("third"), "first", 900));
+    cluster.on(1, node -> node.tenants().rotateKey(key("second"), "first", LATER));
+    cluster.on(2, node -> node.tenants().rotateKey(key("third"), "first", LATER + 400));
 
     assertThat(describe().keys())
-        .containsExactly(key("first").expiringBy(500), key("second"), key("third"));
+        .containsExactly(key("first").expiringBy(LATER), key("second"), key("third"));
   }
 
   @Test

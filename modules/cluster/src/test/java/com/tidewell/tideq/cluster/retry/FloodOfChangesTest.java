@@ -48,7 +48,7 @@ class FloodOfChangesTest {
         .isEqualTo(Refusal.NO_SUCH_QUEUE);
     assertThat(cluster.finish(create(NEIGHBOUR, "jobs", newCall())).account()).isEqualTo(NEIGHBOUR);
     var revoked = cluster.on(1, node -> node.tenants().revokeKey("KEY", newCall()));
-    assertThat(revoked).contains(key);
+    assertThat(revoked.key()).isEqualTo(key);
   }
 
   @Test

@@ -518,7 +518,12 @@ class RetriedChangeTest {
   }
 
   private CompletableFuture<Optional<TenantKey>> revoke(int via, CallStamp call) {
-    return cluster.begin(via, node -> node.tenants().revokeKey("KEY10", call));
+    return cluster.begin(
+        via,
+        node ->
+            node.tenants()
+                .revokeKey("KEY10", call)
+                .thenApply(revoked -> Optional.ofNullable(revoked.key())));
   }
 
   private void assertRejected(CompletableFuture<?> call) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.server.UserException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,7 +33,8 @@ final class EveryNode {
   }
 
   /** The answer is printed even so, as the change is made, and may show a secret only once. */
-  void run(
+  @CanIgnoreReturnValue
+  JsonNode run(
       Tideq tideq,
       String action,
       Map<String, ?> request,
@@ -50,5 +52,6 @@ final class EveryNode {
         silent.isEmpty(),
         "the change is made, but nodes [%s] have not confirmed it, and may go on using the old key. Stop them, or mend their links: they hear of it as soon as they reach another node."
             .formatted(Table.joined(silent)));
+    return answer;
   }
 }

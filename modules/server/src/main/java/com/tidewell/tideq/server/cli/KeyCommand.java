@@ -49,31 +49,36 @@ final class KeyCommand extends Subcommand {
               names = "--grace-seconds",
               paramLabel = "N",
               defaultValue = "3600",
-              description = "How long the old key goes on working (${DEFAULT-VALUE}).")
+              description =
+                  "How long the old key goes on working (${DEFAULT-VALUE}). 0 is for a leak, and also ends the keys that it made.")
           int graceSeconds,
+      @Mixin MadeKeys madeKeys,
       @Mixin EveryNode everyNode,
       @Mixin Output output) {
-    everyNode.run(
-        tideq(),
-        "RotateKey",
-        Map.of("accessKey", accessKey, "graceSeconds", graceSeconds),
-        output,
-        KeyCommand::issued);
+    var answer =
+        everyNode.run(
+            tideq(),
+            "RotateKey",
+            madeKeys.addTo(Map.of("accessKey", accessKey, "graceSeconds", graceSeconds)),
+            output,
+            key -> issued(key) + MadeKeys.lineOfEnded(key));
+    if (graceSeconds == 0) madeKeys.check(answer, accessKey, output);
   }
 
-  @Command(description = "Stop a key from working, for good.")
+  @Command(description = "Stop a key, and the keys that it made, from working, for good.")
   void revoke(
       @Parameters(paramLabel = "ACCESS_KEY") String accessKey,
+      @Mixin MadeKeys madeKeys,
       @Mixin EveryNode everyNode,
       @Mixin Output output) {
-    everyNode.run(
-        tideq(),
-        "RevokeKey",
-        Map.of("accessKey", accessKey, "orConfirm", 1),
-        output,
-        _ -> "Revoked " + accessKey);
-    output.note(
-        "The keys that it made stay, and what it granted to other tenants. The nodes' audit lines with its byKey list those.");
+    var answer =
+        everyNode.run(
+            tideq(),
+            "RevokeKey",
+            madeKeys.addTo(Map.of("accessKey", accessKey, "orConfirm", 1)),
+            output,
+            key -> "Revoked " + accessKey + MadeKeys.lineOfEnded(key));
+    madeKeys.check(answer, accessKey, output);
   }
 
   private static String variables(JsonNode key) {

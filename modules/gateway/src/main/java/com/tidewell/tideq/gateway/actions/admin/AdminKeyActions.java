@@ -73,7 +73,7 @@ final class AdminKeyActions {
   }
 
   static CompletableFuture<Result> expireOthers(Exchange exchange) {
-    long expiresSeconds = exchange.wallSeconds() + TenantActions.graceSeconds(exchange);
+    long expiresSeconds = TenantActions.expirySeconds(exchange);
     return keys(exchange)
         .expireOthers(
             exchange.caller().key(),

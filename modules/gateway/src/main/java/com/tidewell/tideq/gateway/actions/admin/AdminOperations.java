@@ -97,7 +97,7 @@ public final class AdminOperations {
                   ENDS_KEYS,
                   ALWAYS,
                   NOTE,
-                  "accessKey graceSeconds goneNodes[]",
+                  "accessKey graceSeconds keepMadeKeys goneNodes[]",
                   TenantActions::rotateKey)),
           openTo(
               Duty.TENANTS,
@@ -106,7 +106,7 @@ public final class AdminOperations {
                   ENDS_KEYS,
                   ALWAYS,
                   NOTE,
-                  "accessKey orConfirm goneNodes[]",
+                  "accessKey orConfirm keepMadeKeys goneNodes[]",
                   TenantActions::revokeKey)),
           openTo(
               Duty.TENANTS,

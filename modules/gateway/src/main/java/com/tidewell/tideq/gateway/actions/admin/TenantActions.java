@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.tidewell.tideq.api.Lineage;
 import com.tidewell.tideq.api.Quotas;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RejectedException;
@@ -22,8 +23,9 @@ import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -171,15 +173,25 @@ final class TenantActions {
                 .addKey(key, owner -> owner.name().equals(name), Issuing.stamp(exchange, name)));
   }
 
+  /** With no grace it is the remedy for a leak, and so ends all that the old key has made. */
   static CompletableFuture<Result> rotateKey(Exchange exchange) {
     String oldId = exchange.params().text("accessKey");
-    int grace = graceSeconds(exchange);
+    long expirySeconds = expirySeconds(exchange);
+    var ending =
+        new Tenants.Ending(
+            oldId, expirySeconds, endsMadeKeys(exchange) && expirySeconds == TenantKey.AT_ONCE);
+    // Another copy of the call may have removed the key.
+    exchange.expectChange(oldId, "");
+    var ended = new ArrayList<String>();
     return tenants(exchange)
         .find(oldId)
         .exceptionallyCompose(failure ->
             failedFuture(
                 Refusals.is(failure, Refusal.NO_SUCH_KEY)
-                    ? new RejectedException("There is no key " + oldId + ".")
+                    ? new RejectedException(
+                        "There is no key "
+                            + oldId
+                            + ". If it has leaked, revoke it all the same, to end the keys that it made.")
                     : failure))
         .thenCompose(old ->
             issue(
@@ -188,11 +200,9 @@ final class TenantActions {
                 old.key().scope(),
                 key ->
                     tenants(exchange)
-                        .rotateKey(
-                            key,
-                            oldId,
-                            key.createdSeconds() + grace,
-                            Issuing.stamp(exchange, oldId))));
+                        .rotateKey(key, ending, Issuing.stamp(exchange, oldId))
+                        .thenAccept(ended::addAll)))
+        .thenApply(issued -> withEndedKeys(issued, ended));
   }
 
   /**
@@ -202,20 +212,39 @@ final class TenantActions {
   static CompletableFuture<Result> revokeKey(Exchange exchange) {
     String id = exchange.params().text("accessKey");
     boolean orConfirm = exchange.params().integer("orConfirm", 0, 1, 0) == 1;
+    boolean endsMadeKeys = endsMadeKeys(exchange);
     return tenants(exchange)
-        .revokeKey(id, exchange.stamp(id, ""))
+        .revokeKey(id, endsMadeKeys, exchange.stamp(id, endsMadeKeys ? "" : "alone"))
         .exceptionallyCompose(failure ->
             orConfirm
                     && Refusals.unwrap(failure) instanceof RejectedException
                     && tenants(exchange).known(id) == null
                     && tenants(exchange).revokedSeconds(id) != 0
-                ? CompletableFuture.completedFuture(Optional.empty())
+                ? CompletableFuture.completedFuture(new Tenants.Revoked(null, List.of()))
                 : CompletableFuture.failedFuture(failure))
-        .thenApply(key -> key.map(TenantActions::show).orElse(out -> out.text("accessKey", id)));
+        .thenApply(revoked -> {
+          var key = revoked.key();
+          return withEndedKeys(
+              key == null ? out -> out.text("accessKey", id) : show(key), revoked.madeKeyIds());
+        });
   }
 
-  static int graceSeconds(Exchange exchange) {
-    return exchange.params().integer("graceSeconds", 0, Integer.MAX_VALUE, DEFAULT_GRACE_SECONDS);
+  private static boolean endsMadeKeys(Exchange exchange) {
+    return exchange.params().integer("keepMadeKeys", 0, 1, 0) == 0;
+  }
+
+  private static Result withEndedKeys(Result result, List<String> ids) {
+    return out -> {
+      result.write(out);
+      out.texts("endedKeys", "key", ids);
+    };
+  }
+
+  /** Of a key that the call rotates away. */
+  static long expirySeconds(Exchange exchange) {
+    int grace =
+        exchange.params().integer("graceSeconds", 0, Integer.MAX_VALUE, DEFAULT_GRACE_SECONDS);
+    return grace == 0 ? TenantKey.AT_ONCE : exchange.wallSeconds() + grace;
   }
 
   /** The one answer that holds a tenant's secret. */
@@ -284,7 +313,7 @@ final class TenantActions {
       out.texts("rights", "right", Issuing.rightsOf(key.scope()));
       out.text("prefix", key.scope().prefix());
       out.bool("active", key.isActive());
-      if (!key.traits().madeBy().isEmpty()) out.text("madeBy", key.traits().madeBy());
+      Lineage.makersOf(key).stream().findFirst().ifPresent(id -> out.text("madeBy", id));
       var role = key.traits().role();
       if (role != null) {
         out.text("name", role.name());

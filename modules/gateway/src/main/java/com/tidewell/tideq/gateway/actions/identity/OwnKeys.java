@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.actions.identity;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
+import com.tidewell.tideq.api.Lineage;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Scope;
@@ -63,16 +64,14 @@ final class OwnKeys {
         (_, keys) -> {
           if (keys.stream().anyMatch(each -> each.id().equals(key.id()))) return keys;
           var maker = asker(exchange, keys);
-          var kept =
-              keys.stream().filter(each -> each.expiresSeconds() > key.createdSeconds()).toList();
-          if (kept.stream().filter(each -> !each.traits().madeBy().isEmpty()).count()
+          if (keys.stream().filter(each -> !each.traits().madeBy().isEmpty()).count()
               >= MOST_SELF_MADE)
             throw SqsError.IAM_LIMIT_EXCEEDED.because(
                 "A tenant can have "
                     + MOST_SELF_MADE
                     + " keys of its own making. Delete one first.");
-          return Stream.concat(kept.stream(), Stream.of(key.expiringBy(maker.expiresSeconds())))
-              .toList();
+          var made = Lineage.traced(key.expiringBy(maker.expiresSeconds()), keys);
+          return Stream.concat(keys.stream(), Stream.of(made)).toList();
         };
     return tenants(exchange)
         .changeKeys(
@@ -116,6 +115,7 @@ final class OwnKeys {
           var target = find(asker(exchange, keys), keys, id);
           return keys.stream()
               .flatMap(key -> key.equals(target) ? replacement.apply(key) : Stream.of(key))
+              .map(key -> Lineage.traced(key, keys))
               .toList();
         };
     return tenants(exchange)
