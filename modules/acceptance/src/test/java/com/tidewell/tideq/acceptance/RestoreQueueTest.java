@@ -127,6 +127,42 @@ class RestoreQueueTest {
   }
 
   @Test
+  void aMessageWhoseMasterKeyIsGoneIsCountedAndTheOthersComeBack(@TempDir Path store)
+      throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1");
+        var owner = new Tenant(cluster)) {
+      cluster.run("backup", "start", "--to", store, "--every=1").succeeds();
+      String url = owner.createQueue("jobs");
+      var file = cluster.nodeDir(1).resolve("master-keys");
+      String firstKey = rotate(cluster);
+      int firstEnd = Files.readString(file).length();
+      owner.send(url, "old");
+      var _ = rotate(cluster);
+      owner.send(url, "new");
+      owner.sqs().purgeQueue(purge -> purge.queueUrl(url));
+      Files.writeString(file, Files.readString(file).substring(firstEnd));
+      DevCluster.await(
+          "the node has dropped the key",
+          () ->
+              cluster
+                  .admin("ListMasterKeys", Map.of())
+                  .path("keys")
+                  .valueStream()
+                  .filter(key -> key.path("keyId").asString().equals(firstKey))
+                  .allMatch(key -> !key.path("lackedBy").isEmpty()));
+
+      assertThat(restoreBeforePurge(owner, "jobs").fails()).contains("1 more could not be read");
+      assertThat(bodiesIn(owner, "jobs-again")).containsExactly("new");
+    }
+  }
+
+  private static String rotate(DevCluster cluster) throws Exception {
+    String key = cluster.tideq("encryption", "new-key").path("keyId").asString();
+    cluster.tideq("encryption", "use", key);
+    return key;
+  }
+
+  @Test
   void aPurgeWithNoIdComesBackFromEveryPartOfAWideQueue(@TempDir Path store) throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "3");
         var tenant = new Tenant(cluster)) {

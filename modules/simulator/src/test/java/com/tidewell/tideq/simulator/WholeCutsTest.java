@@ -1,8 +1,10 @@
 package com.tidewell.tideq.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import com.tidewell.tideq.api.SavedQueue;
 import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.Errands;
 import com.tidewell.tideq.backup.archive.Manifest;
@@ -13,11 +15,13 @@ import com.tidewell.tideq.backup.restore.Cut;
 import com.tidewell.tideq.backup.restore.CutCheck;
 import com.tidewell.tideq.backup.restore.Findings;
 import com.tidewell.tideq.backup.restore.Findings.Verdict;
+import com.tidewell.tideq.backup.restore.QueueReader;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simulator.checks.BackupWatch;
+import com.tidewell.tideq.simulator.checks.CopyAudit;
 import com.tidewell.tideq.simulator.clients.QuietShard;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.SimStore;
@@ -86,14 +90,95 @@ class WholeCutsTest {
         .contains("1 of the messages", shard.quietQueue());
   }
 
+  @Test
+  void oneQueueIsReadWholeFromACutThatLacksSomeOfItsBodies() throws IOException {
+    for (int i = 0; i < 3; i++) shard.sendQuietly();
+    backup.awaitCuts(2);
+    world.machines().forEach(Machine::kill);
+    var whole = readQuietQueue();
+
+    addCutWithAGap(/* hasRun= */ true);
+
+    assertThat(readQuietQueue()).hasSize(3).isEqualTo(whole);
+  }
+
+  @Test
+  void aBodyThatWasUploadedAfterItsRepairIsReadInItsPlace() throws IOException {
+    for (int i = 0; i < 3; i++) shard.sendQuietly();
+    backup.awaitCuts(2);
+    world.machines().forEach(Machine::kill);
+    var whole = readQuietQueue();
+    var records = new ArrayList<Bytes>();
+    for (var name : Run.namesOf(newestPart().bodies())) {
+      Records.readBodies(
+          archive().read(name),
+          (subject, sequence, body) -> records.add(recordOf(subject, sequence, body)));
+      store.delete(archive().chain() + "/" + name);
+    }
+
+    addCut(records.reversed());
+
+    assertThat(readQuietQueue()).hasSize(3).isEqualTo(whole);
+  }
+
+  @Test
+  void aRepackKeepsTheLastGoodCopyOfABodyAndStopsNoCut() throws IOException {
+    shard.sendQuietly();
+    backup.awaitCuts(2);
+    var audit = new CopyAudit(world);
+    var body = requireNonNull(audit.read(audit.liveBodies(shard.shard())).getFirst().bytes());
+    // Its place is under a checkpoint by then, so no restart finds the damage.
+    shard.fill();
+    world.simulation.runFor(5_000);
+    for (var machine : world.machines()) {
+      machine.kill();
+      machine.hideDamage();
+      for (var place : machine.disk().find("log", body))
+        machine.disk().flipBit(place.file(), place.position());
+    }
+    world.machines().forEach(Machine::start);
+    world.demand("the cluster is sound", 60_000, world::isSound);
+
+    shard.purge();
+    backup.awaitCuts(20);
+
+    assertThat(newestPart().repack()).isNotNull();
+    assertThat(checkNewest().verdict()).isEqualTo(Verdict.WHOLE);
+    assertThat(readQuietQueue()).hasSize(1);
+  }
+
+  private List<Bytes> readQuietQueue() throws IOException {
+    var queue = new SavedQueue("", QuietShard.ACCOUNT, shard.quietQueue(), false, Long.MAX_VALUE);
+    var reader = new QueueReader(archive(), queue, List::of, 1 << 16);
+    var payloads = new ArrayList<Bytes>();
+    for (var token = SavedQueue.firstToken(-1); token.length() > 0; ) {
+      var page = reader.read(token);
+      payloads.addAll(page.payloads());
+      token = page.next();
+    }
+    return payloads;
+  }
+
+  private static Bytes recordOf(long subject, long sequence, Bytes body) {
+    var out = new Encoder(0);
+    Records.writeBody(out, subject, sequence, body);
+    return out.toBytes();
+  }
+
   /** As a repack of 0.4.0 did, which left out all live bodies. */
   private void addCutWithAGap(boolean hasRun) throws IOException {
+    addCut(hasRun ? List.of(recordOf(1, 1, Bytes.utf8("dead"))) : List.of());
+  }
+
+  /** It is the newest again, but for the shard's objects of bodies. */
+  private void addCut(List<Bytes> objects) throws IOException {
     var cut = newestCut().manifest();
     var whole = newestPart();
-    var dead = new Encoder(0);
-    Records.writeBody(dead, 1, 1, Bytes.utf8("dead"));
-    var run = new Run(cut.timeMillis(), 7, 1, dead.size());
-    var _ = archive().create(run.name(0), dead.toBytes());
+    var run = new Run(cut.timeMillis(), 7, 0, 0);
+    for (var object : objects) {
+      var _ = archive().create(run.name(run.objects()), object);
+      run = run.with(object.length());
+    }
     var parts = new ArrayList<>(cut.parts());
     parts.set(
         whole.group(),
@@ -104,7 +189,7 @@ class WholeCutsTest {
             whole.lineage(),
             whole.rows(),
             whole.baseBytes(),
-            hasRun ? List.of(run) : List.of(),
+            objects.isEmpty() ? List.of() : List.of(run),
             List.of(),
             null));
     archive().add(new Manifest(cut.timeMillis() + 1, parts), List.of());

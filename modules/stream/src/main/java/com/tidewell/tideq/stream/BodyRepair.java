@@ -46,6 +46,9 @@ final class BodyRepair {
   /** Those of them that said so in the last pass. */
   private Set<Integer> lastLacking = Set.of();
 
+  /** Whether the last pass read each gap again, which is all that a lone replica can do. */
+  private boolean hasTriedAll;
+
   private long lackingAsOfOpened;
   private long lostSinceMillis;
   private long loggedLost;
@@ -105,7 +108,8 @@ final class BodyRepair {
     if (missing == 0) return BodyHealth.WHOLE;
     boolean current = lackingAsOfOpened == gaps.openedCount() && missing == gaps.count();
     var lacking = current ? lackingNodes : List.<Integer>of();
-    boolean lost = !lacking.isEmpty() && lacking.containsAll(context.otherReplicas(0));
+    var others = context.otherReplicas(0);
+    boolean lost = others.isEmpty() ? current && hasTriedAll : lacking.containsAll(others);
     return new BodyHealth(missing, lost ? missing : 0, lacking);
   }
 
@@ -217,6 +221,7 @@ final class BodyRepair {
       lacking.addAll(lackingNodes);
     lackingNodes = lacking == null ? List.of() : List.copyOf(lacking);
     lackingAsOfOpened = openedBefore;
+    hasTriedAll = lacking != null && !outcome.wasCutShort();
     logLoss(outcome.example());
     boolean hasNews =
         gaps.openedCount() != openedBefore || !waiters.isEmpty() || damagedFiles.unreadBodies() > 0;

@@ -58,6 +58,15 @@ public final class SavedSubject {
     return tags;
   }
 
+  /** Whether the stretch lists just this body under that number. */
+  public boolean isTrueCopy(long sequence, Bytes body) {
+    var id = PageId.of(subject, sequence);
+    var tail = Subject.decode(subject, tailRow).tail;
+    var page = tail.id().equals(id) ? tail : IndexPage.decode(id, pages.get(id.number()));
+    int slot = PageId.slotOf(sequence);
+    return page.has(slot) && page.ref(slot).matches(body);
+  }
+
   private void add(IndexPage page, Long2LongMap tags) {
     for (long rest = page.filled(); rest != 0; rest &= rest - 1) {
       int slot = SlotPage.firstOf(rest);

@@ -70,6 +70,18 @@ class GapTest {
   }
 
   @Test
+  void aLoneReplicaCallsABodyLostOnceItHasTriedAgain() {
+    var lone = SimulatedStream.alone(3);
+    lone.appendAll(ORDERS, 1, 1);
+    lone.nodes.get(1).storage().damageAll();
+
+    assertThat(lone.read(1, ORDERS, 1)).isNull();
+    lone.simulation.runFor(5_000);
+
+    assertThat(lone.on(1).copies().health()).isEqualTo(new BodyHealth(1, 1, List.of()));
+  }
+
+  @Test
   void aBodyIsNotCalledLostWhileAReplicaIsSilent() {
     cluster.appendAll(ORDERS, 1, 1);
     cluster.catchUp(3);

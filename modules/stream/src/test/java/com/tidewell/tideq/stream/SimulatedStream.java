@@ -82,7 +82,15 @@ public final class SimulatedStream {
   }
 
   SimulatedStream(long seed, RaftSettings raft) {
-    nodes = new SimulatedNodes<>(seed, 3, raft, this::boot);
+    this(seed, raft, 3);
+  }
+
+  static SimulatedStream alone(long seed) {
+    return new SimulatedStream(seed, RAFT, 1);
+  }
+
+  private SimulatedStream(long seed, RaftSettings raft, int count) {
+    nodes = new SimulatedNodes<>(seed, count, raft, this::boot);
     simulation = nodes.simulation();
   }
 

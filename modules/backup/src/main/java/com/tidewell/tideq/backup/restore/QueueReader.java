@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.SavedQueue;
 import com.tidewell.tideq.api.SavedQueue.Page;
 import com.tidewell.tideq.backup.archive.Archive;
+import com.tidewell.tideq.backup.archive.BadObjectException;
 import com.tidewell.tideq.backup.archive.Records;
 import com.tidewell.tideq.backup.archive.Shelf;
 import com.tidewell.tideq.backup.restore.QueueSearch.Plan;
@@ -54,6 +55,42 @@ public final class QueueReader {
     }
   }
 
+  /** A page in the making. */
+  private static final class Gathered {
+    final List<Bytes> payloads = new ArrayList<>();
+
+    /** The place in its stretch of the next message. */
+    int next;
+
+    private final Stretch messages;
+    private long bytes;
+    private boolean isFull;
+
+    Gathered(Stretch messages, int first) {
+      this.messages = messages;
+      next = first;
+    }
+
+    boolean takesMore() {
+      return !isFull && next < messages.sequences().length();
+    }
+
+    /** Takes the next message, if it has room. */
+    void add(Bytes body) {
+      long tag = messages.tags().get(messages.sequences().get(next));
+      var payload = Envelope.open(tag, body).payload();
+      bytes += Payloads.allowanceFor(payload);
+      isFull =
+          !payloads.isEmpty() && (bytes > Page.MOST_BYTES || payloads.size() == Page.MOST_MESSAGES);
+      if (isFull) return;
+      payloads.add(payload.compact());
+      next++;
+    }
+  }
+
+  /** One search may read the whole chain, so it settles as many messages as it can. */
+  private static final int MOST_STRAYS = 16_384;
+
   /** Added to the time of the newest cut in a first token. To 0.4.0 that is a time yet to come. */
   private static final long AFTER_CUT = 1L << 62;
 
@@ -75,6 +112,7 @@ public final class QueueReader {
 
   private @Nullable Plan plan;
   private @Nullable Stretch stretch;
+  private @Nullable StrayBodies strays;
   private String objectName = "";
   private Bytes object = Bytes.EMPTY;
 
@@ -110,8 +148,10 @@ public final class QueueReader {
         || source.cut().timeMillis() != position.cutMillis
         || known.found().timeMillis() != position.foundMillis)
       throw new RejectedException("The cut that was being read has expired.");
-    if (stretch == null || !stretch.covers(source, position.afterSequence))
+    if (stretch == null || !stretch.covers(source, position.afterSequence)) {
       stretch = Stretch.read(source, position.afterSequence, Math.max(1, objectBytes / PAGE_BYTES));
+      strays = null;
+    }
     return read(known, stretch, position);
   }
 
@@ -135,45 +175,54 @@ public final class QueueReader {
   }
 
   /**
-   * A subject's bodies were uploaded in order, some of them twice. So one that is passed is lost.
+   * A subject's bodies were uploaded in order, some of them twice. Those that are passed get a page
+   * of their own, so that the order holds.
    */
   private Page read(Plan known, Stretch messages, Position from) throws IOException {
     var sequences = messages.sequences();
-    var payloads = new ArrayList<Bytes>();
-    int first = messages.indexAfter(from.afterSequence);
-    int next = first;
+    var page = new Gathered(messages, messages.indexAfter(from.afterSequence));
+    int first = page.next;
+    int passed = first;
     int at = from.object;
-    long bytes = 0;
-    boolean isFull = false;
     int end = (int) Math.min(messages.bodies().size(), (long) at + OBJECTS_PER_PAGE);
-    while (next < sequences.length() && at < end && !isFull) {
-      for (var body : bodiesIn(messages, at).tailMap(sequences.get(next)).entrySet()) {
-        while (next < sequences.length() && sequences.get(next) < body.getKey()) next++;
-        if (next == sequences.length()) break;
-        if (sequences.get(next) != body.getKey()) continue;
-        var payload =
-            Envelope.open(messages.tags().get(sequences.get(next)), body.getValue()).payload();
-        bytes += Payloads.allowanceFor(payload);
-        isFull =
-            !payloads.isEmpty()
-                && (bytes > Page.MOST_BYTES || payloads.size() == Page.MOST_MESSAGES);
-        if (isFull) break;
-        payloads.add(payload.compact());
-        next++;
+    while (page.takesMore() && passed <= page.next && at < end) {
+      for (var body : bodiesIn(messages, at).tailMap(sequences.get(page.next)).entrySet()) {
+        passed = messages.indexAfter(body.getKey() - 1);
+        if (passed > page.next || !page.takesMore()) break;
+        if (sequences.get(page.next) == body.getKey()) page.add(body.getValue());
       }
-      if (!isFull && next < sequences.length()) at++;
+      if (page.takesMore() && passed <= page.next) at++;
     }
-    if (at >= messages.bodies().size()) next = sequences.length();
+    if (at >= messages.bodies().size()) passed = sequences.length();
+    if (page.next == first && passed > first) addStrays(messages, page, passed);
     Bytes token;
-    if (next < sequences.length()) token = from.at(sequences.get(next) - 1, at).toBytes();
+    if (page.next < sequences.length()) token = from.at(sequences.get(page.next) - 1, at).toBytes();
     else if (messages.lastSequence() == Long.MAX_VALUE) token = startOf(known, from.part + 1);
     else token = from.at(messages.lastSequence(), at).toBytes();
-    return new Page(known.found(), payloads, next - first - payloads.size(), token);
+    return new Page(known.found(), page.payloads, page.next - first - page.payloads.size(), token);
+  }
+
+  private void addStrays(Stretch messages, Gathered page, int passed) throws IOException {
+    if (strays == null) strays = new StrayBodies(messages);
+    var sought =
+        messages.sequences().asList().subList(page.next, Math.min(passed, page.next + MOST_STRAYS));
+    var found = strays.find(sought, Page.MOST_BYTES);
+    for (long sequence : sought) {
+      if (sequence > found.throughSequence() || !page.takesMore()) return;
+      var body = found.bodies().get(sequence);
+      if (body == null) page.next++;
+      else page.add(body);
+    }
   }
 
   private NavigableMap<Long, Bytes> bodiesIn(Stretch messages, int position) throws IOException {
     String name = messages.bodies().get(position);
-    if (!name.equals(objectName)) object = messages.source().cut().archive().read(name);
+    try {
+      if (!name.equals(objectName)) object = messages.source().cut().archive().read(name);
+    } catch (BadObjectException _) {
+      // Its bodies are sought elsewhere.
+      object = Bytes.EMPTY;
+    }
     objectName = name;
     var bodies = new TreeMap<Long, Bytes>();
     Records.readBodies(

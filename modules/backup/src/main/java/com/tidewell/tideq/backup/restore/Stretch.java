@@ -1,6 +1,7 @@
 package com.tidewell.tideq.backup.restore;
 
 import com.google.common.primitives.ImmutableLongArray;
+import com.tidewell.tideq.backup.archive.Part;
 import com.tidewell.tideq.backup.archive.Run;
 import com.tidewell.tideq.backup.restore.QueueSearch.Source;
 import com.tidewell.tideq.base.Decoder;
@@ -28,6 +29,8 @@ record Stretch(
     long lastSequence,
     ImmutableLongArray sequences,
     Long2LongMap tags,
+    SavedSubject index,
+    Part stream,
     List<String> bodies) {
   /** It blocks. */
   static Stretch read(Source source, long afterSequence, int mostPages) throws IOException {
@@ -60,6 +63,8 @@ record Stretch(
         isLast ? Long.MAX_VALUE : index.lastSequence(),
         sequences,
         tags,
+        index,
+        stream,
         Run.namesOf(stream.bodies()));
   }
 

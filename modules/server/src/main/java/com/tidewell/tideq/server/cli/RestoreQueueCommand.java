@@ -132,7 +132,10 @@ final class RestoreQueueCommand implements Callable<Integer> {
                       into,
                       isBeforePurge ? "just before " : "",
                       time));
-      if (bodiless > 0) output.note("The backup lacks the bodies of " + bodiless + " more.");
+      if (bodiless > 0)
+        output.note(
+            bodiless
+                + " more could not be read: the backup lacks their bodies, or a node their master key.");
       return bodiless == 0 ? 0 : 1;
     }
   }

@@ -12,6 +12,8 @@ import java.util.List;
  * changes again before the next cut. All calls are for a healthy cluster.
  */
 public final class QuietShard {
+  public static final long ACCOUNT = Wire.ACCOUNT;
+
   /** With the largest objects, so many make a shard's runs mostly dead once they are purged. */
   private static final int BACKLOG = 40;
 

@@ -12,9 +12,11 @@ import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 
@@ -67,12 +69,20 @@ final class QueueBackups {
     var settings = found == null ? null : found.settings();
 
     var opener = new PayloadOpener(exchange.context().keyring(), exchange.context().ids());
-    var messages = page.payloads().stream().map(opener::open).map(QueueBackups::message).toList();
+    var messages = new ArrayList<Result>();
+    for (var payload : page.payloads()) {
+      try {
+        messages.add(message(opener.open(payload)));
+      } catch (SqsException _) {
+        // It cannot be decrypted, and counts as lost. The others must not wait for it.
+      }
+    }
+    long lost = page.lost() + page.payloads().size() - messages.size();
     return out -> {
       if (found != null) out.text("Time", Instant.ofEpochMilli(found.timeMillis()).toString());
       if (settings != null) out.structure("Attributes", attributes(settings));
       out.structures("Messages", "Message", messages);
-      out.number("LostCount", page.lost());
+      out.number("LostCount", lost);
       if (page.next().length() > 0)
         out.text("NextToken", Base64.getUrlEncoder().encodeToString(page.next().toArray()));
     };
