@@ -133,6 +133,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 ## Lost data and recovery
 
 - [Cuts: backing up a cluster that serves](cuts.md)
+- [A cut's last deletes: wait, or undo](a-cuts-last-deletes.md)
 - [Showing that a cut is whole](showing-a-cut-whole.md)
 - [Restoring a queue to just before its purge](undoing-a-purge.md)
 - [Telling purges apart, and which was the last](ordering-purges.md)

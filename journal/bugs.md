@@ -81,6 +81,10 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Behind HAProxy, one odd request cut other tenants' calls](bugs/odd-request-cut-a-shared-connection.md)
 - [The balancer refused a stored send with a 408](bugs/balancer-refused-a-stored-send.md)
 - [A repack dropped a live message, and `verify` called the cuts whole](bugs/repack-dropped-the-last-send.md)
+- [A cut had a job's delete, and lacked the send before it](bugs/cut-lost-a-relayed-job.md)
+- [One message under a removed master key stopped `restore-queue`](bugs/lost-key-stopped-a-queues-restore.md)
+- [`restore-queue` passed over a body that the cut had](bugs/repaired-body-was-passed-over.md)
+- [On one node, one flipped bit stopped every cut](bugs/one-flip-stopped-a-lone-backup.md)
 - [An interrupted restore, run again, never served](bugs/interrupted-restore-never-served.md)
 - [While the backup's store was down, changed keys filled the heap](bugs/changed-keys-filled-the-heap.md)
 - [A node with a wrong clock gave a final 403 to the retry of a stored send](bugs/wrong-clock-refused-a-retry.md)

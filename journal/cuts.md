@@ -9,6 +9,8 @@ A lost site lost every message, and the only copy of them needed every node stop
 
 ## How to cut
 
+A cut has since come to [undo its last deletes](a-cuts-last-deletes.md).
+
 These were weighed by argument. Only the last was built.
 
 | Option | For | Against |

@@ -47,7 +47,7 @@ public record NodeMemory(long bytes) {
     STATE_CACHES(2, 96),
     /** Half while they gather, and half while a checkpoint writes them. */
     UNSAVED_PAGES(3, 64),
-    /** The keys of the rows that a backup's next cut must store. */
+    /** The keys of the rows that a backup's next cut must store, and the deletes that it undoes. */
     CHANGED_KEYS(1, 16),
     /** Slots and buffers that pools keep for reuse. */
     SPARES(1, 48);

@@ -195,7 +195,7 @@ public final class QueueEngine implements Engine {
   }
 
   public Cleanup cleanup() {
-    return new Cleanup(shard.sweeper(), shard.purgeHolds());
+    return new Cleanup(shard.sweeper(), shard.purgeHolds(), shard.core()::noteDeletesIn);
   }
 
   @Override

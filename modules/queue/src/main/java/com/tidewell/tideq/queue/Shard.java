@@ -88,7 +88,11 @@ public final class Shard implements Views.Observer {
             stores,
             views,
             retention,
-            subject -> missesALoss() || awaitsCopy(subject) || purgeHolds.holds(subject),
+            subject ->
+                missesALoss()
+                    || awaitsCopy(subject)
+                    || purgeHolds.holds(subject)
+                    || core.keepsForACut(subject),
             () -> recall().followedMillis());
     waker = new Waker(stores, views, this::leads);
     oldWork = new Finishers(this);

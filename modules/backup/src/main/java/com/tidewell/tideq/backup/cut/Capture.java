@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.queue.call.LastDeletes;
 import com.tidewell.tideq.queue.cleanup.Cleanup;
 import com.tidewell.tideq.queue.cleanup.PurgeHolds;
 import com.tidewell.tideq.queue.cleanup.PurgeNote;
@@ -28,6 +29,8 @@ final class Capture {
   /** Null unless the group is a state store. */
   private final @Nullable Cleanup cleanup;
 
+  final LastDeletes lastDeletes;
+
   private final Wave wave;
   private PurgeHolds.Listing purges = new PurgeHolds.Listing(List.of(), 0);
   private Tap.@Nullable Still still;
@@ -48,6 +51,7 @@ final class Capture {
     this.replica = replica;
     this.bodies = bodies;
     this.wave = wave;
+    lastDeletes = new LastDeletes(wave::isReady, replica.tap().memory(), wave::spoil);
   }
 
   /** One for each replica that the node runs now. */
@@ -77,7 +81,9 @@ final class Capture {
   void arm() {
     isWatching = true;
     replica.tap().watch(this::freezeIfPast);
-    if (cleanup != null) cleanup.sweeper().hurry();
+    if (cleanup == null) return;
+    cleanup.sweeper().hurry();
+    cleanup.noteDeletesIn().accept(lastDeletes);
   }
 
   /**
@@ -87,10 +93,16 @@ final class Capture {
   void confirm(Consumer<Boolean> done) {
     freezeIfPast();
     var frozen = still;
-    if (frozen == null) done.accept(false);
+    Consumer<Boolean> told =
+        leads -> {
+          // Its successor would not know what to undo.
+          if (!leads && !lastDeletes.isEmpty()) wave.spoil();
+          done.accept(leads);
+        };
+    if (frozen == null) told.accept(false);
     else
       replica.barrier(
-          passed -> done.accept(passed && replica.status().term() == frozen.point().term()));
+          passed -> told.accept(passed && replica.status().term() == frozen.point().term()));
   }
 
   /** Null once it may no longer be read. */
@@ -122,6 +134,7 @@ final class Capture {
     isClosed = true;
     stopWatching();
     letBodiesGo();
+    lastDeletes.clear();
     if (still != null) still.pages().close();
   }
 
@@ -135,6 +148,7 @@ final class Capture {
 
   private void stopWatching() {
     if (isWatching) replica.tap().watch(null);
+    if (isWatching && cleanup != null) cleanup.noteDeletesIn().accept(null);
     isWatching = false;
   }
 }

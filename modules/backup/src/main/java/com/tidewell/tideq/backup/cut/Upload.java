@@ -8,7 +8,6 @@ import com.tidewell.tideq.raft.log.Lineage;
 import com.tidewell.tideq.raft.snapshot.Tap;
 import java.util.List;
 import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +28,8 @@ final class Upload {
       return new Outcome(null, problem, null);
     }
   }
+
+  private static final int UNDONE_ROWS_PER_STEP = 64;
 
   private final Capture capture;
   private final Steps steps;
@@ -76,9 +77,10 @@ final class Upload {
   }
 
   private @Nullable SortedSet<Bytes> changedSince(Part previous) {
-    long from = previous.point().index();
-    long to = still.point().index();
-    return from == to ? new TreeSet<>() : capture.replica.tap().changedBetween(from, to);
+    return capture
+        .replica
+        .tap()
+        .changedSince(previous.point().index(), previous.reachedMillis(), still);
   }
 
   private void copyRows() {
@@ -87,9 +89,18 @@ final class Upload {
     } else if (!rowWalk.isFinished()) {
       rowWalk.step(still.pages(), (key, value) -> Records.writeRow(rows.out, key, value));
       steps.soon(this::copyRows);
+    } else if (!capture.lastDeletes.isEmpty()) {
+      for (int i = 0; i < UNDONE_ROWS_PER_STEP && !capture.lastDeletes.isEmpty(); i++)
+        capture.lastDeletes.undoNext(still.pages()::get, this::alter);
+      steps.soon(this::copyRows);
     } else {
       rows.flush(this::finish, steps::fail);
     }
+  }
+
+  private void alter(Bytes key, Bytes row) {
+    Records.writeRow(rows.out, key, row);
+    capture.replica.tap().noteAltered(still, key);
   }
 
   private void finish() {

@@ -20,6 +20,10 @@ import java.util.concurrent.atomic.AtomicReference;
  *
  * <p>That needs every sender to take part. So each process notes whom it hears before it is past,
  * and the cut is given up unless all of them were armed, and lasted to the end.
+ *
+ * <p>Clients carry causes too, and no bit. So <b>the cut undoes each delete that began while its
+ * process was ready.</b> None is past until all are ready, so any other delete in the cut began
+ * before anything was frozen, and the cut has every send that had been answered by then.
  */
 final class Wave {
   private enum Stage {
@@ -49,6 +53,15 @@ final class Wave {
 
   void pass() {
     stage.compareAndSet(Stage.READY, Stage.PAST);
+  }
+
+  /** It counts until the process has confirmed the cut. */
+  void spoil() {
+    stage.set(Stage.OVER);
+  }
+
+  boolean isReady() {
+    return stage.get() == Stage.READY;
   }
 
   boolean isPast() {

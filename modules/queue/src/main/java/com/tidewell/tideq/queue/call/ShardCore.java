@@ -4,6 +4,7 @@ import com.tidewell.tideq.queue.cleanup.Retention;
 import com.tidewell.tideq.queue.store.Stores;
 import com.tidewell.tideq.queue.view.QueueView;
 import com.tidewell.tideq.queue.view.Views;
+import org.jspecify.annotations.Nullable;
 
 /** All that an {@link Operation} sees of its shard. */
 public final class ShardCore {
@@ -13,6 +14,7 @@ public final class ShardCore {
   private final MemoryAdmission admission;
   private final Inbound inbound;
   private final LostSends lostSends;
+  private @Nullable LastDeletes lastDeletes;
   private boolean closed;
 
   public ShardCore(
@@ -50,6 +52,19 @@ public final class ShardCore {
 
   public MemoryAdmission admission() {
     return admission;
+  }
+
+  /** Null unless a backup's cut is being taken. */
+  public @Nullable LastDeletes lastDeletes() {
+    return lastDeletes;
+  }
+
+  public void noteDeletesIn(@Nullable LastDeletes notes) {
+    lastDeletes = notes;
+  }
+
+  public boolean keepsForACut(long subject) {
+    return lastDeletes != null && lastDeletes.spares(subject);
   }
 
   public Retention retention() {

@@ -161,6 +161,9 @@ final class Receipts extends Operation implements Encodable {
         }
         use.verdict = verdict;
         record.noteStandingAt(view.taskStart());
+        var lastDeletes = core().lastDeletes();
+        if (lastDeletes != null && use.deletes())
+          lastDeletes.note(subject(), use.sequence(), record);
         use.applyTo(record, nowMillis);
         swap(view, use, record);
       } else if (confirmed) {

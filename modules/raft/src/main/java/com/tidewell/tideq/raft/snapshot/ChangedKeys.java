@@ -26,7 +26,7 @@ final class ChangedKeys {
   private record Span(long afterIndex, Set<Bytes> keys) {}
 
   private final ArrayDeque<Span> spans = new ArrayDeque<>();
-  private final Quota memory;
+  final Quota memory;
   private long heldBytes;
 
   ChangedKeys(Quota memory) {
@@ -74,7 +74,7 @@ final class ChangedKeys {
     return new Watched(table);
   }
 
-  private void note(Bytes key) {
+  void note(Bytes key) {
     if (!spans.isEmpty()) add(Bytes.wrap(key.toArray()));
   }
 

@@ -1,11 +1,13 @@
 package com.tidewell.tideq.raft.snapshot;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Quota;
 import com.tidewell.tideq.raft.log.Lineage;
 import com.tidewell.tideq.raft.log.SnapshotPoint;
 import com.tidewell.tideq.raft.replica.Core;
 import com.tidewell.tideq.storage.Pages;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Where a backup reads a replica's state. It does nothing until it is asked to. */
@@ -20,6 +22,9 @@ public final class Tap {
 
   private final Core<?> core;
   private @Nullable Runnable watcher;
+
+  /** Tells the last still that was altered from later ones of the same entry. */
+  private long alteredMillis = Long.MIN_VALUE;
 
   public Tap(Core<?> core) {
     this.core = core;
@@ -49,9 +54,25 @@ public final class Tap {
         core.tables.live().freeze());
   }
 
-  /** The keys in which two stills of this replica may differ, or null if that is not known. */
-  public @Nullable SortedSet<Bytes> changedBetween(long fromIndex, long toIndex) {
-    return core.tables.changed.between(fromIndex, toIndex);
+  /**
+   * The keys in which a still may differ from what a backup has of an earlier one, or null if that
+   * is not known.
+   */
+  public @Nullable SortedSet<Bytes> changedSince(long index, long reachedMillis, Still still) {
+    if (index != still.point.index())
+      return core.tables.changed.between(index, still.point.index());
+    return reachedMillis == alteredMillis ? null : new TreeSet<>();
+  }
+
+  /** The backup has that row otherwise than the still, which must be the latest. */
+  public void noteAltered(Still still, Bytes key) {
+    alteredMillis = still.reachedMillis;
+    core.tables.changed.note(key);
+  }
+
+  /** What the backup may hold on the heap for this replica. */
+  public Quota memory() {
+    return core.tables.changed.memory;
   }
 
   public void forgetChanges() {

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 
 /** When each group's entries were first applied, and so when a cut of them was taken. */
 final class AppliedTimes {
-  private static final long LOOK_MILLIS = 10;
+  static final long LOOK_MILLIS = 10;
 
   private final World world;
   private final Map<Integer, NavigableMap<Long, Long>> nanosByIndex = new HashMap<>();

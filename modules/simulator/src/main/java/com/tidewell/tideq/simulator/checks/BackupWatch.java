@@ -28,10 +28,13 @@ public final class BackupWatch {
   private static final long PATIENCE_MILLIS = 120_000;
   private static final String CHAIN = Archive.newChain(1, 1);
 
-  /** Judges a restored cluster, and the archive whose newest cut it has, which was taken then. */
+  /**
+   * Judges a restored cluster, and the archive whose newest cut it has, which was taken then. It
+   * may undo the deletes that were not over when the first node was told to be ready for it.
+   */
   @FunctionalInterface
   public interface Check {
-    void run(World site, Archive archive, Range<Long> nanos);
+    void run(World site, Archive archive, Range<Long> nanos, long readyNanos);
   }
 
   /** A cut in a copy of the store, and when it was taken. */
@@ -104,7 +107,11 @@ public final class BackupWatch {
     times.stop();
     for (var cut : taken) {
       world.trace.say("run", "restoring the cut of %d, taken in %s", cut.timeMillis, cut.nanos);
-      check.run(restore(cut.archive, cut.timeMillis), cut.archive, cut.nanos);
+      check.run(
+          restore(cut.archive, cut.timeMillis),
+          cut.archive,
+          cut.nanos,
+          store.readyNanosBy(cut.nanos.lowerEndpoint() + AppliedTimes.LOOK_MILLIS * 1_000_000));
       world.trace.count("cuts restored and checked", 1);
     }
   }
@@ -172,6 +179,13 @@ public final class BackupWatch {
     newestNanos = world.nowNanos();
     if (!isCollecting) return;
     var archive = archiveIn(store.copy());
+    // A deposed leader's cut can arrive after its successor's, and checks read the newest.
+    for (long later : surely(() -> archive.cutsAfter(time))) {
+      surely(() -> {
+        archive.store().delete(name.replace("%015d".formatted(time), "%015d".formatted(later)));
+        return true;
+      });
+    }
     taken.add(new Taken(archive, time, times.of(surely(() -> archive.cut(time)))));
   }
 

@@ -71,12 +71,12 @@ public final class Redrives {
   }
 
   /** Judges the keys that both queues had in a cut which was taken in that time. */
-  void checkCut(Set<Long> kept, Range<Long> nanos) {
+  void checkCut(Set<Long> kept, Range<Long> nanos, long deletedBeforeNanos) {
     sentNanos.forEach((key, sent) -> {
       boolean isOwed =
           sent < nanos.lowerEndpoint()
               && deletingNanos.getOrDefault(key, Long.MAX_VALUE) > nanos.upperEndpoint();
-      boolean isGone = deletedNanos.getOrDefault(key, Long.MAX_VALUE) < nanos.lowerEndpoint();
+      boolean isGone = deletedNanos.getOrDefault(key, Long.MAX_VALUE) < deletedBeforeNanos;
       if (kept.contains(key) ? isGone : isOwed)
         throw new AssertionError(
             "backups: redriven message %d is %s in the cut of %s"

@@ -41,11 +41,23 @@ final class RestoredSite {
   /** The cut has all that was answered before this time, and nothing that was asked after it. */
   private final Range<Long> nanos;
 
+  /** Of deletes, it need have only those that were answered before this time. */
+  private final long deletedBeforeNanos;
+
+  /** It also has every send that was answered before one of its deletes was asked for. */
+  private long sentBeforeNanos;
+
   /** In the order of their delivery. */
   private final ListMultimap<String, Found> found = LinkedListMultimap.create();
 
   RestoredSite(
-      World site, Archive archive, History history, List<TestQueue> queues, Range<Long> nanos) {
+      World site,
+      Archive archive,
+      History history,
+      List<TestQueue> queues,
+      Range<Long> nanos,
+      long readyNanos) {
+    deletedBeforeNanos = Math.min(readyNanos, nanos.lowerEndpoint());
     this.site = site;
     this.queues = queues;
     this.nanos = nanos;
@@ -62,13 +74,14 @@ final class RestoredSite {
         "a restored cluster is drained",
         Workload.PATIENCE_MILLIS,
         () -> IntStream.range(0, 2).allMatch(_ -> drain(all)));
+    sentBeforeNanos = Math.max(nanos.lowerEndpoint(), lastDeleteNanos());
     for (var queue : queues) {
       if (Topics.isTopic(queue.name())) continue;
       if (queues.stream().noneMatch(other -> other.declared().movesTo() == queue.id()))
         check(queue);
       checkNewId(queue);
     }
-    if (redrives != null) redrives.checkCut(keysIn(redrives.queues()), nanos);
+    if (redrives != null) redrives.checkCut(keysIn(redrives.queues()), nanos, deletedBeforeNanos);
   }
 
   private boolean drain(List<TestQueue> all) {
@@ -104,6 +117,31 @@ final class RestoredSite {
     return found.size() == before && counts.visible() + counts.inFlight() + counts.delayed() == 0;
   }
 
+  /**
+   * When the last delete began that is sure to be in the cut, since nothing else took its message.
+   */
+  private long lastDeleteNanos() {
+    long last = Long.MIN_VALUE;
+    for (var queue : queues) {
+      var own = events.stream().filter(event -> event.queue() == queue.id()).toList();
+      if (queue.declared().movesTo() != Event.Queue.NONE
+          || own.stream().anyMatch(Event.Purge.class::isInstance)) continue;
+      var gone = new HashSet<Long>();
+      var firstDeletes = new HashMap<Long, Long>();
+      for (var event : own) {
+        if (event instanceof Event.Send send && isInCut(send)) gone.add(send.key());
+        if (event instanceof Event.Delete delete)
+          firstDeletes.merge(delete.key(), delete.call().startNanos(), Math::min);
+      }
+      for (var event : own) {
+        if (event instanceof Event.Removal removal) gone.remove(removal.key());
+      }
+      found.get(queue.name()).forEach(one -> gone.remove(one.key));
+      for (long key : gone) last = Math.max(last, firstDeletes.getOrDefault(key, last));
+    }
+    return Math.min(last, nanos.upperEndpoint());
+  }
+
   /** A queue together with its dead-letter queue. */
   private void check(TestQueue queue) {
     var family = queues.stream().filter(each -> isOfFamily(queue, each.id())).toList();
@@ -129,7 +167,12 @@ final class RestoredSite {
       if (request.call().startNanos() > nanos.upperEndpoint()) continue;
       boolean isDone = isInCut(request);
       switch (request) {
-        case Event.Delete delete -> ended(delete.key(), isDone, keys, mayBeGone);
+        case Event.Delete delete ->
+            ended(
+                delete.key(),
+                isDone && delete.call().endNanos() < deletedBeforeNanos,
+                keys,
+                mayBeGone);
         case Event.Removal removal -> ended(removal.key(), isDone, keys, mayBeGone);
         case Event.Purge purge -> {
           checkPurge(purge, sends, mayBeGone);
@@ -144,7 +187,9 @@ final class RestoredSite {
     if (feed.isPresent()
         && of(Event.Subscription.class).noneMatch(each -> each.queue() == queue.id())) return;
     for (var send : sends.values()) {
-      if (!isInCut(send) || send.key() % modulus != 0 || mayBeGone.contains(send.key())) continue;
+      boolean isDue =
+          send.call().outcome() == Outcome.OK && send.call().endNanos() < sentBeforeNanos;
+      if (!isDue || send.key() % modulus != 0 || mayBeGone.contains(send.key())) continue;
       require(keys.contains(send.key()), "no message is lost", send);
       site.trace.count(feed.isPresent() ? "copies found in cuts" : "messages found in cuts", 1);
     }

@@ -242,8 +242,8 @@ public final class Workload {
   /**
    * Empties another site, which was restored from a cut of this one that was taken in that time.
    */
-  public void checkRestored(World site, Archive archive, Range<Long> nanos) {
-    new RestoredSite(site, archive, history, tenant.declared(), nanos).check(redrives);
+  public void checkRestored(World site, Archive archive, Range<Long> nanos, long readyNanos) {
+    new RestoredSite(site, archive, history, tenant.declared(), nanos, readyNanos).check(redrives);
   }
 
   private void awaitAnswers() {

@@ -7,6 +7,7 @@ import com.tidewell.tideq.backup.archive.Errands;
 import com.tidewell.tideq.backup.store.Store;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
@@ -14,8 +15,10 @@ import com.tidewell.tideq.simkit.TappedPeers;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +30,12 @@ public final class SimStore implements Store {
   public static final List<String> SITE = List.of("simulated");
   public static final Envelope ENVELOPE = new Envelope(new byte[32]);
 
+  private static final int ORDER_TO_BE_READY = 2;
   private static final int ORDER_TO_PASS = 3;
 
   private final World world;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final NavigableSet<Long> readyNanos = new TreeSet<>();
   private final int objectBytes;
   private Consumer<String> onCreate = _ -> {};
   private int failOneIn;
@@ -84,6 +89,7 @@ public final class SimStore implements Store {
           public boolean letsPass(int node, Encodable message) {
             if (!isOfBackup) return true;
             var bytes = message.toBytes();
+            if (new Decoder(bytes).u8() == ORDER_TO_BE_READY) readyNanos.add(world.nowNanos());
             if (!world.dice.oneIn(new Decoder(bytes).u8() == ORDER_TO_PASS ? 2 : 40)) return true;
             loop.schedule(
                 world.dice.between(1, 1_200),
@@ -91,6 +97,11 @@ public final class SimStore implements Store {
             return false;
           }
         });
+  }
+
+  /** When nodes were last told to be ready for a cut, up to that time. */
+  public long readyNanosBy(long nanos) {
+    return Invariant.present(readyNanos.floor(nanos), "an order to be ready");
   }
 
   /** A copy of it as it is now, which never fails. */

@@ -1,0 +1,120 @@
+package com.tidewell.tideq.simulator.clients;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.SavedQueue;
+import com.tidewell.tideq.backup.archive.Archive;
+import com.tidewell.tideq.backup.restore.QueueReader;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simulator.checks.BackupWatch;
+import com.tidewell.tideq.simulator.checks.CopyAudit;
+import com.tidewell.tideq.simulator.world.Shape;
+import com.tidewell.tideq.simulator.world.SimStore;
+import com.tidewell.tideq.simulator.world.World;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A worker hands one job to and fro between two queues, whose shards share no node. It calls each
+ * at its leader, so that no frame between them tells of a cut.
+ */
+class RelayedJobTest {
+  private static final int CUTS = 40;
+
+  private record Stop(String queue, int shard) {}
+
+  private final World world =
+      LongStream.iterate(Shape.FIRST_DIVIDED_SEED + SimStore.FIRST_SEED, seed -> seed + 1)
+          .mapToObj(seed -> new World(seed, null))
+          .filter(each -> each.shape.nodes() == 6)
+          .findFirst()
+          .orElseThrow();
+
+  @Test
+  void aCutThatHasAJobsDeleteHasTheSendThatCameBeforeIt() throws IOException {
+    world.found();
+    world.demand("the cluster is sound", 60_000, world::isSound);
+    var stops = queuesApart();
+    var _ = call(stops.getFirst(), Letter.plain(1, world.dice).alone());
+    var store = requireNonNull(world.store);
+    var backup = new BackupWatch(world, store);
+    backup.start();
+    store.behave(0, 20);
+    world.simulation.runFor(10_000);
+    var archive = Archive.allIn(store, SimStore.ENVELOPE).getLast();
+
+    for (int cuts = 0; cuts < CUTS; cuts++) {
+      long newest = archive.cuts().getLast();
+      long endMillis = world.simulation.nowMillis() + 60_000;
+      while (archive.cutsAfter(newest).isEmpty()) {
+        assertThat(world.simulation.nowMillis()).as("cuts go on").isLessThan(endMillis);
+        handOn(stops.getFirst(), stops.getLast());
+        handOn(stops.getLast(), stops.getFirst());
+      }
+      assertThat(count(archive, stops.getFirst()) + count(archive, stops.getLast()))
+          .as("the job, in cut %d", cuts)
+          .isPositive();
+    }
+  }
+
+  private List<Stop> queuesApart() {
+    var tenant = new Tenant(new Client(world, world.dice, new Wire(world), new History(world)));
+    var audit = new CopyAudit(world);
+    var made = new ArrayList<Stop>();
+    while (true) {
+      String name = "jobs-" + made.size();
+      var next = new Stop(name, tenant.create(name, Tenant.rules(false, null)).shard());
+      for (var other : made) {
+        if (Collections.disjoint(audit.voters(other.shard), audit.voters(next.shard)))
+          return List.of(other, next);
+      }
+      made.add(next);
+    }
+  }
+
+  private void handOn(Stop from, Stop to) {
+    long attempt = world.dice.random().nextLong() | 1;
+    var job = call(from, new Call.Receive(1, 600, 5_000, attempt, false)).messages().getFirst();
+    var again = new Call.Outgoing(Letter.newDedupKey(world.dice), 0, 0, job.payload());
+    var _ = call(to, new Call.Send(List.of(again)));
+    var _ = call(from, new Call.Delete(List.of(new Receipt(job.sequence(), job.claim()))));
+    world.simulation.runFor(5);
+  }
+
+  private <R extends Reply> R call(Stop stop, Call<R> call) {
+    world.demand("a leader", 10_000, () -> world.leader(Groups.state(stop.shard)).isPresent());
+    var backend = world.leader(Groups.state(stop.shard)).orElseThrow().boot().node().backend(0);
+    return world.simulation.await(done ->
+        backend
+            .loop()
+            .execute(() -> {
+              var _ =
+                  backend
+                      .directory()
+                      .queue(Wire.ACCOUNT, stop.queue)
+                      .thenCompose(
+                          route -> backend.queues().call(route, route.parts().getFirst(), call))
+                      .thenAccept(done);
+            }));
+  }
+
+  private static int count(Archive archive, Stop stop) throws IOException {
+    var queue = new SavedQueue("", Wire.ACCOUNT, stop.queue, false, Long.MAX_VALUE);
+    var reader = new QueueReader(archive, queue, List::of, 1 << 16);
+    int count = 0;
+    for (var token = SavedQueue.firstToken(-1); token.length() > 0; ) {
+      var page = reader.read(token);
+      count += page.payloads().size();
+      token = page.next();
+    }
+    return count;
+  }
+}
