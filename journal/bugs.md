@@ -68,6 +68,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 - [`salvage` called a copy whole, and had left messages out](bugs/salvage-called-a-part-whole.md)
 - [One throttled receive ended a Celery worker](bugs/throttled-receive-ended-celery.md)
+- [A queue's later change hid that a new subscription did not lead to it](bugs/later-change-hid-a-stale-link.md)
 - [A purge that had got 503 took sends of two minutes later](bugs/refused-purge-outlasted-a-pause.md)
 - [The remedy for a leaked key left the keys that its thief had made](bugs/remedy-for-a-leak-left-made-keys.md)
 - [A leaked key outlived its rotation where one clock was wrong](bugs/rotated-key-outlived-a-clock.md)
