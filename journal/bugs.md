@@ -6,6 +6,8 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 Each that a user can meet has a line in the [known issues](../docs/known-issues.md), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
 
+- [Valid tokens were refused, and an issuer's withdrawn keys stayed trusted](bugs/issuers-keys-were-all-or-nothing.md), which is left for a restart while the issuer is down
+- [A key that had been used showed "never"](bugs/used-key-showed-never.md), which is left for a killed node
 - [After a jump of one node's clock, a retried deletion took the next queue](bugs/jumped-clock-forgot-a-deletion.md)
 - [A listing told of a change that was not yet in force](bugs/listing-rested-on-a-pending-change.md)
 - [A deletion that got 503 closed a queue for its topic's whole outage](bugs/failed-deletion-closed-a-subscriber.md)
@@ -66,6 +68,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [Roles' sessions filled a small node's heap](bugs/sessions-filled-the-heap.md)
 - [`salvage` called a copy whole, and had left messages out](bugs/salvage-called-a-part-whole.md)
 - [One throttled receive ended a Celery worker](bugs/throttled-receive-ended-celery.md)
 - [A queue's later change hid that a new subscription did not lead to it](bugs/later-change-hid-a-stale-link.md)

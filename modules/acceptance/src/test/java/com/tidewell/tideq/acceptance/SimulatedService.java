@@ -87,7 +87,7 @@ final class SimulatedService {
   private final Gateway gateway =
       new Gateway(
           new GatewaySettings(
-              SECRET, keyring, null, TrustedProxies.NONE, 64 << 20, 64 << 20, 1_000),
+              SECRET, keyring, null, TrustedProxies.NONE, 64 << 20, 64 << 20, 8 << 20, 1_000),
           (_, _) -> false,
           _ -> {});
   private final Backend backend;

@@ -200,6 +200,9 @@ public interface Tenants {
   /** As far as this node's copy knows. */
   @Nullable LastUse lastUse(String keyId);
 
-  /** Records it in the background, if the catalog has a majority and no use of about that time. */
+  /** Records it in the background, unless the catalog has a use of about that time. */
   void noteUse(String keyId, LastUse use);
+
+  /** Records at once those that this loop has noted. */
+  CompletableFuture<?> recordUses();
 }

@@ -29,6 +29,8 @@ public record NodeMemory(long bytes) {
     QUEUES(8, 192),
     /** By default over 100,000. */
     CONNECTIONS(5, 272),
+    /** The keys and sessions that have called, with their secrets opened. */
+    CALLERS(0.75, 32),
     /** Those that have no answer yet, with the router's copies of them. */
     REQUESTS(8, 256),
     /** The replies behind large answers: half their budget, as they are written off the heap. */
@@ -42,8 +44,8 @@ public record NodeMemory(long bytes) {
     /** Entries that Raft has not applied. */
     UNAPPLIED(3, 96),
     /** Where Raft's applied entries lie, for lagging peers. */
-    WINDOWS(2, 96),
-    STREAM_CACHES(2, 160),
+    WINDOWS(2, 80),
+    STREAM_CACHES(2, 144),
     STATE_CACHES(2, 96),
     /** Half while they gather, and half while a checkpoint writes them. */
     UNSAVED_PAGES(3, 64),
@@ -55,8 +57,8 @@ public record NodeMemory(long bytes) {
     private final long smallestBytes;
     private final long defaultBytes;
 
-    Share(long smallestMb, long defaultMb) {
-      smallestBytes = smallestMb << 20;
+    Share(double smallestMb, long defaultMb) {
+      smallestBytes = (long) (smallestMb * (1 << 20));
       defaultBytes = defaultMb << 20;
     }
   }

@@ -17,6 +17,7 @@ import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.retry.Invocation;
 import com.tidewell.tideq.gateway.tenancy.Billing;
 import com.tidewell.tideq.gateway.tenancy.Caller;
+import com.tidewell.tideq.gateway.tenancy.CallerRoom;
 import com.tidewell.tideq.gateway.tenancy.Callers;
 import com.tidewell.tideq.gateway.tenancy.QuotaGate;
 import com.tidewell.tideq.gateway.tenancy.Usage;
@@ -65,6 +66,7 @@ final class Dispatcher implements HttpService {
       Backend backend,
       MemoryBudget budget,
       Usage usage,
+      CallerRoom callerRoom,
       Billing billing,
       Issuers issuers,
       Pages pages,
@@ -84,7 +86,14 @@ final class Dispatcher implements HttpService {
             settings.proxies(),
             issuers,
             budget);
-    callers = new Callers(backend.tenants(), settings.clusterSecret(), usage, backend.rates());
+    callers =
+        new Callers(
+            backend.tenants(),
+            settings.clusterSecret(),
+            usage,
+            backend.rates(),
+            callerRoom,
+            backend.loop());
     gate = new QuotaGate(backend.loop(), callers, backend.calls());
   }
 

@@ -12,6 +12,7 @@ import com.tidewell.tideq.gateway.http.ConnectionBudget;
 import com.tidewell.tideq.gateway.http.Connections;
 import com.tidewell.tideq.gateway.http.MemoryBudget;
 import com.tidewell.tideq.gateway.tenancy.Billing;
+import com.tidewell.tideq.gateway.tenancy.CallerRoom;
 import com.tidewell.tideq.gateway.tenancy.Usage;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The SQS API of one node. */
 public final class Gateway {
@@ -28,11 +30,12 @@ public final class Gateway {
   private final ConnectionBudget footprints;
   private final AnswerBudget answers;
   private final Usage usage;
+  private final CallerRoom callerRoom;
   private final Issuers issuers = new Issuers();
   private final Pages pages;
   private final Consumer<Traffic> watcher;
   private final Map<Loop, Connections> loops = new ConcurrentHashMap<>();
-  private final Map<Loop, Billing> billings = new ConcurrentHashMap<>();
+  private final Map<Loop, Supplier<CompletableFuture<?>>> handOvers = new ConcurrentHashMap<>();
 
   /** The watcher is given the counters of each loop, as it starts to serve. */
   public Gateway(GatewaySettings settings, Pages pages, Consumer<Traffic> watcher) {
@@ -44,6 +47,7 @@ public final class Gateway {
     answers = new AnswerBudget(settings.maxHeldBytes());
     // The budget counts a body twice, so calls that wait can take half of it.
     usage = new Usage();
+    callerRoom = new CallerRoom(settings.callerBytes());
   }
 
   /** Starts watching a loop for pauses, so that one before its first connection is noticed too. */
@@ -73,13 +77,16 @@ public final class Gateway {
     return onEachLoop(Connections::letClientsLeave);
   }
 
-  /** Ends once the node's next checkpoint would have every call that has been answered. */
+  /**
+   * Ends once the node's next checkpoint would have every call that has been answered, and the
+   * catalog has their keys' last uses.
+   */
   public CompletableFuture<Void> handOnUsage() {
     return CompletableFuture.allOf(
-        billings.entrySet().stream()
+        handOvers.entrySet().stream()
             .map(each ->
                 CompletableFuture.completedFuture(each.getValue())
-                    .thenComposeAsync(Billing::handOn, each.getKey()))
+                    .thenComposeAsync(Supplier::get, each.getKey()))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -111,13 +118,18 @@ public final class Gateway {
           var traffic = new Traffic();
           watcher.accept(traffic);
           var billing = new Billing(loop, backend.usage());
-          billings.put(loop, billing);
+          handOvers.put(
+              loop,
+              () ->
+                  CompletableFuture.allOf(
+                      billing.handOn(), backend.tenants().recordUses().exceptionally(_ -> null)));
           return new Connections(
               loop,
               budget,
               footprints,
               answers,
-              new Dispatcher(settings, backend, budget, usage, billing, issuers, pages, traffic));
+              new Dispatcher(
+                  settings, backend, budget, usage, callerRoom, billing, issuers, pages, traffic));
         });
   }
 }

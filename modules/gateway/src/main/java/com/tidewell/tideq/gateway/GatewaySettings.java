@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxHeldBytes the most memory, over all loops, that unanswered calls may hold. Large
  *     answers may take as much again, and small ones that lie unread half as much.
  * @param connectionBytes the most that open connections may take
+ * @param callerBytes the most that the keys and sessions which have called may take
  * @param maxConnections as many as the limit on open files allows
  */
 public record GatewaySettings(
@@ -22,8 +23,12 @@ public record GatewaySettings(
     TrustedProxies proxies,
     long maxHeldBytes,
     long connectionBytes,
+    long callerBytes,
     int maxConnections) {
-  /** Gives connections twice as much as calls, and has only the first master key. */
+  /**
+   * Gives connections twice as much as calls and callers an eighth, and has only the first master
+   * key.
+   */
   GatewaySettings(
       Bytes clusterSecret, @Nullable String publicUrl, long maxHeldBytes, int maxConnections) {
     this(
@@ -33,6 +38,7 @@ public record GatewaySettings(
         TrustedProxies.NONE,
         maxHeldBytes,
         2 * maxHeldBytes,
+        maxHeldBytes / 8,
         maxConnections);
   }
 

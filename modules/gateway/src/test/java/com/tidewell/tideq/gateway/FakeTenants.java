@@ -241,4 +241,9 @@ final class FakeTenants implements Tenants {
 
   @Override
   public void noteUse(String keyId, LastUse use) {}
+
+  @Override
+  public CompletableFuture<?> recordUses() {
+    return completedFuture(true);
+  }
 }

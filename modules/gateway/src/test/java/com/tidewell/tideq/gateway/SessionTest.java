@@ -10,10 +10,17 @@ import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Role;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.rate.Rates;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.auth.Session;
+import com.tidewell.tideq.gateway.tenancy.Caller;
+import com.tidewell.tideq.gateway.tenancy.CallerRoom;
+import com.tidewell.tideq.gateway.tenancy.Callers;
+import com.tidewell.tideq.gateway.tenancy.Usage;
 import com.tidewell.tideq.gateway.tenancy.Vault;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +51,35 @@ class SessionTest {
             (_, keys) -> Stream.concat(keys.stream(), Stream.of(key)).toList(),
             false,
             null);
+  }
+
+  @Test
+  void sessionsStayWithinTheirRoomAndPushOutNoLastingKey() {
+    var room = new CallerRoom(100 * 768);
+    var busy = callersIn(room);
+    var idle = callersIn(room);
+    var lasting = busy.known(FakeCatalog.TENANT.id());
+    var hoarded = idle.known(session.accessKey());
+    var met = new LinkedHashMap<String, Caller>();
+
+    for (int job = 0; job < 1_050; job++) {
+      String id =
+          Session.begin(role.id(), role.secret(), session.endSeconds() + job + 1).accessKey();
+      met.put(id, busy.known(id));
+      node.loop.runFor(1);
+    }
+
+    assertThat(met.values()).doesNotContainNull();
+    assertThat(idle.known(session.accessKey())).isNotSameAs(hoarded);
+    assertThat(busy.known(FakeCatalog.TENANT.id())).isSameAs(lasting);
+    assertThat(List.copyOf(met.reversed().keySet()))
+        .filteredOn(id -> Objects.equals(busy.known(id), met.get(id)))
+        .hasSizeBetween(1, 100);
+  }
+
+  private Callers callersIn(CallerRoom room) {
+    return new Callers(
+        node.tenants, TestNode.SECRET, new Usage(), new Rates(() -> {}), room, node.loop);
   }
 
   @Test

@@ -169,6 +169,7 @@ public final class NodeServer implements AutoCloseable {
                 config.proxies(),
                 spec.memory().bytes(Share.REQUESTS),
                 spec.memory().bytes(Share.CONNECTIONS),
+                spec.memory().bytes(Share.CALLERS),
                 files.clientConnections()),
             monitor,
             monitor::watch);

@@ -298,6 +298,11 @@ public final class LaneTenants implements Tenants {
     lastUses.note(keyId, use);
   }
 
+  @Override
+  public CompletableFuture<?> recordUses() {
+    return lastUses.writeNow();
+  }
+
   private <T> CompletableFuture<T> synced(Consumer<Job<T>> step) {
     return Job.start(loop, job -> catalog.sync(job, () -> step.accept(job)));
   }

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.LastUse;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -10,11 +9,12 @@ import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Writes down when keys were used, from one loop. No call waits for that. A use that is not written
- * is dropped, since a key that is in use is noted again.
+ * Writes down when keys were used, from one loop. No call waits for that. A use is kept until it is
+ * written, since a nightly job's key is not used again for a day.
  */
 final class LastUses {
   private static final long GATHER_MILLIS = 1_000;
@@ -23,7 +23,8 @@ final class LastUses {
   private final Loop loop;
   private final Catalog catalog;
   private final Tables tables;
-  private SortedMap<String, LastUse> gathered = new TreeMap<>();
+  private final SortedMap<String, LastUse> gathered = new TreeMap<>();
+  private boolean isWriteDue;
 
   LastUses(Loop loop, Catalog catalog) {
     this.loop = loop;
@@ -33,8 +34,13 @@ final class LastUses {
 
   void note(String keyId, LastUse use) {
     if (!isNews(keyId, use) || gathered.size() == MOST_PER_WRITE) return;
-    if (gathered.isEmpty()) loop.schedule(GATHER_MILLIS, this::writeGathered);
     gathered.put(keyId, use);
+    writeSoon();
+  }
+
+  /** Succeeds once the catalog has all that was noted. */
+  CompletableFuture<?> writeNow() {
+    return Job.<Boolean>start(loop, this::write);
   }
 
   /** The removals of the rows whose keys have gone. */
@@ -53,24 +59,42 @@ final class LastUses {
                         _ -> job.succeed(true))));
   }
 
-  private void writeGathered() {
-    var uses = gathered;
-    gathered = new TreeMap<>();
-    write(Job.detached(loop), uses);
+  private void writeSoon() {
+    if (isWriteDue || gathered.isEmpty()) return;
+    isWriteDue = true;
+    loop.schedule(
+        GATHER_MILLIS,
+        () -> {
+          Job<Boolean> job = Job.detached(loop);
+          job.whenOver(() -> {
+            isWriteDue = false;
+            writeSoon();
+          });
+          write(job);
+        });
   }
 
-  private void write(Job<Boolean> job, SortedMap<String, LastUse> uses) {
+  private void write(Job<Boolean> job) {
     long asOf = catalog.revision();
-    var edits =
-        tables.lastUses.putAll(
-            Maps.filterEntries(uses, use -> isNews(use.getKey(), use.getValue())));
-    if (edits.isEmpty()) job.succeed(true);
-    else catalog.write(job, asOf, edits, _ -> write(job, uses));
+    gathered.entrySet().removeIf(use -> !isNews(use.getKey(), use.getValue()));
+    if (gathered.isEmpty()) job.succeed(true);
+    else
+      catalog.write(
+          job,
+          asOf,
+          tables.lastUses.putAll(gathered),
+          revision -> {
+            if (revision == 0) write(job);
+            else job.succeed(true);
+          });
   }
 
+  /** A use that has waited replaces no later one, unless a wrong clock dated that. */
   private boolean isNews(String keyId, LastUse use) {
     var last = tables.lastUses.get(keyId);
     return tables.keys.get(keyId) != null
-        && (last == null || Math.abs(use.seconds() - last.seconds()) >= LastUse.STEP_SECONDS);
+        && (last == null
+            || use.seconds() - last.seconds() >= LastUse.STEP_SECONDS
+            || last.seconds() - loop.wallMillis() / 1000 >= LastUse.STEP_SECONDS);
   }
 }

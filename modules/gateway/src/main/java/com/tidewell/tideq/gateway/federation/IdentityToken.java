@@ -1,6 +1,13 @@
 package com.tidewell.tideq.gateway.federation;
 
 import com.google.common.base.CharMatcher;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jose.crypto.RSASSAVerifier;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.tidewell.tideq.api.Role;
@@ -15,7 +22,7 @@ public final class IdentityToken {
   /** How far an issuer's clock may be from the node's. */
   private static final long SKEW_MILLIS = 60_000;
 
-  final SignedJWT jwt;
+  private final SignedJWT jwt;
   private final JWTClaimsSet claims;
 
   private IdentityToken(SignedJWT jwt) throws ParseException {
@@ -45,6 +52,27 @@ public final class IdentityToken {
   public String subject() {
     String subject = claims.getSubject();
     return subject != null && CharMatcher.inRange(' ', '~').matchesAllOf(subject) ? subject : "";
+  }
+
+  /**
+   * Only the key's ID, use and algorithm must suit. A key need not have the header's thumbprint.
+   */
+  boolean isSignedBy(JWK key) {
+    var header = jwt.getHeader();
+    if ((header.getKeyID() != null && !header.getKeyID().equals(key.getKeyID()))
+        || (key.getKeyUse() != null && !key.getKeyUse().equals(KeyUse.SIGNATURE))
+        || (key.getAlgorithm() != null && !key.getAlgorithm().equals(header.getAlgorithm())))
+      return false;
+    try {
+      return switch (key) {
+        case RSAKey rsa -> jwt.verify(new RSASSAVerifier(rsa));
+        case ECKey ec -> jwt.verify(new ECDSAVerifier(ec));
+        default -> false;
+      };
+    } catch (JOSEException | RuntimeException _) {
+      // The key is unsound, or is not for the header's algorithm.
+      return false;
+    }
   }
 
   /** Throws unless it is valid at that time. */

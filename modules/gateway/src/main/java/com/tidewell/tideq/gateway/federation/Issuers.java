@@ -21,9 +21,18 @@ public final class Issuers {
       CacheBuilder.newBuilder().maximumSize(MOST_KEPT).build(CacheLoader.from(Issuer::new));
   private final ConcurrentHashMultiset<Long> underWay = ConcurrentHashMultiset.create();
 
-  /** Completes on the loop if the role's issuer has signed the token, and that is valid now. */
+  /**
+   * Completes on the loop if the role's issuer has signed the token, and that is valid now.
+   *
+   * @param nowMillis by the monotonic clock
+   */
   public CompletableFuture<?> verify(
-      IdentityToken token, Role role, long account, long wallMillis, Executor loop) {
+      IdentityToken token,
+      Role role,
+      long account,
+      long wallMillis,
+      long nowMillis,
+      Executor loop) {
     token.checkTimes(wallMillis);
     var issuer = known.getUnchecked(new Issuer.Address(role));
     if (underWay.add(account, 1) >= MOST_UNDER_WAY_OF_A_TENANT || !issuer.turns.tryAcquire()) {
@@ -32,7 +41,7 @@ public final class Issuers {
           "Too many tokens of this tenant or issuer are being checked. Try again shortly.");
     }
     return CompletableFuture.runAsync(
-            () -> issuer.checkSignature(token), Thread::startVirtualThread)
+            () -> issuer.checkSignature(token, nowMillis), Thread::startVirtualThread)
         .whenCompleteAsync(
             (_, _) -> {
               issuer.turns.release();

@@ -116,6 +116,10 @@ public final class Caller extends KeyTable.Entry implements Prefetchable {
     if (hasSessionEndedBy(signature.signedSeconds())) throw sessionEnded();
   }
 
+  boolean isSession() {
+    return proof.session != null;
+  }
+
   boolean hasSessionEndedBy(long seconds) {
     return seconds >= sessionEndSeconds;
   }

@@ -22,11 +22,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that one loop has met, with their secrets opened, so that a call needs one look-up. */
 public final class Callers {
-  private static final int MAX_KEPT = 65_536;
   private static final long NOTE_EVERY_SECONDS = 60;
 
   private final Tenants tenants;
@@ -34,11 +34,20 @@ public final class Callers {
   private final Usage usage;
   private final Rates rates;
   private final Admins admins;
+  private final CallerRoom room;
   private final KeyTable byKeyId = new KeyTable();
   private final Map<Long, TenantUsage> usages = new HashMap<>();
   private @Nullable Caller nobody;
 
-  public Callers(Tenants tenants, Bytes clusterSecret, Usage usage, Rates rates) {
+  public Callers(
+      Tenants tenants,
+      Bytes clusterSecret,
+      Usage usage,
+      Rates rates,
+      CallerRoom room,
+      Executor loop) {
+    this.room = room;
+    room.addUser(loop, which -> byKeyId.removeIf(which).forEach(room::release));
     this.rates = rates;
     this.tenants = tenants;
     this.usage = usage;
@@ -54,7 +63,10 @@ public final class Callers {
     long version = tenants.version();
     var kept = byKeyId.get(text, start, end);
     if (kept != null && kept.version == version) return kept;
-    if (kept != null) byKeyId.remove(kept);
+    if (kept != null) {
+      byKeyId.remove(kept);
+      room.release(kept);
+    }
     String keyId = new String(text, start, end - start, ISO_8859_1);
     var access =
         Credentials.namesAdmin(keyId)
@@ -65,8 +77,7 @@ public final class Callers {
     if (proof == null) return null;
     var caller = make(access, proof, version);
     if (kept != null) caller.nextNoteSeconds = kept.nextNoteSeconds;
-    if (byKeyId.size() >= MAX_KEPT) byKeyId.clear();
-    byKeyId.add(text, start, end, caller);
+    if (room.tryTake(caller)) byKeyId.add(text, start, end, caller);
     return caller;
   }
 
@@ -132,7 +143,9 @@ public final class Callers {
 
   /** For a call whose signature is good, and whose key works. */
   public void noteUse(Caller caller, Signature signature, long wallSeconds) {
-    if (wallSeconds < caller.nextNoteSeconds) return;
+    // A longer wait was set by a clock that was ahead.
+    long waitSeconds = caller.nextNoteSeconds - wallSeconds;
+    if (waitSeconds > 0 && waitSeconds <= NOTE_EVERY_SECONDS) return;
     caller.nextNoteSeconds = wallSeconds + NOTE_EVERY_SECONDS;
     tenants.noteUse(
         caller.keyId(),

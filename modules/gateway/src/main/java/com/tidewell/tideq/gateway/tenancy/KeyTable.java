@@ -1,6 +1,9 @@
 package com.tidewell.tideq.gateway.tenancy;
 
 import com.tidewell.tideq.gateway.http.Words;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +67,7 @@ final class KeyTable {
     entry.word1 = word(text, start, end, 1);
     entry.word2 = word(text, start, end, 2);
     entry.length = end - start;
-    link(caller);
-    if (++size > slots.length / SLOTS_PER_KEY) grow();
+    insert(caller);
   }
 
   /** The caller must be here. */
@@ -76,9 +78,28 @@ final class KeyTable {
     size--;
   }
 
-  void clear() {
+  /** Gives those that it has removed. The table shrinks to suit the rest. */
+  List<Caller> removeIf(Predicate<Caller> which) {
+    var old = slots;
+    var removed = new ArrayList<Caller>();
     slots = new Caller[FIRST_SLOTS];
     size = 0;
+    for (var caller : old) {
+      while (caller != null) {
+        Entry entry = caller;
+        var next = entry.next;
+        entry.next = null;
+        if (which.test(caller)) removed.add(caller);
+        else insert(caller);
+        caller = next;
+      }
+    }
+    return removed;
+  }
+
+  private void insert(Caller caller) {
+    link(caller);
+    if (++size > slots.length / SLOTS_PER_KEY) grow();
   }
 
   private void grow() {

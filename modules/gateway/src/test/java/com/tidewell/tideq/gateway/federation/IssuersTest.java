@@ -15,12 +15,14 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import com.tidewell.tideq.api.Role;
 import com.tidewell.tideq.gateway.wire.SqsException;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
@@ -32,14 +34,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IssuersTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
 
-  private final Issuers issuers = new Issuers();
+  private Issuers issuers = new Issuers();
   private final AtomicInteger fetches = new AtomicInteger();
   private volatile CompletableFuture<Boolean> answering = completedFuture(true);
   private volatile ECKey key;
+  private volatile String oddKey = "";
+  private long elapsedMillis;
   private HttpServer provider;
   private Role role;
 
@@ -56,7 +62,7 @@ class IssuersTest {
           fetches.incrementAndGet();
           String text =
               call.getRequestURI().getPath().equals("/keys")
-                  ? new JWKSet(key).toString()
+                  ? new JWKSet(key).toString().replace("\"keys\":[", "\"keys\":[" + oddKey)
                   : "{\"issuer\":\"%1$s\",\"jwks_uri\":\"%1$s/keys\"}".formatted(url);
           call.sendResponseHeaders(200, text.length());
           call.getResponseBody().write(text.getBytes(UTF_8));
@@ -123,8 +129,79 @@ class IssuersTest {
     provider.stop(0);
 
     assertThat(outcome(token)).isEmpty();
-    assertThatThrownBy(() -> new Issuers().verify(token, role, 1, NOW_MILLIS, Runnable::run).join())
+    assertThatThrownBy(() ->
+            new Issuers().verify(token, role, 1, NOW_MILLIS, elapsedMillis, Runnable::run).join())
         .hasMessageContaining("could not be fetched");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kty':'EC','crv':'BP-256','x':'AQ','y':'AQ'}",
+        "{'kty':'RSA','n':'AQ','e':'AQAB','key_ops':['verify','juggle']}",
+        "{'kty':'RSA','kid':'second','n':'AQ','e':'AQAB'}",
+        "null",
+        "7"
+      })
+  void anOddKeyIsSkippedAndAWithdrawnOneBesideItIsDropped(String odd) throws Exception {
+    var old = signed(claims(), key);
+    assertThat(outcome(old)).isEmpty();
+
+    key = newKey("second");
+    oddKey = odd.replace('\'', '"') + ",";
+
+    assertThat(outcome(signed(claims(), key))).isEmpty();
+    assertThat(outcome(old)).isEqualTo("InvalidIdentityToken");
+  }
+
+  @Test
+  void aThumbprintThatTheIssuersKeyLacksDoesNoHarm() throws Exception {
+    var header =
+        new JWSHeader.Builder(JWSAlgorithm.ES256)
+            .keyID("first")
+            .x509CertSHA256Thumbprint(Base64URL.encode(new byte[32]));
+    var jwt = new SignedJWT(header.build(), claims().build());
+    jwt.sign(new ECDSASigner(key));
+
+    assertThat(outcome(IdentityToken.parse(jwt.serialize()))).isEmpty();
+  }
+
+  @Test
+  void aNewKeyThatCannotBeFetchedIsNotCalledFalse() throws Exception {
+    assertThat(outcome(signed(claims(), key))).isEmpty();
+    provider.stop(0);
+
+    for (int i = 0; i < 3; i++)
+      assertThat(outcome(signed(claims(), newKey("second")))).isEqualTo("IDPCommunicationError");
+  }
+
+  @Test
+  void keysAgeByTheMonotonicClock() throws Exception {
+    var old = signed(claims(), key);
+    assertThat(outcome(old)).isEmpty();
+    key = newKey("second");
+    var next = signed(claims(), key);
+
+    elapsedMillis += 5 * 60_000;
+    assertThat(outcome(old)).isEqualTo("InvalidIdentityToken");
+
+    provider.stop(0);
+    elapsedMillis += 23 * 3_600_000;
+    assertThat(outcome(next)).isEmpty();
+    elapsedMillis += 2 * 3_600_000;
+    assertThat(outcome(next)).isEqualTo("IDPCommunicationError");
+  }
+
+  @Test
+  @KnownBug("A node that restarts while an issuer is down lacks its keys")
+  void knownKeysOutlastARestart() throws Exception {
+    var token = signed(claims(), key);
+    assertThat(outcome(token)).isEmpty();
+    provider.stop(0);
+
+    issuers = new Issuers();
+
+    assertThat(outcome(token)).isEmpty();
   }
 
   @Test
@@ -133,7 +210,7 @@ class IssuersTest {
     var token = signed(claims(), key);
     var waiting =
         IntStream.range(0, 64)
-            .mapToObj(_ -> issuers.verify(token, role, 1, NOW_MILLIS, Runnable::run))
+            .mapToObj(_ -> issuers.verify(token, role, 1, NOW_MILLIS, elapsedMillis, Runnable::run))
             .toList();
 
     assertThat(outcome(token)).isEqualTo("ServiceUnavailable");
@@ -144,7 +221,7 @@ class IssuersTest {
 
   private String outcome(IdentityToken token) {
     return completedFuture(token)
-        .thenCompose(_ -> issuers.verify(token, role, 1, NOW_MILLIS, Runnable::run))
+        .thenCompose(_ -> issuers.verify(token, role, 1, NOW_MILLIS, elapsedMillis, Runnable::run))
         .handle((_, failure) ->
             failure == null ? "" : ((SqsException) failure.getCause()).error().code())
         .join();

@@ -70,6 +70,7 @@ final class Gateways {
             TrustedProxies.NONE,
             BUDGET_BYTES,
             BUDGET_BYTES,
+            BUDGET_BYTES,
             Integer.MAX_VALUE);
     var gateway = new Gateway(settings, (_, _) -> false, _ -> {});
     for (int loop = 0; loop < world.shape.loops(); loop++)

@@ -58,6 +58,7 @@ final class Sessions {
           "A session has just its role's rights. Ask the operator for a role with fewer.");
     int seconds = params.integer("DurationSeconds", LEAST_SECONDS, MOST_SECONDS, USUAL_SECONDS);
     var token = IdentityToken.parse(params.text("WebIdentityToken"));
+    var loop = exchange.backend().loop();
     long account = Long.parseLong(arn.group(2));
     String assumed =
         "arn:%s:sts::%s:assumed-role/%s/%s"
@@ -71,7 +72,7 @@ final class Sessions {
           return exchange
               .context()
               .issuers()
-              .verify(token, role, account, exchange.wallMillis(), exchange.backend().loop())
+              .verify(token, role, account, exchange.wallMillis(), loop.nowMillis(), loop)
               .thenApply(_ -> {
                 var session = begin(exchange, key, seconds);
                 return out -> {
