@@ -31,6 +31,14 @@ My first plan overlooked that the faulty repack can end with *no* run, as it doe
 
 Cuts go on meanwhile, so until that repack ends they still have the gap. That is two cuts for a shallow shard. Holding them back would have left a deep cluster with no new cut for hours, to spare one message in a rare case.
 
+## What a tester then found
+
+Both came with the first version, and were found by a tester (a model) on real processes.
+
+- `verify` died of a broken invariant if an object of the catalog was bad. It made an empty catalog to name queues by, which cannot be. The check now needs none. I had not run that path.
+- A site that was restored with `--accept-missing` could not be backed up. It had 2,990 lost bodies, and a cut failed beyond 1,024 for a shard, which is all that a part names. That limit was older, and would also have stopped the cuts of a site that lost a file on every replica.
+  Such cuts are now stored. `verify` and a restore call the unnamed bodies lacking, and a repack waits at the first of them, so that they are stored if they are repaired. `WholeCutsTest.cutsGoOnBesideMoreLostBodiesThanAPartCanName` shows the former.
+
 ## Reading
 
 `CutReader` feeds a `Sink`: the node's storage, or a checklist of about 100 bytes for each page of 64 messages. A bad object stops nothing. Bodies that are lacking at the end are sought in the part's own repack, in earlier cuts, and in the newest. What is still lacking is named by queue, and needs `--accept-missing`.

@@ -294,15 +294,20 @@ class SiteBackupTest {
     Files.write(ofBodies, Arrays.copyOf(sound, sound.length - 1));
     String name = store.relativize(ofBodies).toString();
 
-    var verified =
-        Program.run(
-            DevCluster.LAUNCHER,
-            "backup",
-            "verify",
-            "--from",
-            store,
-            "--founding",
-            dir.resolve("secrets/founding.yaml"));
+    Object[] verify = {
+      DevCluster.LAUNCHER,
+      "backup",
+      "verify",
+      "--from",
+      store,
+      "--founding",
+      dir.resolve("secrets/founding.yaml")
+    };
+    var data = ofBodies.getParent().getParent();
+    var away = Files.move(data, dir.resolve("away"));
+    assertThat(Program.run(verify).output()).contains(name + " is missing", "cannot be restored");
+    Files.move(away, data);
+    var verified = Program.run(verify);
     assertThat(verified.status()).isOne();
     assertThat(verified.output()).contains(name + " is damaged");
     assertThat(Program.run(restore.toArray()).fails()).contains(name + " is damaged");
@@ -318,9 +323,9 @@ class SiteBackupTest {
     Program.run(accepting.toArray()).succeeds();
 
     // As a restore leaves it that is killed while it formats.
-    var data = dir.resolve("new/node1/data");
-    MoreFiles.deleteRecursively(data, RecursiveDeleteOption.ALLOW_INSECURE);
-    Files.writeString(Files.createDirectories(data.resolve("pages")).resolve("LOCK"), "");
+    var begun = dir.resolve("new/node1/data");
+    MoreFiles.deleteRecursively(begun, RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.writeString(Files.createDirectories(begun.resolve("pages")).resolve("LOCK"), "");
     Files.write(ofBodies, sound);
     Program.run(restore.toArray()).succeeds();
     try (var site = startRestored(1);

@@ -127,17 +127,8 @@ class WholeCutsTest {
     backup.awaitCuts(2);
     var audit = new CopyAudit(world);
     var body = requireNonNull(audit.read(audit.liveBodies(shard.shard())).getFirst().bytes());
-    // Its place is under a checkpoint by then, so no restart finds the damage.
     shard.fill();
-    world.simulation.runFor(5_000);
-    for (var machine : world.machines()) {
-      machine.kill();
-      machine.hideDamage();
-      for (var place : machine.disk().find("log", body))
-        machine.disk().flipBit(place.file(), place.position());
-    }
-    world.machines().forEach(Machine::start);
-    world.demand("the cluster is sound", 60_000, world::isSound);
+    damageEveryCopyOf(body);
 
     shard.purge();
     backup.awaitCuts(20);
@@ -145,6 +136,38 @@ class WholeCutsTest {
     assertThat(newestPart().repack()).isNotNull();
     assertThat(checkNewest().verdict()).isEqualTo(Verdict.WHOLE);
     assertThat(readQuietQueue()).hasSize(1);
+  }
+
+  @Test
+  void cutsGoOnBesideMoreLostBodiesThanAPartCanName() throws IOException {
+    store.behave(/* failOneIn= */ 1, 20);
+    var body = Bytes.utf8("a body that every replica will lose");
+    shard.fill(1_100, body);
+    damageEveryCopyOf(body);
+    shard.sendQuietly();
+    store.behave(0, 20);
+
+    backup.awaitCuts(3);
+    assertThat(readQuietQueue()).hasSize(1);
+    assertThat(checkNewest().lines(null)).last(STRING).contains("76 of the messages");
+
+    shard.purge();
+    backup.awaitCuts(6);
+    assertThat(checkNewest().verdict()).isEqualTo(Verdict.WHOLE);
+  }
+
+  private void damageEveryCopyOf(Bytes body) {
+    // Its place is under a checkpoint by then, so no restart finds the damage.
+    world.simulation.runFor(5_000);
+    for (var machine : world.machines()) {
+      machine.kill();
+      machine.hideDamage();
+      var disk = machine.disk();
+      for (var places = disk.find("log", body); !places.isEmpty(); places = disk.find("log", body))
+        places.forEach(place -> disk.flipBit(place.file(), place.position()));
+    }
+    world.machines().forEach(Machine::start);
+    world.demand("the cluster is sound", 60_000, world::isSound);
   }
 
   private List<Bytes> readQuietQueue() throws IOException {

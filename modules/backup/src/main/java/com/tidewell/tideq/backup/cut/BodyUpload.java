@@ -29,12 +29,13 @@ import org.slf4j.LoggerFactory;
  * <p>A body is new if its message is no older than the previous part's last entry, in log time. So
  * any replica can go on from any other's part.
  *
- * <p>Invariant: <b>a part has every body that its index lists, or names it as lost.</b> Each step
- * from one part to the next passes an {@link Audit}. Runs that never did are repacked.
+ * <p>Invariant: <b>a part has every body that its index lists, but those that no replica has.</b>
+ * Each step from one part to the next passes an {@link Audit}. Runs that never did are repacked.
  */
 final class BodyUpload {
   private static final Logger LOG = LoggerFactory.getLogger(BodyUpload.class);
 
+  /** A part names so many. A repack waits at any other, and stores it if it is repaired. */
   private static final int MOST_LOST = 1_024;
 
   private final Steps steps;
@@ -57,6 +58,7 @@ final class BodyUpload {
   private @Nullable Long2LongMap closedThrough;
   private @Nullable Repack repack;
   private boolean missedSome;
+  private boolean lostUnnamed;
 
   /** With no keys that have changed, it looks at all rows. */
   BodyUpload(
@@ -103,6 +105,7 @@ final class BodyUpload {
       repack = begun;
       closedThrough = stock == null ? null : stock.closedThrough();
     } else if (task.isBloated(runs, held.liveBytes())
+        || previous.lost().size() >= MOST_LOST
         || (hasRuns(previous) && !Run.areAudited(runs))) {
       // The closed runs have that very millisecond's messages too, whose rows may not change again.
       repack = new Repack(runs.size(), sinceMillis + 1, BodyPosition.START, List.of());
@@ -153,8 +156,11 @@ final class BodyUpload {
 
   private boolean mayLeaveOut(BodyRef ref, HeldBodies.Found.None why) {
     missedSome |= why == HeldBodies.Found.None.RELEASED;
-    if (why == HeldBodies.Found.None.LOST) lost.add(ref);
-    return why != HeldBodies.Found.None.UNREADABLE && lost.size() <= MOST_LOST;
+    if (why == HeldBodies.Found.None.LOST) {
+      if (lost.size() < MOST_LOST) lost.add(ref);
+      lostUnnamed |= !lost.contains(ref);
+    }
+    return why != HeldBodies.Found.None.UNREADABLE;
   }
 
   private boolean findNew() {
@@ -186,6 +192,8 @@ final class BodyUpload {
       LOG.error("Group {} failed its backup's audit, and is stored anew", steps.capture().group);
       repack = null;
     }
+    // One that has begun may have passed them. The next cut begins another.
+    if (lostUnnamed) repack = null;
     if (repack == null) {
       done.run();
       return;

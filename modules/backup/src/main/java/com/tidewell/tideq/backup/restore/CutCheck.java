@@ -1,8 +1,10 @@
 package com.tidewell.tideq.backup.restore;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.BadObjectException;
 import com.tidewell.tideq.backup.archive.Errands;
+import com.tidewell.tideq.backup.archive.Manifest;
 import com.tidewell.tideq.backup.archive.Part;
 import com.tidewell.tideq.backup.archive.PurgeLists;
 import com.tidewell.tideq.backup.archive.Records;
@@ -16,7 +18,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.LongConsumer;
 
 /** A restore that writes nothing. Its calls block. */
-public record CutCheck(Cut cut, Errands errands, LongConsumer progress) {
+public record CutCheck(Archive archive, Manifest manifest, Errands errands, LongConsumer progress) {
+  public CutCheck(Cut cut, Errands errands, LongConsumer progress) {
+    this(cut.archive(), cut.manifest(), errands, progress);
+  }
+
   private record Checker(Part part, BodyChecklist checklist, Executor home)
       implements CutReader.Sink {
     @Override
@@ -50,7 +56,7 @@ public record CutCheck(Cut cut, Errands errands, LongConsumer progress) {
   public Findings ofParts(List<Part> parts) throws IOException {
     var tasks = new LinkedBlockingQueue<Runnable>();
     var outcome =
-        new CutReader(cut, tasks::add, errands, progress)
+        new CutReader(archive, manifest.timeMillis(), tasks::add, errands, progress)
             .start(parts, part -> new Checker(part, new BodyChecklist(), tasks::add));
     while (!outcome.isDone()) Uninterruptibles.takeUninterruptibly(tasks).run();
     if (outcome.isCompletedExceptionally())
@@ -60,9 +66,8 @@ public record CutCheck(Cut cut, Errands errands, LongConsumer progress) {
 
   /** Also reads the repacks that later cuts will rest on, and the chain's lists of purges. */
   public Findings ofAll() throws IOException {
-    var findings = ofParts(cut.manifest().parts());
-    var archive = cut.archive();
-    for (var part : cut.manifest().parts()) {
+    var findings = ofParts(manifest.parts());
+    for (var part : manifest.parts()) {
       if (part.repack() == null) continue;
       for (var name : Run.namesOf(part.repack().runs())) look(findings, () -> archive.read(name));
     }

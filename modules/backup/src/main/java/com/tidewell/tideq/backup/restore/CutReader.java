@@ -1,5 +1,6 @@
 package com.tidewell.tideq.backup.restore;
 
+import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.BadObjectException;
 import com.tidewell.tideq.backup.archive.Errands;
 import com.tidewell.tideq.backup.archive.Part;
@@ -40,7 +41,8 @@ final class CutReader {
   /** So that the store, the disk and this thread all have work. */
   private static final int PARTS_AT_ONCE = 4;
 
-  final Cut cut;
+  final Archive archive;
+  final long cutMillis;
   final Findings findings = new Findings();
 
   /** Takes the size of each of the cut's own objects. */
@@ -51,8 +53,10 @@ final class CutReader {
   private final CompletableFuture<Findings> outcome = new CompletableFuture<>();
   private int idleLanes;
 
-  CutReader(Cut cut, Executor home, Errands errands, LongConsumer progress) {
-    this.cut = cut;
+  CutReader(
+      Archive archive, long cutMillis, Executor home, Errands errands, LongConsumer progress) {
+    this.archive = archive;
+    this.cutMillis = cutMillis;
     this.home = home;
     this.errands = errands;
     this.progress = progress;
@@ -83,7 +87,7 @@ final class CutReader {
     ask(
         () -> {
           try {
-            return new Read(Optional.of(cut.archive().read(name)), "");
+            return new Read(Optional.of(archive.read(name)), "");
           } catch (BadObjectException e) {
             return new Read(Optional.empty(), Errands.explain(e));
           }

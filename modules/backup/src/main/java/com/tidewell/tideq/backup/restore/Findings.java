@@ -6,8 +6,10 @@ import com.tidewell.tideq.cluster.catalog.CatalogImage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What is wrong with a cut, as a {@link CutReader} has found. */
 public final class Findings {
@@ -36,9 +38,20 @@ public final class Findings {
     return !lacksRows && (acceptsLacking || lackingBySubject.isEmpty());
   }
 
-  /** One line for each bad object, and for each queue that lacks bodies. */
-  public List<String> lines(CatalogImage catalog) {
+  /**
+   * One line for each bad object, and for each queue that lacks bodies. The catalog names those.
+   */
+  public List<String> lines(@Nullable CatalogImage catalog) {
     var lines = new ArrayList<>(faults);
+    var names = catalog == null ? Map.<Long, String>of() : namesIn(catalog);
+    lackingBySubject.forEachEntry((subject, count) ->
+        lines.add(
+            "no cut has the bodies of %d of the messages in %s"
+                .formatted(count, names.getOrDefault(subject, "subject " + subject))));
+    return lines;
+  }
+
+  private Map<Long, String> namesIn(CatalogImage catalog) {
     var names = new HashMap<Long, String>();
     var tables = catalog.tables();
     for (var row : tables.queues.sorted().entrySet()) {
@@ -49,11 +62,7 @@ public final class Findings {
         names.put(part.subject(), owner + "/" + row.getKey().name());
       }
     }
-    lackingBySubject.forEachEntry((subject, count) ->
-        lines.add(
-            "no cut has the bodies of %d of the messages in %s"
-                .formatted(count, names.getOrDefault(subject, "subject " + subject))));
-    return lines;
+    return names;
   }
 
   void fault(String text) {

@@ -52,7 +52,9 @@ public final class NodeRestore {
     this.storage = storage;
     this.loop = loop;
     this.acceptsLacking = acceptsLacking;
-    reader = new CutReader(cut, loop, errands, doneBytes::addAndGet);
+    reader =
+        new CutReader(
+            cut.archive(), cut.manifest().timeMillis(), loop, errands, doneBytes::addAndGet);
   }
 
   /**

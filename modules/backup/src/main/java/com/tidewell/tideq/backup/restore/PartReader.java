@@ -71,7 +71,7 @@ final class PartReader {
       reader.findings.fault(
           "the cut's own objects lack %d of the bodies of %s"
               .formatted(lacking.size(), Groups.describe(Groups.shardOf(part.group()))));
-      spares = new SpareObjects(reader.cut.archive(), reader.cut.manifest().timeMillis(), part);
+      spares = new SpareObjects(reader.archive, reader.cutMillis, part);
     }
     reader.ask(
         spares::next,

@@ -66,8 +66,11 @@ public final class QuietShard {
   }
 
   public void fill() {
-    for (int i = 0; i < BACKLOG; i++) {
-      var body = Bytes.wrap(new byte[BACKLOG_BODY_BYTES]);
+    fill(BACKLOG, Bytes.wrap(new byte[BACKLOG_BODY_BYTES]));
+  }
+
+  public void fill(int count, Bytes body) {
+    for (int i = 0; i < count; i++) {
       var message = new Call.Outgoing(Letter.newDedupKey(world.dice), 0, 0, body);
       var _ = wire.insist(bulky, new Call.Send(List.of(message)));
     }
