@@ -4,7 +4,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
-Each that a user can meet has a line in the [known issues](../docs/known-issues.md), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
+Each that a user can meet has a line in the [known issues](../README.md#known-issues), as have some of the limits below. The harness's blind spots and the failures that were never explained have none, since no test shows them.
 
 - [Valid tokens were refused, and an issuer's withdrawn keys stayed trusted](bugs/issuers-keys-were-all-or-nothing.md), which is left for a restart while the issuer is down
 - [A key that had been used showed "never"](bugs/used-key-showed-never.md), which is left for a killed node

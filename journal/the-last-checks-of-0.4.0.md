@@ -17,7 +17,7 @@ All are of the two families whose clusters start on version 8.
 
 | Seeds | Failure | What we know |
 |---|---|---|
-| 4321186, 4321215, 7821115, 7821213, 7821366 | `KEEPS_SERVING` | Calls were refused within 3 ms. Those that we read came after clock jumps, and resemble [the 503 before finalizing](../docs/known-issues.md). We did not confirm that. The first two pass on `6efabdde`, where the second draws other faults. |
+| 4321186, 4321215, 7821115, 7821213, 7821366 | `KEEPS_SERVING` | Calls were refused within 3 ms. Those that we read came after clock jumps, and resemble [the 503 before finalizing](../README.md#known-issues). We did not confirm that. The first two pass on `6efabdde`, where the second draws other faults. |
 | 7821360, 7830077 | A restored cluster refuses a call as overtaken | Both had clock jumps before. Not traced. |
 | 7821425 | A topic takes no publish for 120 s | Every group had a leader. Each refusal in that time came from the node that was cut off, so the simulator's client seems at fault. |
 

@@ -72,9 +72,7 @@ class ManualTest {
     String readme = Files.readString(README);
     var listed =
         Pattern.compile("(?m)^- \\*\\*(.+?)\\.\\*\\*")
-            .matcher(
-                readme.substring(readme.indexOf("## Known issues"))
-                    + Files.readString(README.resolveSibling("docs/known-issues.md")))
+            .matcher(readme.substring(readme.indexOf("## Known issues")))
             .results()
             .map(found -> found.group(1));
     assertThat(listed).isNotEmpty().containsExactlyInAnyOrderElementsOf(shown);

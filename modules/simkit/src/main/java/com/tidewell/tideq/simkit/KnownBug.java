@@ -20,7 +20,7 @@ import org.opentest4j.TestAbortedException;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownBug.ExpectFailure.class)
 public @interface KnownBug {
-  /** The bug, as the README or docs/known-issues.md names it. */
+  /** The bug, as the README's known issues name it. */
   String value();
 
   /** Turns the test's outcome around. */
