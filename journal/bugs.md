@@ -69,6 +69,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 ## Fixed
 
 - [Roles' sessions filled a small node's heap](bugs/sessions-filled-the-heap.md)
+- [A stopping node left nearly every lead to one peer](bugs/stopping-node-piled-its-leads.md)
 - [`salvage` called a copy whole, and had left messages out](bugs/salvage-called-a-part-whole.md)
 - [One throttled receive ended a Celery worker](bugs/throttled-receive-ended-celery.md)
 - [A queue's later change hid that a new subscription did not lead to it](bugs/later-change-hid-a-stale-link.md)

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -123,9 +124,12 @@ final class Hosted {
   /**
    * Passes on every lead that another node can take. Returns whether any is still to go. One that
    * comes back stays, since the others are leaving too.
+   *
+   * @param willing gathers the nodes that would take some lead of this loop, as no cold one does
    */
-  boolean handOver(LeadPlan plan, Placement placement, long now) {
+  boolean handOver(LeadPlan plan, Placement placement, Set<Integer> willing, long now) {
     lead.review(plan, placement, true, true, now);
+    placement.replicas().stream().filter(lead::isFit).forEach(willing::add);
     if (now < leavesMillis) return leads();
     for (var entry : replicas.entrySet()) {
       var replica = entry.getValue();
@@ -133,7 +137,7 @@ final class Hosted {
       long term = replica.term();
       if (leftInTerm.computeIfAbsent(entry.getKey(), _ -> term) != term) continue;
       // The state's lead follows the stream's.
-      if (lead.handOver(replica)) return true;
+      if (lead.handOver(replica, willing.contains(placement.preferred()) ? placement.preferred() : 0)) return true;
     }
     return false;
   }

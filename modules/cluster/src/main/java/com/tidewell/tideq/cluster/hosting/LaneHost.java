@@ -21,6 +21,7 @@ import com.tidewell.tideq.raft.Founders;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.state.ReplicatedStateStore;
 import com.tidewell.tideq.stream.ReplicatedStream;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -64,6 +65,7 @@ public final class LaneHost {
   private final Set<Integer> strays = new TreeSet<>();
 
   private boolean leaving;
+ private final Set<Integer> willing = new HashSet<>();
 
   public LaneHost(
       ShardTransport transport,
@@ -143,8 +145,8 @@ public final class LaneHost {
     leaving = true;
     boolean leads = false;
     for (var each : hosted.entrySet())
-      leads |= each.getValue().handOver(plan, catalog.topology().placement(each.getKey()), now);
-    return leads;
+      leads |= each.getValue().handOver(plan, catalog.topology().placement(each.getKey()), willing, now);
+ return leads;
   }
 
   void start(int shard, Founders founders) {

@@ -109,11 +109,24 @@ final class ShardLead {
     }
   }
 
-  /** For a node that stops. Returns whether another node can take that lead. */
-  boolean handOver(Replica<?> replica) {
-    int heir = heir(Fitness.RELUCTANT);
+  /**
+   * For a node that stops. Returns whether another node can take that lead.
+   *
+   * @param home the node that the shard prefers if that is willing to lead others, or else 0
+   */
+  boolean handOver(Replica<?> replica, int home) {
+    int heir = takesItBack(home) ? home : heir(Fitness.RELUCTANT);
     replica.transferLeadership(heir);
     return heir != 0;
+  }
+
+  /** Though it is still returning: the third node would otherwise be left with nearly every lead. */
+  private boolean takesItBack(int home) {
+    return stream.isLeader() && fitness(home) != Fitness.BEHIND;
+  }
+
+  boolean isFit(int node) {
+    return stream.isLeader() && fitness(node) == Fitness.FIT;
   }
 
   private void nameHeir(Replica<?> replica, LeadPlan plan, Placement placement) {
