@@ -29,6 +29,15 @@ The date is worked out at each reading, with the machine's clock as one vote. A 
 
 A node that starts on a wrong clock beside a single peer has no former date, and takes its own. It knows that the two disagree, so it answers 503 where it would call a signature expired.
 
+## What a tester found in it
+
+A tester (a model) read the change, and found these on real processes. `DateTest` has the first two.
+
+- **One clock voted twice.** Votes were kept by process, so a node that restarted within 3 s outvoted its only peer, which then kept the wrong date as "the former one". They are now kept by node.
+- A node dated its own start before it had heard a peer. On a fast clock, unknown keys then got 503 until that time had come. The start is now a monotonic moment.
+- [Billing by the earlier clock](bugs/wrong-clock-billed-the-future.md) was worse than before.
+- **Open:** an ID that is stored beside one slow clock, while a node is away, gets 503 after a restart of all nodes. Its reading has only two clocks. Earlier readings of the same count could narrow it. Taking the date for the earlier clock would not do: it would hide a sleep of all machines.
+
 ## What a date still cannot give
 
 It jumps when most clocks do, and two nodes' dates can differ by 4 s. So order comes from a log and durations from a monotonic clock, as before.

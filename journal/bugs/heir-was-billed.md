@@ -12,7 +12,7 @@
 - **The last messages of deleted queues** are read a round later. The account is not given away until they are in.
 - **Calls** wait in a node's batches, for as long as that node is down. A batch now names its tenants, and counts for a name that has gone are added straight to its days. The handing over rewrites every node's mark, so a node that has not heard of the heir loses the race, and looks again.
 
-`usage --tenant acme` had also looked only at accounts that have that name now.
+`usage --tenant acme` had also looked only at accounts that have that name now. A second tester found that the first fix missed an heir that had been destroyed in its turn.
 
 | Option | Why not |
 |---|---|

@@ -6,13 +6,15 @@
 
 **Cause.** The next node stops as soon as the last is ready, and so is still taking its leads back. A returning node declines its own shards, so the stopping one gave those to the third node too. With five leads of six, that one was saturated, and the last hand-over's several steps each waited for a long turn.
 
-**Fix.** A node that stops gives a lead to the shard's preferred node, if that is level, even though it declines.
+**Fix.** A node that stops gives a lead to the shard's preferred node, even though that declines, if it is level and has been fit for another of the stopping loop's shards. A cold, ejected or stopping node declines all, and so gets none.
 
-| Seeds 1 to 10 | Slowest call, ms |
-|---|--:|
-| A stopping node prefers any peer that declines | 74 to 117 |
-| **It prefers the shard's own node** | 78 to 117 |
+| Option | Slowest call, ms | |
+|---|--:|---|
+| A stopping node prefers any peer that declines | 74 to 117 | Ten seeds. It would favour a slow node. |
+| It prefers the shard's own node, if level | 78 to 117 | Ten seeds. A cold node got leads, which `HomecomingTest` forbids. |
+| A returning node takes its own leads once it has been given another's | 74 to 183 | Ten seeds. That came too late in two, and `HomecomingTest` failed. |
+| **It prefers the shard's own node, if that takes others' leads** | 69 to 121 | Twelve seeds |
 
-The first would also favour a node that declines because it is slow, for every shard. To put several seeds under a looser bound was proposed too, and would have hidden this.
+To put several seeds under a looser bound was proposed too, and would have hidden this.
 
-**Cost.** A cold or ejected node can get its own leads early, if a peer is stopped although `can-stop` says to wait. That was not timed on real processes.
+**Cost.** None in the simulator. It was not timed on real processes.

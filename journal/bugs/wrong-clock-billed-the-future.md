@@ -6,9 +6,10 @@
 
 **Cause.** A shard's leader billed the time between two readings by its own clock.
 
-**Fix.** Calls go by [the date that most nodes have](../one-date-for-all-nodes.md). That still leaves a node which starts on a wrong clock beside a single peer. So storage goes by the earlier of the two middle clocks, and a shard's messages are never filed before the hour that it has reached.
+**Fix.** Usage goes by [the date that most nodes have](../one-date-for-all-nodes.md). A node that starts beside a single peer whose clock differs cannot know that date. It bills no shard until it does, which loses nothing, since shards keep their own counts.
 
-Skipping the round while the clocks differ was the first idea. With an even number of nodes and 2 s of skew in the middle, nothing would ever be billed.
+**The first fix was wrong.** It billed by the earlier of the two middle clocks, so as never to wait. A second tester (a model) stopped one node beside a slow clock: all 80 sends were filed three days back, where 0.4.0 misfiled 40, and shards with no recent mark were billed 1,000 times their storage on the way forward again.
+We had feared that a little skew between two middle clocks would stop billing for good. So a date now counts as sure if they are within a minute, or if it has stayed put since they were.
 
 **Test.** `UsageMeterTest.oneWrongClockBillsNoOtherHour`.
 

@@ -49,7 +49,7 @@ class StoredDataTest {
   @ParameterizedTest
   @MethodSource("keptFormats")
   void whatAnEarlierBuildStoredOpensWhole(Path archive) throws Exception {
-    // From format 9 the log dates a dedup ID, so a kept archive's have long expired.
+    // From format 9 the log dates a dedup ID, so a kept archive's are in doubt by now.
     check(archive, archive.getFileName().toString().matches("version-[1-8]\\..*"));
   }
 

@@ -64,7 +64,20 @@ public final class ClusterClock {
     /** Since when all its frames have been dropped as late, by the monotonic clock. */
     private volatile long droppedMillis = NEVER;
 
-    private final WallClocks.Peer wallClock = new WallClocks.Peer();
+    private final WallClocks.Peer wallClock;
+
+    public Sender() {
+      this(new WallClocks.Peer());
+    }
+
+    private Sender(WallClocks.Peer wallClock) {
+      this.wallClock = wallClock;
+    }
+
+    /** The same node's next process, whose wall clock must not count beside this one's. */
+    public Sender next() {
+      return new Sender(wallClock);
+    }
   }
 
   /** Sleeps of all machines that add up to no more than this pass for jitter of their clocks. */
@@ -198,7 +211,7 @@ public final class ClusterClock {
     return Math.round((wall - dateMillis(wall, monotonicMillis.getAsLong())) / 1000.0);
   }
 
-  /** Whether most nodes are known to have that date. Never for a node that hears no peer. */
+  /** Whether most nodes have been seen to have that date. Never for a node that hears no peer. */
   public boolean isDateSure() {
     var known = count;
     long at = known.at(monotonicMillis.getAsLong());

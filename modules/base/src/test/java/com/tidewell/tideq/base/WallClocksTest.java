@@ -27,9 +27,10 @@ class WallClocksTest {
     assertThat(isSure()).isTrue();
     hearFor(10_000, 0);
     assertThat(dateLead()).as("beside one peer").isZero();
-    assertThat(isSure()).isFalse();
+    assertThat(isSure()).isTrue();
     hearFor(10_000);
     assertThat(dateLead()).as("cut off").isZero();
+    assertThat(isSure()).isFalse();
   }
 
   @Test
@@ -38,6 +39,13 @@ class WallClocksTest {
     hearFor(1_000, -HOUR_MILLIS);
 
     assertThat(dateLead()).isZero();
+  }
+
+  @Test
+  void twoClocksThatHaveAlwaysDifferedGiveNoSureDate() {
+    hearFor(1_000, HOUR_MILLIS);
+
+    assertThat(isSure()).isFalse();
   }
 
   @Test

@@ -88,7 +88,7 @@ public final class NodeServer implements AutoCloseable {
     ownership.check();
     UserException.require(
         !Migration.isDue(disk),
-        "%s is in a format older than 8, and has not been changed. Stop every node, run 'tideq migrate %s' on this one and the same on the others, and start them. To upgrade with no outage, see docs/operations/upgrades.md."
+        "%s is in a format older than 9, and has not been changed. Stop every node, run 'tideq migrate %s' on this one and the same on the others, and start them. To upgrade with no outage, see docs/operations/upgrades.md."
             .formatted(NodeConfig.dataDir(nodeDir), nodeDir));
     storage = NodeStorage.open(disk, storageSettings(config), failedReads);
     ownership.mark();

@@ -67,6 +67,7 @@ public final class SimHost {
   private final Loop reader;
   private final Switchboard<Loop> switchboard = new Switchboard<>();
   private final Map<SimHost, Connection> connections = new HashMap<>();
+  private final Map<Integer, ClusterClock.Sender> clocks = new HashMap<>();
 
   SimHost(SimNetwork network, int node, SimProcess process, Greeter greeter) {
     this.network = network;
@@ -154,7 +155,9 @@ public final class SimHost {
             from.node,
             from.greeter.meet(node, greeting, answer),
             greeter.meet(from.node, answer, greeting),
-            known == null ? new ClusterClock.Sender() : known.clock);
+            known == null
+                ? clocks.merge(from.node, new ClusterClock.Sender(), (last, _) -> last.next())
+                : known.clock);
     connections.put(from, connection);
     greeter.greeted(from.node, greeting, () -> reader.execute(connection::proceed));
     return connection;

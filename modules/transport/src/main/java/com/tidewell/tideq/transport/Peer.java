@@ -49,7 +49,7 @@ final class Peer {
 
   /** What the links with that process of the node share. */
   synchronized ClusterClock.Sender clockOf(long peersProcess) {
-    if (peersProcess != process) clock = new ClusterClock.Sender();
+    if (peersProcess != process) clock = clock.next();
     process = peersProcess;
     return clock;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * When this node, since its start, has seen the last keys go. It keeps no secret. Safe for any
@@ -20,13 +21,20 @@ public final class RevokedKeys {
           .<String, Long>removalListener(gone -> missUpTo(requireNonNullElse(gone.getValue(), 0L)))
           .build();
 
+  private final LongSupplier startSeconds;
+
+  /** The start's date is asked anew each time, since the node had heard no other clock by then. */
+  RevokedKeys(LongSupplier startSeconds) {
+    this.startSeconds = startSeconds;
+  }
+
   /** Says that keys may have gone up to that second, and are not known here. */
-  void missUpTo(long wallSeconds) {
+  private void missUpTo(long wallSeconds) {
     unseenSeconds.accumulateAndGet(wallSeconds, Math::max);
   }
 
   public long unseenSeconds() {
-    return unseenSeconds.get();
+    return Math.max(startSeconds.getAsLong(), unseenSeconds.get());
   }
 
   public void add(String keyId, long wallSeconds) {

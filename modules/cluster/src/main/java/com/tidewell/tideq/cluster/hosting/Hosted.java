@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +136,9 @@ final class Hosted {
       long term = replica.term();
       if (leftInTerm.computeIfAbsent(entry.getKey(), _ -> term) != term) continue;
       // The state's lead follows the stream's.
-      if (lead.handOver(replica, willing.contains(placement.preferred()) ? placement.preferred() : 0)) return true;
+      if (lead.handOver(
+          replica, willing.contains(placement.preferred()) ? placement.preferred() : 0))
+        return true;
     }
     return false;
   }

@@ -65,7 +65,7 @@ public final class LaneHost {
   private final Set<Integer> strays = new TreeSet<>();
 
   private boolean leaving;
- private final Set<Integer> willing = new HashSet<>();
+  private final Set<Integer> willing = new HashSet<>();
 
   public LaneHost(
       ShardTransport transport,
@@ -145,8 +145,9 @@ public final class LaneHost {
     leaving = true;
     boolean leads = false;
     for (var each : hosted.entrySet())
-      leads |= each.getValue().handOver(plan, catalog.topology().placement(each.getKey()), willing, now);
- return leads;
+      leads |=
+          each.getValue().handOver(plan, catalog.topology().placement(each.getKey()), willing, now);
+    return leads;
   }
 
   void start(int shard, Founders founders) {

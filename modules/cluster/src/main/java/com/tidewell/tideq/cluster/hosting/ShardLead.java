@@ -120,7 +120,9 @@ final class ShardLead {
     return heir != 0;
   }
 
-  /** Though it is still returning: the third node would otherwise be left with nearly every lead. */
+  /**
+   * Though it is still returning: the third node would otherwise be left with nearly every lead.
+   */
   private boolean takesItBack(int home) {
     return stream.isLeader() && fitness(home) != Fitness.BEHIND;
   }

@@ -73,9 +73,7 @@ final class LaneUsage implements UsageBook {
 
   /** An account may have passed to another name since its tenant was destroyed. */
   private boolean mayHaveUsageOf(String name, Tenant holder) {
-    return name.equals(holder.name())
-        || (holder.state() != Tenant.State.REMOVED
-            && catalog.tables().usageEnds.get(holder.account()) != null);
+    return name.equals(holder.name()) || catalog.tables().usageEnds.get(holder.account()) != null;
   }
 
   /** An account in each turn of the home loop. */

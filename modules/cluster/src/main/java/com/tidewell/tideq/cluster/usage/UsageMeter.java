@@ -135,7 +135,13 @@ public final class UsageMeter {
     late.forEach(
         (payer, sheet) -> edits.addAll(rows.addingToDays(payer.account(), payer.tenant(), sheet)));
     if (!due.isEmpty()) edits.add(tables.usageBatches.put(self, due.lastKey()));
-    var rests = readings.stream().map(each -> advance(each, asOf, counts, edits)).toList();
+    // Shards keep their own counts, so they can wait until it is known which hour this is.
+    boolean isDated = home.clusterClock().isDateSure() || catalog.topology().members().size() == 1;
+    var rests =
+        readings.stream()
+            .filter(_ -> isDated)
+            .map(each -> advance(each, asOf, counts, edits))
+            .toList();
     edits.addAll(rows.adding(self, counts));
     LongConsumer end =
         revision -> {
@@ -152,8 +158,7 @@ public final class UsageMeter {
     var stored = tables.usageMarks.get(readings.shard());
     var former = stored == null ? null : ShardMarks.decode(stored);
     var found = new UsageSheet();
-    // Of two clocks that differ, the later may bill hours that have not passed.
-    long nowSeconds = home.clusterClock().middleWallMillis(/* isLater= */ false) / 1000;
+    long nowSeconds = home.wallMillis() / 1000;
     var next = ShardMarks.advance(former, readings.subjects(), asOf, nowSeconds, found);
     var ended = readings.subjects().stream().filter(ShardMarks.Reading::isFinal).toList();
     if (found.size() > 0

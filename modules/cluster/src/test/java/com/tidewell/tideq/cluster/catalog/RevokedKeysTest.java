@@ -27,7 +27,7 @@ class RevokedKeysTest {
 
   @Test
   void andThoseForWhichItHadNoRoom() {
-    var keys = new RevokedKeys();
+    var keys = new RevokedKeys(() -> 0);
     for (int second = 1; second <= 10_000; second++) keys.add("key-" + second, second);
 
     for (int second = 1; second <= 10_000; second++)

@@ -186,6 +186,23 @@ class ReusedDedupIdTest {
   }
 
   @Test
+  @KnownBug(
+      "A resend can get 503 after a restart of all nodes if its first send was stored beside one slow clock and a node that was away")
+  void oneSlowClockOfTwoAtTheSendDoesNotLengthenALaterRestart() {
+    cluster.setWallClockBy(3, -HOUR_MILLIS);
+    cluster.kill(2);
+    cluster.simulation.runFor(10_000);
+    long first = sendFirst();
+    cluster.start(2);
+    cluster.awaitReady();
+    suffer("restart", 10_000);
+
+    var resend = begin("resend");
+    cluster.simulation.runUntil(resend::isDone);
+    assertThat(resend).isCompletedWithValueMatching(sent -> sent.sequence(0) == first);
+  }
+
+  @Test
   void clocksThatAreSetForwardOneByOneChangeNothing() {
     cluster.simulation.runFor(5_000);
     long first = sendFirst();

@@ -150,10 +150,12 @@ class UsageMeterTest {
       assertThat(totalOf("orders")).extracting(Counts::calls, Counts::sent).containsExactly(7L, 1L);
       assertThat(totalOf("heir")).isEqualTo(new Counts(100, 100, 0, 0, 0, 0));
     }
+    cluster.on(1, node -> node.tenants().remove("heir"));
+    assertThat(totalOf("orders").calls()).isEqualTo(7);
   }
 
   @ParameterizedTest
-  @CsvSource({"20, false", "-20, false", "20, true"})
+  @CsvSource({"20, false", "-20, false", "20, true", "-72, true"})
   void oneWrongClockBillsNoOtherHour(int hours, boolean startsBesideOneNode) {
     var jobs = cluster.create(1, "jobs");
     cluster.send(1, jobs, "first");
@@ -171,6 +173,8 @@ class UsageMeterTest {
     }
     cluster.passLead(TestCluster.shardOf(jobs), 1);
     cluster.send(2, jobs, "second");
+    cluster.simulation.runFor(SETTLING_MILLIS);
+    if (startsBesideOneNode) cluster.start(3);
 
     assertThat(total().sent()).isEqualTo(2);
     assertThat(rows()).extracting(HourOfUse::hour).containsExactly(hour);

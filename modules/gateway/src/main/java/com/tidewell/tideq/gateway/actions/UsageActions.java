@@ -36,6 +36,7 @@ public final class UsageActions {
           if (tenant != null
               && after == null
               && page.rows().isEmpty()
+              && page.nextAfter().isEmpty()
               && exchange.backend().tenants().withName(tenant) == null)
             throw SqsError.NO_SUCH_TENANT.because(
                 "No tenant has that name, and none that had it has usage in that time.");
