@@ -33,11 +33,13 @@ On three real nodes with disks of 1,000 MB, 725 used, and one tenant that sent 1
 | 0.4.0 | 13 snapshots in 100 s, and not level | None refused |
 | This one | One snapshot, and level within 40 s | 12,089 attempts refused, which is about 8 s of traffic |
 
+A fourth node that joined under the same load took one snapshot in each of three runs, on four cores that all nodes and the load shared. In one, its move ended after about 100 s, with 173,159 failed attempts. In the other two it had not ended after 120 s, with 207,009 and 281,906. The simulator shared the cores in the first of those, and the machine's load was 49 after the second, whose node was level but had no vote. We did not trace what it waited for. On 0.4.0 the tester saw 16 snapshots and no end.
+
 A slow replica that still gains now sets the pace of the largest tenants, on short disks. A send pays one more pass over its followers, which was not timed.
 
 ## Tests
 
-`CatchUpOnShortDisksTest`, and `ReclaimTest` for the bound. The simulator has a last chapter, `ShortDisksRun`, in about one seed of 25. All of its first six seeds failed after the claim had been built: for [another bug](bugs/late-answer-got-no-snapshot.md), or the first wrong guess above.
+`CatchUpOnShortDisksTest`, and `ReclaimTest` for the bound. The simulator has a last chapter, `ShortDisksRun`, in about one seed of 25. All of its first six seeds failed after the claim had been built: for [another bug](bugs/late-answer-got-no-snapshot.md), or the first wrong guess above. With claims turned off, at least seven of seeds 1 to 300 fail.
 
 ## What is left
 

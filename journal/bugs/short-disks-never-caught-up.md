@@ -10,4 +10,4 @@
 
 **Fix.** The log that a gaining replica asks for now comes before new sends. [The design](../room-for-catching-up.md) has the options, the cost and what is left.
 
-**Tests.** `CatchUpOnShortDisksTest`: the restart and the added node failed before. On real nodes the same restart now took one snapshot.
+**Tests.** `CatchUpOnShortDisksTest`: the restart and the added node fail with claims turned off. On real nodes the same restart now took one snapshot.
