@@ -32,7 +32,7 @@ A link backwards cannot show that the *newest* chain is missing, which is the ca
 |---|---|
 | The command, as the report proposed | The usual reason to leave is a store that hangs, and the command would hang in it. A copy that runs `backup stop`, as the manual tells it to, would mark its original's chain. |
 | Nodes go on watching every former place | The setting grows, and keeps keys that the operator meant to retire. |
-| **The node that was storing the cuts** | It is one attempt, and is lost if that store is down, or that node runs 0.4.0. |
+| **The node that was storing the cuts** | It is lost if that node restarts while the store is down, or runs 0.4.0. |
 
 A record holds the time of the chain's last cut, and a later cut voids it. So a `start` that fails and undoes itself needs no undoing here, and no node has to obey a record.
 The record of a move has the new place's keys, encrypted like the setting, which every cut holds already. So the restore stops the site and takes its revocations, where the report asked only for a warning.
@@ -47,6 +47,18 @@ Asking for `--old-site-is-off` every time was rejected: a flag that is always ne
 0.4.0 took a sealed chain for a repeat, and so spared the site that the first restore had made. Now a repeat is a directory with its note, which seals nothing. Hosts that restore apart are known by the new site's addresses, which are written before the seal.
 The first thought was to spare any open chain at the new addresses. But an operator who has not gone back far enough restores onto the very same hosts, and that site's revocations would have been passed over. That case is refused, and takes the flag.
 
+## What a tester found in the first version
+
+A tester (a model) broke it five ways on real processes.
+
+| It showed | Cause | Now |
+|---|---|---|
+| A restore from the former place gave 10 of 110 messages, and a revoked key worked. | The node tried once to leave word, and the store was down. | It tries for a week. |
+| The same, for a restored site that had backed up elsewhere. | "The same addresses cannot serve twice" let any restore onto them pass for a repeat. That is true, but says nothing of newer cuts. | Only `--node`, or a directory that was about to seal, may repeat. |
+| `--at` sealed the site, and then found its cut expired. | The read-through before the seal lets the live site go on expiring. | The restore marks its cut, which expiry spares for a day. |
+| `--node` sealed a cut that another host could not restore. | Each read only its own parts. | It reads all, unless the backup is sealed or the site is said to be off. |
+| After an undone restore, whose chain was deleted, every later restore was refused. | The link to a next chain in the same place was the one record that no later cut voided. | It is voided like the others. |
+
 ## Cost
 
 - A restore of a site that still runs waits for it to stop: up to one interval.
@@ -55,6 +67,7 @@ The first thought was to spare any open chain at the new addresses. But an opera
 
 ## Left
 
+- If the former place never hears of a move and the site is then lost, a restore from there takes its old cut. `backup start` says so at the move.
 - A site that neither reaches the store nor answers the command serves on. The cluster must not wait for its store.
 - Only each chain's last cut is read. A key that a return to a cold copy has revived *within* one chain is as the live site has it.
 - Withdrawn grants in policies are not carried back.

@@ -17,6 +17,6 @@ Reading for the same mistake found four more.
 
 **Test.** `LaterAccessTest`, `ChainsTest`, and `SiteBackupTest.aRevocationStartsACutAndARestoreFromTheFormerPlaceHeedsItAndStopsTheSite`.
 
-**Cost.** Tenants can revoke their own keys, so early cuts are bounded: four in a row, and then one for each regular cut. At worst the number of cuts doubles.
+**Cost.** Tenants can revoke their own keys, so early cuts are bounded: four in a row, and then one for each regular cut. At worst the number of cuts doubles. In one run each on a shared machine, four revocations were all in a stored cut by the time that they were answered, where 0.4.0 took 6.0 s more. Then 30 s of revocations without a pause gave 5 cuts, and 3 on 0.4.0.
 
 **Left.** A revocation is answered before its cut is stored, since the cluster never waits for the store. One that no cut has is undone, and the audit log shows it.

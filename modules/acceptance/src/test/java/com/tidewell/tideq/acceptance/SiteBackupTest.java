@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -193,7 +194,10 @@ class SiteBackupTest {
       revoked = tenant.credentials();
       old.run("backup", "start", "--to", former, "--every=30").succeeds();
       var chosen = newestCut(old);
+      var away = Files.move(former, dir.resolve("away"));
       old.run("backup", "start", "--to", store, "--every=30").succeeds();
+      Files.move(away, former);
+      DevCluster.await("the former place is told", () -> hasFolder(former, "then"));
       var first = newestCut(old);
       old.admin("RevokeKey", Map.of("accessKey", revoked.accessKey()));
       var next = first;
@@ -223,7 +227,7 @@ class SiteBackupTest {
 
       var restore = restoring(old, store.toString(), 1);
       assertThat(Program.run(restore.toArray()).fails()).contains("--old-site-is-off");
-      assertThat(dir.resolve("new")).doesNotExist();
+      assertThat(dir.resolve("new/node1")).doesNotExist();
 
       restore.add("--old-site-is-off");
       Program.run(restore.toArray()).succeeds();
@@ -256,6 +260,11 @@ class SiteBackupTest {
         assertThat(files.filter(file -> file.endsWith("sealed"))).isEmpty();
       }
     }
+  }
+
+  private static boolean hasFolder(Path store, String name) {
+    return Stream.of(Objects.requireNonNull(store.toFile().listFiles()))
+        .anyMatch(chain -> Files.exists(chain.toPath().resolve(name)));
   }
 
   private static long sentBy(DevCluster site, String tenant) {
@@ -315,7 +324,7 @@ class SiteBackupTest {
 
     var accepting = new ArrayList<>(restore);
     accepting.set(accepting.indexOf("--dir") + 1, dir.resolve("without"));
-    accepting.remove("--rehearse");
+    accepting.set(accepting.indexOf("--rehearse"), "--old-site-is-off");
     assertThat(Program.run(accepting.toArray()).fails())
         .contains("1 of the messages in", "/jobs", "Nothing was sealed", "--accept-missing");
     assertThat(store.resolve(name).resolveSibling("../../sealed").normalize()).doesNotExist();

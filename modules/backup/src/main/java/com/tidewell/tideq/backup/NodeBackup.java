@@ -5,7 +5,6 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.backup.archive.Archive;
 import com.tidewell.tideq.backup.archive.Envelope;
 import com.tidewell.tideq.backup.archive.Errands;
-import com.tidewell.tideq.backup.archive.Sequel;
 import com.tidewell.tideq.backup.cut.Coordinator;
 import com.tidewell.tideq.backup.cut.Participant;
 import com.tidewell.tideq.backup.cut.Session;
@@ -94,7 +93,8 @@ public final class NodeBackup {
           var left = setting;
           setting = null;
           var begun = row == null ? null : open(home, row);
-          if (left != null && coordinator != null) leave(home, left, coordinator.writtenMillis());
+          if (left != null && coordinator != null && coordinator.isWriter())
+            new Farewell(home, means, left, setting, coordinator.triedMillis()).start();
           coordinator = null;
           session = begun;
           node.backupDesk()
@@ -132,29 +132,6 @@ public final class NodeBackup {
   /** Completes once the node knows that it has no backup, or the store has answered or failed. */
   public CompletableFuture<Boolean> firstLook() {
     return firstLook;
-  }
-
-  /**
-   * Tells a restore from the former place that this site no longer looks there. Only the node that
-   * has been storing the cuts says so, since a copy's word would mislead.
-   */
-  private void leave(Loop home, Setting left, long writtenMillis) {
-    var next = setting;
-    if (writtenMillis < 0 || (next != null && next.place().isSameStore(left.place()))) return;
-    var sequel =
-        next == null
-            ? Sequel.stopped(left.site(), writtenMillis)
-            : Sequel.movedTo(next.place(), next.chain(), next.site(), writtenMillis);
-    means.errands.run(
-        home,
-        () -> {
-          try (var store = means.stores.apply(left.place())) {
-            sequel.addTo(new Archive(store, means.envelope, left.chain()));
-          }
-          return true;
-        },
-        _ -> {},
-        problem -> LOG.warn("{} was not told that the backup has left: {}", left.place(), problem));
   }
 
   private BackupDesk.@Nullable Standing standing() {

@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
  * CHAIN/begun           its {@link Beginning}, which also shows that this is the store
  * CHAIN/then/N          a {@link Sequel}
  * CHAIN/sealed          a restore has replaced the site, whose newest cut it names
+ * CHAIN/wanted/TIME     a restore is reading that cut, so it is not to expire
  * CHAIN/cuts/TIME       a {@link Manifest}
  * CHAIN/purges/TIME     the purges whose messages that cut has, if any: see {@link PurgeLists}
  * CHAIN/data/TIME-ID/N  the objects of a {@link Run}
@@ -29,6 +30,7 @@ public record Archive(Store store, Envelope envelope, String chain) {
   private static final String CUTS = "cuts";
 
   private static final String PURGES = "purges";
+  private static final String WANTED = "wanted";
   private static final String BEGUN = "begun";
   private static final String SEALED = "sealed";
   private static final Pattern CHAIN = Pattern.compile("chain-\\d{15}-[0-9a-f]{16}");
@@ -125,6 +127,16 @@ public record Archive(Store store, Envelope envelope, String chain) {
   /** The time of its site's newest cut as it was sealed. All who restore it so go by the same. */
   public long sealedMillis() throws IOException {
     return new Decoder(read(SEALED)).signed();
+  }
+
+  /** See {@link Expiry}. */
+  public void want(long cutMillis) throws IOException {
+    var _ = create(WANTED + "/" + digits(cutMillis), Bytes.EMPTY);
+  }
+
+  /** The times of the wanted cuts after that one, oldest first. */
+  List<Long> wantedAfter(long timeMillis) throws IOException {
+    return numbersIn(WANTED, timeMillis);
   }
 
   /** Their times, oldest first. */

@@ -16,10 +16,14 @@ public final class Expiry {
   /** One would do, but for a new leader that builds on a cut which is then overtaken. */
   private static final int WITNESSES = 16;
 
+  /** A restore that is given up says nothing, so its cut is kept only so much longer. */
+  private static final long WANTED_MILLIS = 24 * 3_600_000L;
+
   private Expiry() {}
 
   /**
-   * The newest cut stays, however old it is. A sealed chain is left alone.
+   * The newest cut stays, however old it is. A sealed chain is left alone, and a cut that a restore
+   * reads before it seals.
    *
    * @param building the parts that the next cut builds on
    */
@@ -27,8 +31,9 @@ public final class Expiry {
       throws IOException {
     var cuts = archive.cuts();
     if (cuts.isEmpty() || archive.isSealed()) return;
-    var kept =
-        cuts.stream().filter(time -> time >= Math.min(oldestMillis, cuts.getLast())).toList();
+    var wanted = archive.wantedAfter(oldestMillis - WANTED_MILLIS);
+    long fromMillis = Math.min(oldestMillis, wanted.isEmpty() ? oldestMillis : wanted.getFirst());
+    var kept = cuts.stream().filter(time -> time >= Math.min(fromMillis, cuts.getLast())).toList();
     var parts = new ArrayList<>(building);
     for (long time : kept.subList(0, Math.min(kept.size(), WITNESSES)))
       parts.addAll(archive.cut(time).parts());

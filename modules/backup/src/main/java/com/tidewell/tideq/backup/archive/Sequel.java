@@ -36,12 +36,9 @@ public record Sequel(
     return new Sequel(Kind.STOPPED, site, lastMillis, "", null);
   }
 
-  public static Sequel movedTo(Place place, String chain, List<String> site, long lastMillis) {
+  public static Sequel movedTo(
+      @Nullable Place place, String chain, List<String> site, long lastMillis) {
     return new Sequel(Kind.CONTINUED, site, lastMillis, chain, place);
-  }
-
-  static Sequel followedBy(String chain, List<String> site) {
-    return new Sequel(Kind.CONTINUED, site, Long.MAX_VALUE, chain, null);
   }
 
   static Sequel restoredAt(List<String> site) {
@@ -56,7 +53,7 @@ public record Sequel(
       boolean holds =
           sequel.kind == Kind.RESTORED
               ? chain.hasSeal()
-              : sequel.lastMillis == Long.MAX_VALUE || chain.cutsAfter(sequel.lastMillis).isEmpty();
+              : chain.cutsAfter(sequel.lastMillis).isEmpty();
       if (holds) holding.add(sequel);
     }
     return holding;

@@ -60,7 +60,8 @@ public record Shelf(List<Archive> chains) {
     } else {
       long afterMillis = cuts().stream().mapToLong(Entry::timeMillis).max().orElse(-1);
       next.begin(new Beginning(site, chains.getLast().chain(), afterMillis));
-      Sequel.followedBy(next.chain(), site).addTo(chains.getLast());
+      long lastMillis = Iterables.getLast(chains.getLast().cuts(), -1L);
+      Sequel.movedTo(null, next.chain(), site, lastMillis).addTo(chains.getLast());
     }
     return next;
   }
@@ -143,6 +144,11 @@ public record Shelf(List<Archive> chains) {
         .filter(sequel -> sequel.kind() == Sequel.Kind.CONTINUED)
         .reduce((_, later) -> later)
         .orElse(null);
+  }
+
+  /** Whether that chain is the newest, is sound, and has not been followed by one that is gone. */
+  public boolean mayGoOnIn(String chain) throws IOException {
+    return chains.getLast().chain().equals(chain) && faults().isEmpty() && onward() == null;
   }
 
   boolean has(String chain) {

@@ -56,14 +56,17 @@ public final class Trail implements AutoCloseable {
     }
   }
 
-  /** Why a site with none of those addresses might serve on in spite of a seal, or empty. */
-  public String whyUnstoppable(List<String> heir) throws IOException {
+  /**
+   * Why a site might serve on in spite of a seal, or empty.
+   *
+   * @param mayRepeat whether the restore at those addresses may have sealed the backup already
+   */
+  public String whyUnstoppable(List<String> heir, boolean mayRepeat) throws IOException {
     if (!breach.isEmpty()) return breach;
     if (newest().hasSeal()) {
-      // The same addresses cannot serve twice.
-      return isLastRestoredAt(heir)
+      return mayRepeat && isLastRestoredAt(heir)
           ? ""
-          : "an earlier restore has made a site that is not backed up here";
+          : "an earlier restore has made a site that is not backed up here. If it is elsewhere, restore from there";
     }
     if (!sequels.isEmpty()) return "the backup was stopped, so its site looks for no seal";
     // It may be the very site that this restore has made on other hosts.

@@ -96,9 +96,14 @@ public final class Coordinator {
     return true;
   }
 
-  /** The time of the last cut that it may have stored, or -1 unless it is the chain's writer. */
-  public long writtenMillis() {
-    return tip.isOwn ? tip.triedMillis : -1;
+  /** Whether this node is the one to store the chain's cuts, and knows of no other site that is. */
+  public boolean isWriter() {
+    return catalog.isLeader() && tip.isOwn && !session.terms.isElsewhere();
+  }
+
+  /** The time of the last cut that it may have stored, or -1. */
+  public long triedMillis() {
+    return tip.triedMillis;
   }
 
   private long tickMillis() {

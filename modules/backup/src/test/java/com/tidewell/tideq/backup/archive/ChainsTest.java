@@ -10,6 +10,7 @@ import com.tidewell.tideq.base.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +53,29 @@ class ChainsTest {
     assertThatThrownBy(() -> shelf().cutAt(NEWEST)).hasMessageContaining(live.chain());
     var earlier = shelf().cutAt(100);
     assertThatThrownBy(() -> trail().endsAfter(earlier)).hasMessageContaining(live.chain());
-    assertThat(trail().whyUnstoppable(THERE)).contains(live.chain());
+    assertThat(trail().whyUnstoppable(THERE, true)).contains(live.chain());
+  }
+
+  @Test
+  void aChainThatGoesOnAfterAnUndoneRestoreForgetsItsDeletedSuccessor() throws IOException {
+    var first = begin(dir, HERE, 100);
+    MoreFiles.deleteRecursively(dir.resolve(begin(dir, THERE, 200).chain()));
+    assertThat(shelf().mayGoOnIn(first.chain())).isFalse();
+
+    cut(first, 300);
+
+    assertThat(shelf().cutAt(NEWEST).timeMillis()).isEqualTo(300);
+  }
+
+  @Test
+  void aCutThatARestoreReadsOutlastsItsTimeByADay() throws IOException {
+    var chain = begin(dir, HERE, 100, 200, 300, 400);
+    chain.want(200);
+
+    Expiry.run(chain, 400, List.of());
+    assertThat(chain.cuts()).containsExactly(200L, 300L, 400L);
+    Expiry.run(chain, Duration.ofHours(25).toMillis(), List.of());
+    assertThat(chain.cuts()).containsExactly(400L);
   }
 
   @Test
@@ -104,12 +127,15 @@ class ChainsTest {
   void aSecondRestoreStopsTheFirstOnesSiteAndHeedsItsCuts() throws IOException {
     begin(dir, HERE, 100, 200);
     trail().sealFor(THERE);
-    assertThat(trail().whyUnstoppable(THERE)).as("another host of the same restore").isEmpty();
-    assertThat(trail().whyUnstoppable(YONDER)).contains("not backed up here");
+    assertThat(trail().whyUnstoppable(THERE, true))
+        .as("another host of the same restore")
+        .isEmpty();
+    assertThat(trail().whyUnstoppable(YONDER, true)).contains("not backed up here");
+    assertThat(trail().whyUnstoppable(THERE, false)).contains("not backed up here");
 
     var second = begin(dir, THERE, 300);
-    assertThat(trail().whyUnstoppable(THERE)).as("a host that is late").isNotEmpty();
-    assertThat(trail().whyUnstoppable(YONDER)).isEmpty();
+    assertThat(trail().whyUnstoppable(THERE, true)).as("a host that is late").isNotEmpty();
+    assertThat(trail().whyUnstoppable(YONDER, true)).isEmpty();
     trail().sealFor(YONDER);
 
     assertThat(second.isSealed()).isTrue();
@@ -133,23 +159,23 @@ class ChainsTest {
     Sequel.movedTo(Place.directory(elsewhere.toString()), live.chain(), HERE, 100).addTo(former);
 
     assertThatThrownBy(() -> shelf().cutAt(NEWEST)).hasMessageContaining(elsewhere.toString());
-    assertThat(trail().whyUnstoppable(THERE)).isEmpty();
+    assertThat(trail().whyUnstoppable(THERE, true)).isEmpty();
     trail().sealFor(THERE);
     assertThat(live.isSealed()).isTrue();
     assertThat(endsAfter(100)).containsExactly(200L);
 
     MoreFiles.deleteRecursively(elsewhere.resolve(live.chain()));
-    assertThat(trail().whyUnstoppable(THERE)).contains("cannot be read");
+    assertThat(trail().whyUnstoppable(THERE, true)).contains("cannot be read");
   }
 
   @Test
   void aStoppedBackupCannotStopItsSiteUnlessThatHasComeBack() throws IOException {
     var chain = begin(dir, HERE, 100);
     Sequel.stopped(HERE, 100).addTo(chain);
-    assertThat(trail().whyUnstoppable(THERE)).contains("was stopped");
+    assertThat(trail().whyUnstoppable(THERE, true)).contains("was stopped");
 
     cut(chain, 200);
-    assertThat(trail().whyUnstoppable(THERE)).isEmpty();
+    assertThat(trail().whyUnstoppable(THERE, true)).isEmpty();
   }
 
   @Test

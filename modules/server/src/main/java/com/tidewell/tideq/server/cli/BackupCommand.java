@@ -120,6 +120,10 @@ final class BackupCommand extends Subcommand {
         throw new UserException(
             "the cluster could not store a cut, so nothing was changed: " + problem);
       }
+      if (former.isPresent() && here.isEmpty())
+        output.note(
+            "Restore from the new place from now on. If %s is down, it may never learn of the move."
+                .formatted(former.orElseThrow().place()));
       var answer = JsonMapper.shared().createObjectNode().put("place", place.address());
       first.ifPresent(time -> answer.put("time", BackupSource.timeOf(time)));
       output.print(
@@ -176,7 +180,7 @@ final class BackupCommand extends Subcommand {
     var shelf = Shelf.ownIn(store, envelope);
     if (!shelf.chains().isEmpty()) {
       var newest = shelf.chains().getLast();
-      if (here != null && here.chain().equals(newest.chain()) && shelf.faults().isEmpty()) {
+      if (here != null && shelf.mayGoOnIn(here.chain())) {
         newest.begin(site);
         return newest;
       }

@@ -13,6 +13,7 @@ import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.server.BackupRuntime;
 import com.tidewell.tideq.server.MasterKeyFile;
 import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.PrivateFiles;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.YamlFiles;
 import java.io.IOException;
@@ -41,6 +42,9 @@ import tools.jackson.databind.json.JsonMapper;
       "See docs/operations/site-is-gone.md."
     })
 final class RestoreSiteCommand implements Callable<Integer> {
+  /** Shows a second run that the seal may be its own. */
+  private static final String SEALING = "sealing";
+
   private static final int NODES_AT_ONCE = 3;
   private static final int MOST_NAMED = 5;
   private static final String IF_IT_IS_OFF =
@@ -158,6 +162,7 @@ final class RestoreSiteCommand implements Callable<Integer> {
   private RestoreNote decide(Shelf shelf, Trail trail, Founding old, Hosts hosts)
       throws IOException {
     var chosen = shelf.cutAt(BackupSource.millisOf(at));
+    if (!rehearses) chosen.archive().want(chosen.timeMillis());
     var cut = read(chosen);
     var lacking = BackupSource.lackingMasterKeys(cut, foundingFile);
     UserException.require(
@@ -167,7 +172,14 @@ final class RestoreSiteCommand implements Callable<Integer> {
     if (!rehearses) {
       var site = plan(old, cut, hosts, trail);
       var _ = withAccessOf(cut, laterThan(chosen, trail));
-      requireRestorable(cut, site);
+      boolean mayRepeat = only != null || Files.exists(dir.resolve(SEALING));
+      String doubt = trail.whyUnstoppable(site.addresses(), mayRepeat);
+      UserException.require(
+          doubt.isEmpty() || isOldSiteOff,
+          "the old site may serve on: " + doubt + ". " + IF_IT_IS_OFF);
+      requireRestorable(cut, site, trail.isLastRestoredAt(site.addresses()));
+      // A node of 0.4.0 lets a wanted cut expire.
+      var _ = chosen.read();
       stopOldSite(trail, old, site);
       chosen = shelf.cutAt(BackupSource.millisOf(at));
     }
@@ -190,10 +202,7 @@ final class RestoreSiteCommand implements Callable<Integer> {
   }
 
   private void stopOldSite(Trail trail, Founding old, NewSite site) throws IOException {
-    String doubt = trail.whyUnstoppable(site.addresses());
-    UserException.require(
-        doubt.isEmpty() || isOldSiteOff,
-        "the old site may serve on: " + doubt + ". " + IF_IT_IS_OFF);
+    if (!Files.exists(dir.resolve(SEALING))) PrivateFiles.create(dir.resolve(SEALING), "");
     trail.sealFor(site.addresses());
     output.note("Sealed the backup.");
     if (isOldSiteOff) return;
@@ -292,15 +301,20 @@ final class RestoreSiteCommand implements Callable<Integer> {
     return only != null ? only.stream().distinct().toList() : List.copyOf(site.hosts().keySet());
   }
 
-  /** It reads all that these nodes need, since nothing less shows a damaged object. */
-  private void requireRestorable(Cut cut, NewSite site) throws IOException {
+  /**
+   * Nothing less than reading shows a damaged object. Other hosts' parts are read too, if the seal
+   * may yet stop a site.
+   */
+  private void requireRestorable(Cut cut, NewSite site, boolean isSealed) throws IOException {
     var parts =
-        nodesOf(site).stream().flatMap(node -> cut.partsOn(node).stream()).distinct().toList();
+        isSealed || isOldSiteOff
+            ? nodesOf(site).stream().flatMap(node -> cut.partsOn(node).stream()).distinct().toList()
+            : cut.manifest().parts();
     long bytes = parts.stream().mapToLong(part -> Run.bytesOf(part.runs())).sum();
     requireAccepted(
         cut,
         VerifyBackupCommand.checkOf(cut, bytes, output).ofParts(parts),
-        "Nothing was sealed. ");
+        isSealed ? "" : "Nothing was sealed. ");
   }
 
   private void requireAccepted(Cut cut, Findings findings, String state) {
