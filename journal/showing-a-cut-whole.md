@@ -44,3 +44,17 @@ Both came with the first version, and were found by a tester (a model) on real p
 `CutReader` feeds a `Sink`: the node's storage, or a checklist of about 100 bytes for each page of 64 messages. A bad object stops nothing. Bodies that are lacking at the end are sought in the part's own repack, in earlier cuts, and in the newest. What is still lacking is named by queue, and needs `--accept-missing`.
 
 Before sealing, the manifest shows next to nothing, and a listing shows no flipped bit. So the restore reads all that its nodes need. For one command that restores three replicas that is a third more bytes. With `--node` it is twice the bytes, and each host vouches only for its own groups.
+
+## Evidence and cost
+
+- With the old `<` put back and the audit left on, `WholeCutsTest`'s first test passes. With the audit blinded too (`repack-drops-last-send`), 8 of 20 seeds fail. With a throw at any failed audit, 60 seeds of the sound code passed.
+- On real processes 0.4.0 made the gap, and was then upgraded a node at a time. Four cuts later `verify` called the newest whole, unfinalized. A cut with the gap restored its message from an earlier one.
+
+Three nodes took 1,000 messages of 1 KB a second with a cut each second, for 15 s a run, in turn. They had four cores of a shared machine, whose load rose from 37 to 106, so this shows only that no cost is large. The new build has all of this release's changes up to then.
+
+| | Server CPU a message, µs | Delete p99, ms |
+|---|---|---|
+| 0.4.0 | 2,109; 2,093 | 20; 58 |
+| With audits and undone deletes | 1,970; 2,139 | 30; 32 |
+
+Neither the restore's second reading nor the repack after an upgrade was timed on a deep shard.
