@@ -7,6 +7,8 @@ import com.tidewell.tideq.base.disk.Disk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -62,6 +64,7 @@ final class ColdReads {
 
   private final LongAdder reads = new LongAdder();
   private final LongAdder failures = new LongAdder();
+  private final Map<Integer, Long> errorsByGroup = new ConcurrentHashMap<>();
 
   /** Segments that lie in the page cache, and are read through it. */
   private volatile List<Long> preloaded = List.of();
@@ -239,6 +242,10 @@ final class ColdReads {
     return failures.sum();
   }
 
+  long errors(int group) {
+    return errorsByGroup.getOrDefault(group, 0L);
+  }
+
   private void serve(int group, List<Request> requests, Loop loop) {
     var records = new ArrayList<@Nullable LogRecord>(requests.size());
     var locations = requests.stream().map(Request::location).toList();
@@ -253,6 +260,7 @@ final class ColdReads {
     var record = reader.record(group, at, runBytes);
     if (record != null) return record;
     failures.increment();
+    if (reader.failure() != null) errorsByGroup.merge(group, 1L, Long::sum);
     onBadSegment.accept(reader.number());
     return null;
   }

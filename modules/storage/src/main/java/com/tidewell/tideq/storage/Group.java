@@ -301,6 +301,11 @@ final class Group implements GroupStorage {
   }
 
   @Override
+  public long readErrors() {
+    return node.coldReads.errors(id);
+  }
+
+  @Override
   public long stalledMillis() {
     return node.buffer.stalledMillis();
   }

@@ -153,6 +153,12 @@ public interface GroupStorage {
   List<Long> damagedFiles();
 
   /**
+   * Counts the reads that gave null since a file would not open, or the device gave an error. That
+   * may pass, so null shows a record to be bad only if this has not risen during its read.
+   */
+  long readErrors();
+
+  /**
    * Asks that the log from this address on be kept while there is room, for lagging peers. Cold
    * files are not.
    */

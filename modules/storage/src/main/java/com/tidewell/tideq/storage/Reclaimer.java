@@ -111,7 +111,7 @@ final class Reclaimer {
     }
     if (!damaged.isEmpty())
       LOG.warn(
-          "{} log segments are missing or cut short, and will be repaired from peers",
+          "{} log segments are missing, cut short or cannot be opened, and will be repaired from peers",
           damaged.size());
   }
 

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,8 @@ final class BodyFetcher {
    * @param onlyBody what was fetched, if just one was wanted
    * @param missing those that were neither fetched nor released by the leader
    * @param saidReleased how many of them the last to answer has released all the same
-   * @param lackingNodes the nodes that answered, and do not have the missing ones
+   * @param lackingNodes the nodes that answered, and did not give the missing ones
+   * @param unsureNodes those of them that have a copy of some, which they cannot read now
    * @param wasTurnedAway whether some replica was too busy to look
    * @param showsDamage whether one of those that lack them should have had them all
    */
@@ -36,9 +39,11 @@ final class BodyFetcher {
       List<BodyRef> missing,
       int saidReleased,
       List<Integer> lackingNodes,
+      Set<Integer> unsureNodes,
       boolean wasTurnedAway,
       boolean showsDamage) {
-    static final Result NOTHING_MISSING = new Result(null, List.of(), 0, List.of(), false, false);
+    static final Result NOTHING_MISSING =
+        new Result(null, List.of(), 0, List.of(), Set.of(), false, false);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(BodyFetcher.class);
@@ -168,6 +173,7 @@ final class BodyFetcher {
     private final Consumer<Result> done;
     private final boolean wantsOne;
     private final List<Integer> lackingNodes = new ArrayList<>();
+    private final Set<Integer> unsureNodes = new TreeSet<>();
     private List<BodyRef> missing;
     private @Nullable Bytes onlyBody;
     private int asked;
@@ -201,7 +207,14 @@ final class BodyFetcher {
       asked++;
       if (ends) {
         done.accept(
-            new Result(onlyBody, missing, saidReleased, lackingNodes, wasTurnedAway, showsDamage));
+            new Result(
+                onlyBody,
+                missing,
+                saidReleased,
+                lackingNodes,
+                unsureNodes,
+                wasTurnedAway,
+                showsDamage));
         return;
       }
       int node = nodes.next();
@@ -236,6 +249,7 @@ final class BodyFetcher {
           if (!isAside) helpfulNode = node;
         } else if (answer.status() != BodyMessage.Status.RELEASED) {
           stillMissing.add(ref);
+          if (answer.status() == BodyMessage.Status.HERE) unsureNodes.add(node);
         } else if (node != leader && !isReleasedHere(ref)) {
           stillMissing.add(ref);
           saidReleased++;

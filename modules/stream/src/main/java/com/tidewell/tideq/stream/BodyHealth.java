@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param missing the live bodies of which it has no good and durable copy. All those in a damaged
  *     file count, until each has been read.
- * @param lost the same number once every other replica has said that it lacks them too, or else 0
+ * @param lost the same number once every other replica has said that it lacks them too, and no
+ *     error has kept this one from reading its own. Else 0
  * @param lackingNodes the other replicas that have said so, of every missing body
  */
 public record BodyHealth(long missing, long lost, List<Integer> lackingNodes) implements Encodable {

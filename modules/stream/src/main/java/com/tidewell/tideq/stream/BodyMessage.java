@@ -34,6 +34,9 @@ sealed interface BodyMessage extends Encodable {
     static final Answer LACKING = new Answer(Status.LACKING, Bytes.EMPTY);
     static final Answer NOT_YET = new Answer(Status.NOT_YET, Bytes.EMPTY);
 
+    /** It has a copy that it cannot read now. To 0.4.0 that is a bad copy, and so a lacking one. */
+    static final Answer UNREADABLE = new Answer(Status.HERE, Bytes.EMPTY);
+
     static Answer decode(Decoder in) {
       var status = in.choice(Status.values());
       var body = in.view(in.smallNumber(), new Decoder());

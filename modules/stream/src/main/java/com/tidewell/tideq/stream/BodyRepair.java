@@ -13,6 +13,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Records {@link Gaps} and fills them from the other replicas. It begins at once, and passes over
  * them again for as long as any is left, since a replica that is away may return with the body.
+ *
+ * <p>Invariant: <b>a body is lost only once every copy is absent, or was read and is bad.</b> A
+ * file that will not open, or a read that ends in an error, may be whole.
  */
 final class BodyRepair {
   private static final Logger LOG = LoggerFactory.getLogger(BodyRepair.class);
@@ -48,6 +51,8 @@ final class BodyRepair {
 
   /** Whether the last pass read each gap again, which is all that a lone replica can do. */
   private boolean hasTriedAll;
+
+  private boolean hadReadError;
 
   private long lackingAsOfOpened;
   private long lostSinceMillis;
@@ -110,7 +115,7 @@ final class BodyRepair {
     var lacking = current ? lackingNodes : List.<Integer>of();
     var others = context.otherReplicas(0);
     boolean lost = others.isEmpty() ? current && hasTriedAll : lacking.containsAll(others);
-    return new BodyHealth(missing, lost ? missing : 0, lacking);
+    return new BodyHealth(missing, lost && !hadReadError ? missing : 0, lacking);
   }
 
   /** Whether every gap has counted as lost for that long. A new one starts the time again. */
@@ -219,9 +224,11 @@ final class BodyRepair {
     // But a fill may outlast the rebuild of a replica that has said so.
     if (lacking != null && lackingAsOfOpened == openedBefore && !isFilling.getAsBoolean())
       lacking.addAll(lackingNodes);
+    if (lacking != null) lacking.removeAll(outcome.unsure());
     lackingNodes = lacking == null ? List.of() : List.copyOf(lacking);
     lackingAsOfOpened = openedBefore;
     hasTriedAll = lacking != null && !outcome.wasCutShort();
+    hadReadError = outcome.hadReadError();
     logLoss(outcome.example());
     boolean hasNews =
         gaps.openedCount() != openedBefore || !waiters.isEmpty() || damagedFiles.unreadBodies() > 0;

@@ -38,13 +38,15 @@ final class BodyServer {
       held.add(ref);
       locations.add(location);
     }
+    long errorsBefore = context.storage().readErrors();
     context
         .storage()
         .borrow(
             locations,
             lent ->
                 context.catchUp(() -> {
-                  var answers = answer(request.wanted(), held, locations, lent);
+                  boolean hadError = context.storage().readErrors() != errorsBefore;
+                  var answers = answer(request.wanted(), held, locations, lent, hadError);
                   if (answers == null) {
                     read(node, request);
                   } else {
@@ -57,7 +59,11 @@ final class BodyServer {
 
   /** Null if a body has moved, and been freed, during its read. */
   private @Nullable List<BodyMessage.Answer> answer(
-      List<BodyRef> wanted, List<BodyRef> held, List<Location> locations, LentRecords lent) {
+      List<BodyRef> wanted,
+      List<BodyRef> held,
+      List<Location> locations,
+      LentRecords lent,
+      boolean hadError) {
     var answers = new ArrayList<BodyMessage.Answer>(wanted.size());
     int next = 0;
     for (var ref : wanted) {
@@ -71,7 +77,7 @@ final class BodyServer {
       } else {
         // The answer does not wait for the repair, or two replicas could wait for each other.
         bodyRepair.unreadable(ref);
-        answers.add(withoutBody(ref));
+        answers.add(wasRead && hadError ? BodyMessage.Answer.UNREADABLE : withoutBody(ref));
       }
     }
     return answers;

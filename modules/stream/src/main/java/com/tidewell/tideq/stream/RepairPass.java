@@ -19,10 +19,17 @@ final class RepairPass {
   /**
    * What is left.
    *
-   * @param lacking the nodes that have lacked all of it. Null if nothing is
+   * @param lacking the nodes that have given none of it. Null if nothing is
+   * @param unsure the nodes that have a copy of some of it, which they cannot read now
+   * @param hadReadError whether this node may have one too
    * @param wasCutShort whether the disk ran out of room
    */
-  record Outcome(@Nullable Set<Integer> lacking, @Nullable BodyRef example, boolean wasCutShort) {}
+  record Outcome(
+      @Nullable Set<Integer> lacking,
+      Set<Integer> unsure,
+      boolean hadReadError,
+      @Nullable BodyRef example,
+      boolean wasCutShort) {}
 
   private static final int PAGES_PER_SEEK = 128;
   private static final long PAUSE_MILLIS = 20;
@@ -38,11 +45,13 @@ final class RepairPass {
   private final BooleanSupplier isFilling;
   private final long timeoutMillis;
   private final long beganMillis;
+  private final long readErrorsBefore;
   private final Consumer<Outcome> done;
   private final Gaps gaps;
   private final Donors donors;
   private final ArrayDeque<PageId> pages = new ArrayDeque<>();
   private final ArrayDeque<BodyRef> ahead = new ArrayDeque<>();
+  private final Set<Integer> unsure = new TreeSet<>();
   private @Nullable Bytes position = RowKind.GAPS.key();
   private @Nullable Set<Integer> lacking;
   private @Nullable BodyRef example;
@@ -64,6 +73,7 @@ final class RepairPass {
     this.timeoutMillis = timeoutMillis;
     this.done = done;
     beganMillis = context.loop().nowMillis();
+    readErrorsBefore = context.storage().readErrors();
     gaps = context.bodies().gaps();
     donors = new Donors(context, fetcher, this::resume);
   }
@@ -182,6 +192,7 @@ final class RepairPass {
     if (!result.missing().isEmpty()) {
       example = result.missing().getFirst();
       leave(result.lackingNodes());
+      unsure.addAll(result.unsureNodes());
     } else if (isFilling.getAsBoolean()) {
       context.replica().noteRebuilding();
     }
@@ -202,6 +213,7 @@ final class RepairPass {
 
   private void end() {
     if (wasCutShort) leave(List.of());
-    done.accept(new Outcome(lacking, example, wasCutShort));
+    boolean hadReadError = context.storage().readErrors() != readErrorsBefore;
+    done.accept(new Outcome(lacking, unsure, hadReadError, example, wasCutShort));
   }
 }

@@ -264,6 +264,11 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public long readErrors() {
+    return real.readErrors();
+  }
+
+  @Override
   public long stalledMillis() {
     return real.stalledMillis();
   }

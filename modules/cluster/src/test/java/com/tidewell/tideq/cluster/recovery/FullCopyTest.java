@@ -8,15 +8,18 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.stream.LocalCopies;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica that is called a full copy has every live body on its disk. */
@@ -104,6 +107,45 @@ class FullCopyTest {
     assertThat(cluster.<List<String>>on(1, node -> node.admin().obstaclesToStop(1))).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, true", "1, false"})
+  void filesThatGiveErrorsAreNotLost(int nodesWithErrors, boolean atOpen) {
+    sendOrders();
+    cluster.kill(1, 2, 3);
+    var places = new TreeMap<Integer, List<SimDisk.Place>>();
+    for (int node = 1; node <= 3; node++) {
+      if (node <= nodesWithErrors) places.put(node, placesOfOrders(node));
+      else deleteBodies(node);
+    }
+    places.forEach((node, all) -> all.forEach(place -> setFails(node, place, atOpen, true)));
+    cluster.start(1, 2, 3);
+    cluster.simulation.runFor(5_000);
+    for (int node = 1; node <= 3; node++) {
+      var copies = copies(node);
+      cluster.node(node).shards().getFirst().loop().execute(() -> copies.check(1));
+    }
+    cluster.simulation.runFor(90_000);
+
+    for (int node = 1; node <= 3; node++) {
+      assertThat(copies(node).health().lost()).isZero();
+      assertThat(copies(node).health().isFullCopy()).isFalse();
+    }
+    assertThat(copies(2).health().needs(1)).isTrue();
+    assertThat(cluster.<List<String>>on(1, node -> node.admin().obstaclesToStop(1))).isNotEmpty();
+    places.forEach((node, all) -> all.forEach(place -> setFails(node, place, atOpen, false)));
+    cluster.eventually(60_000, () -> copies(2).health().isWhole());
+    assertThat(cluster.drain(2, queue)).containsExactlyInAnyOrderElementsOf(orders);
+  }
+
+  private void setFails(int node, SimDisk.Place place, boolean atOpen, boolean fails) {
+    if (atOpen) cluster.disk(node).setOpensFail(place.file(), fails);
+    else cluster.disk(node).failReadsOf(place.file(), fails ? place.position() : -1);
+  }
+
+  private List<SimDisk.Place> placesOfOrders(int node) {
+    return cluster.disk(node).find("log", Bytes.utf8(PADDING.substring(0, 100)));
+  }
+
   private void sendOrders() {
     orders.forEach(body -> cluster.send(1, queue, body));
     pushOutOfTheLog();
@@ -152,11 +194,10 @@ class FullCopyTest {
   }
 
   private void deleteBodies(int node) {
-    var disk = cluster.disk(node);
-    disk.find("log", Bytes.utf8(PADDING.substring(0, 100))).stream()
-        .map(place -> place.file())
+    placesOfOrders(node).stream()
+        .map(SimDisk.Place::file)
         .distinct()
-        .forEach(disk::delete);
+        .forEach(cluster.disk(node)::delete);
   }
 
   private LocalCopies copies(int node) {

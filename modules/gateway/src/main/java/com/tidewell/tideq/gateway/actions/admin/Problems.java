@@ -184,7 +184,7 @@ final class Problems {
                 "Damage in the log is not yet repaired",
                 "node",
                 cluster.nodesWith("damagedSegments", 1),
-                "It is mended from peers, so stop none. Then replace the disk."),
+                "It is mended from peers, so stop none. If the node's log says 'Cannot open', check that file's owner and permissions. Otherwise replace the disk afterwards."),
             Finding.about(
                 "One more failure would stop",
                 "shard",
@@ -205,7 +205,7 @@ final class Problems {
                 "shard",
                 cluster.shardsWithReplica(
                     replica -> replica.missingBodies() > replica.lostBodies()),
-                "It fetches them once a node that has them is up. Stop none of the shard's nodes meanwhile. Unless it was just rebuilt, look at its disk."),
+                "It fetches them once a node that has them is up. Stop none of the shard's nodes meanwhile. Unless it was just rebuilt, look at its disk, and for 'Cannot open' or 'Cannot read' in the nodes' logs."),
             Finding.about(
                 "Message bodies are lost on every replica",
                 "shard",
