@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-**Found by** a tester (a model). An app assumed its role anew for each of 65,000 jobs. A node of 256 MB then had 77 MB live in a heap of 88, and exited when another tenant sent large messages.
+**Found by** a tester (a model). An app assumed its role anew for each of 65,000 jobs. A node of 256 MB then had 77 MB live in a heap of 88, and exited when another tenant sent large messages. With the fix the same run left 33 MB live, and no node exited.
 
 **Cause.** Each loop kept about 700 bytes for every key or session that it had met, up to 65,536. No share of `NodeMemory` paid for them, and any one tenant can mint sessions.
 

@@ -61,7 +61,7 @@ class LastUsesTest {
   }
 
   @Test
-  @KnownBug("A key's use in the second before its node is killed may never show")
+  @KnownBug("A key's use just before its node is killed may never show as its last")
   void aUseOutlastsAKill() {
     var use = use(5);
 

@@ -193,7 +193,7 @@ class IssuersTest {
   }
 
   @Test
-  @KnownBug("A node that restarts while an issuer is down lacks its keys")
+  @KnownBug("A node that restarts while a role's issuer is down refuses its tokens")
   void knownKeysOutlastARestart() throws Exception {
     var token = signed(claims(), key);
     assertThat(outcome(token)).isEmpty();
