@@ -276,6 +276,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Measuring
 
+- [What the first fixes of 0.4.1 cost the main job](what-the-fixes-of-0.4.1-cost.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
 - [Three kinds of client for the stall benchmarks](three-kinds-of-client.md)
 - [The new admission, leads and HTTP/2, timed together](first-timing-of-the-new-controls.md)

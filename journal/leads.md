@@ -35,3 +35,13 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - At a load of 150, three scenarios broke `KEEPS_SERVING`: `random` with seed 1 by those early 503s, and `random` with seed 3 and `cleanup-race` by one call each that "cannot be told from a late attempt". Those two were not traced.
 - HAProxy's health checks share its address with its other dials, so they may starve in a storm of handshakes.
 - A publish batch may exceed the topic's 256 KiB in total.
+
+## From the tests of 0.4.1
+
+Testers (models) left these untried, or saw them once.
+
+- **Core:** a revocation that is confirmed before it is durable. A `--gone` node that drops lost sends unreported. Clusters of one and two nodes that grow under faults. Running out of file descriptors, as a cause of files that will not open. Two low ages of the oldest message, and one 503 for a late attempt, in a record.
+- **Clocks:** five or more nodes with a wrong one. `Sampler` opens a period by the date, and `History.record` drops every frame that overlaps it. A clock that jumped ahead may stop a key's last use from being noted.
+- **Restores:** a kill or a full disk as `restore` writes `node.yaml`, since `PrivateFiles.create` is not atomic. `backup start` undoing itself on a stale problem. Spare bodies are sought in one chain only. The cut that is restored after sealing may be newer than the one that was checked. An unfinalized cluster once could not tell which purge was meant.
+- **Recovery:** `format` on a joined node that founded an added shard. `accept-loss` from a survivor with a damaged log. `salvage` of a copy that lacks a file of its log had written nothing after 12 minutes, and one flipped bit kept 150 sound messages of a topic out of a salvage, which said so.
+- **Clients:** `OverLimit` on a long poll may end a Celery worker. `QueueTarget.noteAnswer` takes `KmsInvalidState` as proof that no earlier attempt was stored. `byteHours` across an outage of the catalog. A current SDK for Go.
