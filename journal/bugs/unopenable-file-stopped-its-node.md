@@ -1,6 +1,6 @@
 # One file that could not be opened stopped its node at every start
 
-**Fixed.** It cost a node, and no data.
+**Fixed.** It cost a node, and no data. The fix first [caused a loss](unopenable-files-counted-as-lost.md).
 
 **Found by** a review of the design, and shown on three real nodes. A link to itself stood in for a cold file with a bad inode or a wrong owner. Deleting the file brought the node back, but nothing said so.
 

@@ -14,6 +14,7 @@ import com.tidewell.tideq.queue.move.MoveMemory;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,8 @@ public final class Fanout {
   /** Four times a topic's subscriptions. The rest can only be stuck queues that have left. */
   private static final int MOST_LANES = 8_000;
 
+  private static final int MOST_COUNTED = 16_384;
+
   private final Topic topic;
   private final Runnable ended;
   private final MoveMemory.Hold memory;
@@ -57,6 +60,10 @@ public final class Fanout {
 
   private long sorted;
   private boolean sorting;
+
+  /** Whether the body after {@code sorted} could not be read. */
+  private boolean isStuck;
+
   private boolean saving;
   private boolean stopped;
 
@@ -98,7 +105,24 @@ public final class Fanout {
     for (var lane : lanes.values()) {
       if (lane.cursor.hasWaiting()) byQueue.merge(lane.cursor.queue, lane.backlog(), Backlog::plus);
     }
+    if (isStuck && sorted < last()) byQueue.put(topic.part(), unsorted());
     return List.copyOf(byQueue.values());
+  }
+
+  /** Their addressees are not known yet, so each counts once, for the topic itself. */
+  private Backlog unsorted() {
+    long nowMillis = topic.stream().replica().timeMillis();
+    var times = new LongSummaryStatistics();
+    topic.stream()
+        .scan(
+            topic.part().subject(),
+            sorted,
+            (_, timeMillis, _, _) -> {
+              times.accept(timeMillis);
+              return times.getCount() < MOST_COUNTED;
+            });
+    long ageMillis = nowMillis - Math.min(times.getMin(), nowMillis);
+    return new Backlog(topic.part(), times.getCount(), ageMillis, Backlog.Obstacle.UNAVAILABLE);
   }
 
   boolean hasSortedThrough(long sequence) {
@@ -167,6 +191,7 @@ public final class Fanout {
     if (stopped) return;
     long before = sorted;
     var read = stretch.open(bodies);
+    isStuck = read.items().size() < bodies.size();
     for (var item : read.items()) {
       if (lanes.size() >= MOST_LANES) return;
       var publication = item.publication();

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.queue.topic;
 
 import com.tidewell.tideq.api.topic.Publication;
-import com.tidewell.tideq.api.topic.Topics;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.stream.Stream;
@@ -11,20 +10,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The next messages of a topic whose tags have some marks: as many as one batch may hold. */
 final class Stretch implements Stream.Visitor {
-  private static final Logger LOG = LoggerFactory.getLogger(Stretch.class);
   private static final int MOST_STEPS = 16_384;
-
-  /** For so long a body that no replica can read holds up the later ones. */
-  private static final long LOST_MILLIS = 60_000;
 
   record Item(long sequence, Publication publication) {}
 
-  /** The stretch up to its end, or up to a body that is not to be had just now. */
+  /**
+   * The stretch up to its end, or up to a body that is not to be had just now. Even a lost one holds up
+   * the later ones until an operator deletes it, since a copy may yet come back.
+   */
   record Read(List<Item> items, long through) {}
 
   private final Topic topic;
@@ -74,14 +70,8 @@ final class Stretch implements Stream.Visitor {
     for (int i = 0; i < bodies.size(); i++) {
       long sequence = sequences.getLong(i);
       var body = bodies.get(i);
-      if (body != null) items.add(new Item(sequence, new Publication(body)));
-      else if (topic.stream().isLostFor(topic.part().subject(), sequence, LOST_MILLIS))
-        LOG.atError()
-            .addKeyValue("topic", Topics.plainName(topic.owner().name()))
-            .addKeyValue("account", topic.owner().account())
-            .addKeyValue("sequence", sequence)
-            .log("Gave up a published message, since no replica can read its body");
-      else return new Read(items, sequence - 1);
+      if (body == null) return new Read(items, sequence - 1);
+      items.add(new Item(sequence, new Publication(body)));
     }
     return new Read(items, through);
   }

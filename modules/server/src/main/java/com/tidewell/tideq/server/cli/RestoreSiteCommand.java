@@ -147,7 +147,7 @@ final class RestoreSiteCommand implements Callable<Integer> {
       if (acceptsMissing
           || cut.manifest().parts().stream().anyMatch(part -> !part.lost().isEmpty()))
         output.note(
-            "Warning: a message with no body counts as lost, and holds up its FIFO group. On the new site, see 'tideq status' and 'tideq shard delete-lost'.");
+            "Warning: a message with no body counts as lost, and holds up its FIFO group or topic. On the new site, see 'tideq status' and 'tideq shard delete-lost'.");
       if (!cut.catalog().tables().masterKeys.sorted().isEmpty() && !Files.exists(masterKeys()))
         output.note(
             "Warning: %s does not exist. Give every node its master-keys.".formatted(masterKeys()));

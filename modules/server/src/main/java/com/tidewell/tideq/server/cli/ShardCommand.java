@@ -87,7 +87,7 @@ final class ShardCommand extends Subcommand {
       @Mixin Confirmation confirmation,
       @Mixin Output output) {
     confirmation.require(
-        "deletes lost messages, and lets their FIFO groups go on without them", shard);
+        "deletes lost messages, and lets their FIFO groups and topics go on without them", shard);
     output.print(
         tideq().admin("DeleteLostMessages", Map.of("shard", shard)),
         answer -> "Lost messages deleted: " + answer.path("deleted").asLong());

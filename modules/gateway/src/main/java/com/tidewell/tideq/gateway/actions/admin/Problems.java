@@ -210,7 +210,7 @@ final class Problems {
                 "Message bodies are lost on every replica",
                 "shard",
                 cluster.shardsWithReplica(replica -> replica.lostBodies() > 0),
-                "Those messages cannot be delivered, and hold up their FIFO groups. "
+                "Those messages cannot be delivered, and hold up their FIFO groups and topics. "
                     + (cluster.down.isEmpty()
                         ? "See 'found no copy' in the nodes' logs, and 'tideq shard delete-lost --help'."
                         : "A node that is down may still have them, even if it was replaced. Start it, or remove it if its data is gone, before you give them up.")),
