@@ -86,7 +86,7 @@ final class LinkSteps {
         job,
         version,
         () -> {
-          boolean hasMissed = links.hasMissedAChange(name, version);
+          boolean hasMissed = links.mayHaveMissedAChange(name);
           var now = queues.get(name);
           if (now == null || now.queue().version() != version) again.run();
           else if (!hasMissed) next.run();

@@ -18,8 +18,8 @@ final class Stretch implements Stream.Visitor {
   record Item(long sequence, Publication publication) {}
 
   /**
-   * The stretch up to its end, or up to a body that is not to be had just now. Even a lost one holds up
-   * the later ones until an operator deletes it, since a copy may yet come back.
+   * The stretch up to its end, or up to a body that is not to be had just now. Even a lost one
+   * holds up the later ones until an operator deletes it, since a copy may yet come back.
    */
   record Read(List<Item> items, long through) {}
 
