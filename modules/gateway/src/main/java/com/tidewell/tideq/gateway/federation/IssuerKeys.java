@@ -29,6 +29,9 @@ final class IssuerKeys {
   /** For so long the last keys stand in for an issuer that does not answer. */
   private static final long OUTAGE_MILLIS = 24 * 3_600_000;
 
+  /** For so long from the start of a fetch that failed, the issuer counts as down. */
+  private static final long DOWN_MILLIS = 30_000;
+
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   /**
@@ -46,6 +49,7 @@ final class IssuerKeys {
   private final DefaultResourceRetriever retriever;
   private final ReentrantLock fetching = new ReentrantLock();
   private volatile Known known = new Known(List.of(), LONG_AGO, false);
+  private volatile long failedMillis = LONG_AGO;
   private long lastTryMillis = LONG_AGO;
   private long tryBeforeMillis = LONG_AGO;
 
@@ -60,10 +64,11 @@ final class IssuerKeys {
             address.authority().isEmpty() ? null : Issuer.trusting(address.authority()));
   }
 
-  /** Renews old ones first, unless another thread is at it: the issuer may hang. */
+  /** Renews old ones first. Only while the issuer is down does it not wait for another's fetch. */
   Known recent(long nowMillis) {
     var seen = known;
-    return nowMillis - seen.fetchedMillis < FRESH_MILLIS || fetching.isLocked()
+    boolean isDown = !seen.isReachable && nowMillis - failedMillis < DOWN_MILLIS;
+    return nowMillis - seen.fetchedMillis < FRESH_MILLIS || (isDown && fetching.isLocked())
         ? seen
         : laterThan(seen, nowMillis);
   }
@@ -94,6 +99,7 @@ final class IssuerKeys {
       return new Known(readableOf(listed), nowMillis, true);
     } catch (IOException | ParseException | RuntimeException e) {
       LOG.warn("Cannot fetch the keys of the issuer {}: {}", address.issuer(), e.toString());
+      failedMillis = nowMillis;
       return new Known(known.keys, known.fetchedMillis, false);
     }
   }

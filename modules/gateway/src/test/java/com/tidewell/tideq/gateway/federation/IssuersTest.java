@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.federation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -192,6 +193,26 @@ class IssuersTest {
     assertThat(outcome(next)).isEqualTo("IDPCommunicationError");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWithdrawnKeyIsRefusedDuringAFetchToo(boolean failedLongAgo) throws Exception {
+    var old = signed(claims(), key);
+    assertThat(outcome(old)).isEmpty();
+    elapsedMillis += 5 * 60_000;
+    if (failedLongAgo) {
+      oddKey = "}";
+      assertThat(outcome(old)).isEmpty();
+      oddKey = "";
+    }
+    key = newKey("second");
+    elapsedMillis += 5 * 60_000;
+
+    answering = new CompletableFuture<Boolean>().completeOnTimeout(true, 300, MILLISECONDS);
+    var burst = IntStream.range(0, 20).mapToObj(_ -> laterOutcome(old)).toList();
+
+    assertThat(burst).map(CompletableFuture::join).containsOnly("InvalidIdentityToken");
+  }
+
   @Test
   @KnownBug("A node that restarts while a role's issuer is down refuses its tokens")
   void knownKeysOutlastARestart() throws Exception {
@@ -220,11 +241,14 @@ class IssuersTest {
   }
 
   private String outcome(IdentityToken token) {
+    return laterOutcome(token).join();
+  }
+
+  private CompletableFuture<String> laterOutcome(IdentityToken token) {
     return completedFuture(token)
         .thenCompose(_ -> issuers.verify(token, role, 1, NOW_MILLIS, elapsedMillis, Runnable::run))
         .handle((_, failure) ->
-            failure == null ? "" : ((SqsException) failure.getCause()).error().code())
-        .join();
+            failure == null ? "" : ((SqsException) failure.getCause()).error().code());
   }
 
   private JWTClaimsSet.Builder claims() {
