@@ -99,6 +99,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [One CloudWatch call stopped a node](bugs/cbor-grew-before-it-was-checked.md)
 - [`tideq forward` ran a job twice beside a hung node](bugs/forward-waited-for-a-hung-node.md)
 - [A quota starved deletes, so finished jobs ran again](bugs/quota-starved-deletes.md)
+- [`tideq forward` stopped renewing a long job](bugs/forward-stopped-renewing.md)
 - [`tideq forward` posted jobs that were purged](bugs/forward-posted-purged-jobs.md)
 - [`tideq forward` brought failed jobs back too early](bugs/forward-retried-too-early.md)
 - [`tideq forward` posted events over Lambda's size](bugs/forward-event-too-large.md)

@@ -30,7 +30,7 @@ What that costs:
 - One more call for each batch, three in place of two: the record must have our stamp before the handler has the receipt. That call is also the proof that the lease holds. A failed batch takes one more.
 - Those refusals are 503s that differ only in their words, which `Answers` matches. `ForwardTest` fails if they change.
 - A timeout shorter than the lease is lengthened if a renewal falls due while the handler still works. The batch stays hidden, and that back-off is lost.
-- Attempts are counted to 127, which takes half an hour with the defaults. From then on any timeout that the handler sets stands, as in Lambda.
+- Attempts are counted to 127, which takes half an hour with the defaults. Then a new call begins, which shortens a timeout that the handler has set by then to one lease. We first stayed at 127, which [ended the renewals](bugs/forward-stopped-renewing.md).
 
 ## Deletes
 

@@ -8,7 +8,10 @@ public final class AttemptStamp {
   /** Of an attempt that has no order among others. */
   public static final long NONE = 0;
 
-  private static final long NUMBER_MASK = 0x7F;
+  /** Later attempts cannot be told from this one. */
+  public static final int LAST_NUMBER = 0x7F;
+
+  private static final long NUMBER_MASK = LAST_NUMBER;
 
   /** Of the change by which a receive sets its own timeout. Its retry still gets the messages. */
   public static final long OF_ITS_RECEIVE = ~NUMBER_MASK;

@@ -4,6 +4,7 @@ import static com.tidewell.tideq.server.forward.Lease.State.DONE;
 import static com.tidewell.tideq.server.forward.Lease.State.POSTED;
 import static com.tidewell.tideq.server.forward.Lease.State.RETURNING;
 
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.server.UserException;
@@ -134,7 +135,7 @@ final class Leases {
     if (isRetry) noteLongTrouble();
     else untroubledMillis = nowMillis;
     node = isRetry ? node + 1 : line.bestNode();
-    if (!isRetry && !that(lease -> lease.is(POSTED)).isEmpty()) renewal = renewal.next();
+    if (!isRetry && !that(lease -> lease.is(POSTED)).isEmpty()) renewal = nextRenewal();
     int number = ++round;
     unanswered = 0;
     hasFailed = false;
@@ -152,6 +153,11 @@ final class Leases {
         Invocation.first(),
         isRetry,
         this::onReturn);
+  }
+
+  /** A new call may shorten a handler's timeout to one lease, but a spent one renews nothing. */
+  private Invocation nextRenewal() {
+    return renewal.attempt() < AttemptStamp.LAST_NUMBER ? renewal.next() : Invocation.first();
   }
 
   /** With no timeout it deletes. */

@@ -1,12 +1,15 @@
 package com.tidewell.tideq.server.forward;
 
+import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.client.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +33,24 @@ final class FakeWorld implements Mailbox, Line, Handler {
     /** Whether it was visible at any time between its first receive and its end. */
     boolean hasLapsed;
 
+    private final Map<UUID, Integer> attempts = new HashMap<>();
+    private @Nullable UUID lastCall;
+
     Job(String body) {
       this.body = body;
+    }
+
+    /** Returns false where a node would take it for a late attempt that undoes a newer call. */
+    boolean hide(long untilMillis, Invocation call) {
+      int number = Math.min(call.attempt(), AttemptStamp.LAST_NUMBER);
+      int made = attempts.getOrDefault(call.id(), 0);
+      boolean mayUndo = made > 0 && !call.id().equals(lastCall);
+      if (number < made || (mayUndo && (number == made || untilMillis < hiddenUntilMillis)))
+        return false;
+      attempts.put(call.id(), number);
+      lastCall = call.id();
+      hiddenUntilMillis = untilMillis;
+      return true;
     }
   }
 
@@ -131,7 +150,7 @@ final class FakeWorld implements Mailbox, Line, Handler {
         switch (action) {
           case "GetQueueAttributes" -> attributes();
           case "ReceiveMessage" -> receive(request.path("VisibilityTimeout").asLong());
-          default -> useReceipts(request.path("Entries"));
+          default -> useReceipts(request.path("Entries"), invocation);
         };
     return later(result.isEmpty() ? 5_000 : 5, answer(200, result));
   }
@@ -163,18 +182,25 @@ final class FakeWorld implements Mailbox, Line, Handler {
     return result;
   }
 
-  private ObjectNode useReceipts(JsonNode entries) {
+  private ObjectNode useReceipts(JsonNode entries, Invocation call) {
     var result = object();
     for (var entry : entries) {
-      var job = jobOf(entry.path("Id").asString());
-      boolean isValid = !job.isGone && entry.path("ReceiptHandle").asInt() == job.receives;
-      var told = result.withArray(isValid ? "Successful" : "Failed").addObject();
-      told.set("Id", entry.path("Id"));
-      if (!isValid) told.put("SenderFault", true).put("Code", "ReceiptHandleIsInvalid");
-      else if (!entry.has("VisibilityTimeout")) job.isGone = true;
-      else job.hiddenUntilMillis = nowMillis + 1_000 * entry.path("VisibilityTimeout").asLong();
+      var failure = useReceipt(entry, call);
+      result.withArray(failure.isEmpty() ? "Successful" : "Failed").add(failure);
+      failure.set("Id", entry.path("Id"));
     }
     return result;
+  }
+
+  /** Empty if it was made. */
+  private ObjectNode useReceipt(JsonNode entry, Invocation call) {
+    var job = jobOf(entry.path("Id").asString());
+    if (job.isGone || entry.path("ReceiptHandle").asInt() != job.receives)
+      return object().put("SenderFault", true).put("Code", "ReceiptHandleIsInvalid");
+    if (!entry.has("VisibilityTimeout")) job.isGone = true;
+    else if (!job.hide(nowMillis + 1_000 * entry.path("VisibilityTimeout").asLong(), call))
+      return object().put("Message", "It could undo a newer call.");
+    return object();
   }
 
   private Job jobOf(String id) {

@@ -5,6 +5,7 @@ import static com.tidewell.tideq.server.forward.FakeWorld.refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.server.UserException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,18 @@ class WorkerTest {
 
       assertRanOnceInHiding(job);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 62_000, 70_000, 140_000})
+  void renewalsGoOnAfterAHandlersOwnTimeoutHoweverLateItIsSet(long atMillis) throws Exception {
+    var job = world.add("job");
+    world.handlerMillis = 200_000;
+    world.at(atMillis, () -> assertThat(job.hide(atMillis + 10_000, Invocation.first())).isTrue());
+
+    world.run(world.forwarder(3), 1_000);
+
+    assertRanOnceInHiding(job);
   }
 
   @Test
