@@ -104,6 +104,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`tideq forward` brought failed jobs back too early](bugs/forward-retried-too-early.md)
 - [`tideq forward` posted events over Lambda's size](bugs/forward-event-too-large.md)
 - [Sound files that could not be opened counted as lost, and were given up](bugs/unopenable-files-counted-as-lost.md)
+- [A quick restart counted as a long stop if the node had met no peer](bugs/quick-restart-counted-as-a-long-stop.md)
 - [A topic gave up a lost message after a minute](bugs/topic-gave-up-by-a-timer.md)
 - [One file that could not be opened stopped its node at every start](bugs/unopenable-file-stopped-its-node.md)
 - [`can-stop` let the last good copy go beside missing files](bugs/missing-files-passed-for-a-copy.md)

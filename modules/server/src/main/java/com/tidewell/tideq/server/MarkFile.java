@@ -58,7 +58,8 @@ final class MarkFile {
       if (!Files.getFileStore(file).type().equals("tmpfs"))
         throw new IOException(file + " is not on tmpfs, and so could go back with a disk");
       // Where memory is short, a write fails, but a store to a hole would end the process.
-      if (channel.size() < Mark.BYTES) channel.write(ByteBuffer.allocate(Mark.BYTES), 0);
+      long size = channel.size();
+      if (size < Mark.BYTES) channel.write(ByteBuffer.allocate(Mark.BYTES - (int) size), size);
       return Mark.in(
           channel.map(FileChannel.MapMode.READ_WRITE, 0, Mark.BYTES),
           () -> System.nanoTime() / 1_000_000,

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,15 @@ class MarkFileTest {
         .isEqualTo("rw-------");
     Files.delete(file);
     assertThat(MarkFile.map(file, user).run()).isEqualTo(Mark.NONE);
+  }
+
+  @Test
+  void theLastReleasesShorterMarkIsKept() throws IOException {
+    MarkFile.map(file, user).promise(7, 4096);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 6 * Long.BYTES));
+
+    assertThat(MarkFile.map(file, user).address()).isEqualTo(4096);
+    assertThat(file).hasSize(Mark.BYTES);
   }
 
   @Test

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * <p>The process may die between any two stores, so each leaves a mark that the disk reaches.
  */
 public final class Mark {
-  public static final int BYTES = 6 * Long.BYTES;
+  public static final int BYTES = 7 * Long.BYTES;
 
   /** No run: the machine remembers nothing. */
   public static final long NONE = 0;
@@ -26,6 +26,9 @@ public final class Mark {
   private static final int CLUSTERS_LEAD = 3 * Long.BYTES;
   private static final int NOTED_TIME = 4 * Long.BYTES;
   private static final int NOTED_WALL_TIME = 5 * Long.BYTES;
+
+  /** 0.4.0 neither has nor writes it. */
+  private static final int LAST_ALIVE = 6 * Long.BYTES;
 
   /** Notes are taken each second. */
   private static final long NOTE_LASTS_MILLIS = 5_000;
@@ -95,10 +98,19 @@ public final class Mark {
     return OptionalLong.of(notedMillis - (notedWallMillis - Math.min(notedWallMillis, wallMillis)));
   }
 
-  /** By the machine's clock, or 0 if there is no note. */
-  public long millisSinceNote() {
+  /** Since the node last ran here, by the machine's clock. 0 if it has never noted the time. */
+  public long stoppedMillis() {
     long notedMillis = memory.getLong(NOTED_TIME);
-    return notedMillis == 0 ? 0 : expectedTime().orElse(notedMillis) - notedMillis;
+    long sinceNote = notedMillis == 0 ? 0 : expectedTime().orElse(notedMillis) - notedMillis;
+    long aliveMillis = memory.getLong(LAST_ALIVE);
+    return aliveMillis == 0
+        ? sinceNote
+        : Math.min(sinceNote, machineMillis.getAsLong() - aliveMillis);
+  }
+
+  /** For a process that has met no peer, and so has no time to note. */
+  public void noteAlive() {
+    store(LAST_ALIVE, machineMillis.getAsLong());
   }
 
   public void noteTime(long sharedMillis, long wallMillis) {

@@ -28,7 +28,7 @@ enum Age {
     if (!marksAllRuns && last > mark.nextRun()) return UNKNOWN;
     if (hasPromised && history.rankIfForgotten(new Sighting(mark.run(), mark.address())) != 0)
       return OLD;
-    if (mark.millisSinceNote() > LONGEST_STOP_MILLIS) return UNKNOWN;
+    if (mark.stoppedMillis() > LONGEST_STOP_MILLIS) return UNKNOWN;
     return marksAllRuns && (last == mark.run() || last == mark.nextRun()) ? CURRENT : UNKNOWN;
   }
 }

@@ -159,7 +159,10 @@ final class Runs {
 
   private synchronized void noteTime() {
     loop.onNextBeat(NOTE_TIME_MILLIS, this::noteTime);
-    if (!clock.isShared()) return;
+    if (!clock.isShared()) {
+      mark.noteAlive();
+      return;
+    }
     long sharedMillis = clock.shared(clock.nowMillis());
     // A leap in that reading must end the mark before the mark hides it.
     doubtAfterLeap();

@@ -220,6 +220,22 @@ class OldDiskTest {
     assertThat(trio.read(2)).isEqualTo(numbers(1, 5));
   }
 
+  @Story
+  void andSoDoesOneThatRanForLongWithoutMeetingAPeer(long seed) {
+    var trio = calmTrio(seed);
+    trio.simulation.runFor(2_000);
+    List.of(1, 2).forEach(trio.nodes::crash);
+    trio.nodes.isolate(2);
+    trio.nodes.restart(2);
+    trio.simulation.runFor(301_000);
+
+    trio.nodes.crash(2);
+    trio.nodes.restart(2);
+    trio.nodes.heal();
+
+    assertThat(trio.read(2)).isEqualTo(numbers(1, 5));
+  }
+
   /** Builds before 0.4.0 keep no mark, so the machine's is still that of the snapshot's moment. */
   @Story
   void soDoesAMigratedOneThatAnOldBuildMayHaveRunSinceItsMark(long seed) {
