@@ -225,15 +225,16 @@ groups:
         annotations:
           summary: "Workers of {{ $labels.tenant }}/{{ $labels.queue }} finish jobs that were already handed to others"
           runbook: docs/operations/alerts.md#tideqreceiptsarerefused
+      # When a lead moves, the old series ends before the new one is scraped. These two look across that gap.
       - alert: TideqMessagesNearRetention
-        expr: sum by (tenant, queue) (tideq_queue_nearing_retention_messages) > 0
+        expr: max_over_time(sum by (tenant, queue) (tideq_queue_nearing_retention_messages)[2m:15s]) > 0
         for: 5m
         labels: {severity: tenant}
         annotations:
           summary: "Messages in {{ $labels.tenant }}/{{ $labels.queue }} will soon expire unprocessed: {{ $value }} so far"
           runbook: docs/operations/alerts.md#tideqmessagesnearretention
       - alert: TideqDeadLetters
-        expr: sum by (tenant, queue) (tideq_queue_dead_letters) > 0
+        expr: max_over_time(sum by (tenant, queue) (tideq_queue_dead_letters)[2m:15s]) > 0
         for: 5m
         labels: {severity: tenant}
         annotations:

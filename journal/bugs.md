@@ -24,6 +24,26 @@ Each that a user can meet has a line in the [known issues](../README.md#known-is
 - [An accepted loss took messages that had moved before the upgrade was finalized](bugs/former-moves-were-lost.md), which is left for bodies that were freed, and moves that their source lost
 - [After a loss, a topic's copy that had moved on was in both queues](bugs/moved-copy-was-sent-again.md), which is left for copies from before version 8
 - [Long walks in the queue engine, and two leads apart](bugs/long-walks.md), of which reading a dead letter by its ID is open
+- [`nodes drain` and `nodes remove` take a diverged node for empty](bugs/diverged-node-is-removed-as-empty.md)
+- [A delayed message is delivered at once after `salvage` and `import`](bugs/salvage-ends-delays.md)
+- [A node that lacks a master key refuses calls for good, and raises no alert](bugs/keyless-node-refuses-for-good.md)
+- [While the catalog is down, a tenant that has emptied its queues still gets `OverLimit`](bugs/full-mark-outlasts-the-catalog.md)
+- [A tenant with a reused account ID inherits the former one's throttle and counters](bugs/heir-inherits-a-throttle.md)
+- [An old queue that is widened onto an unused shard is not billed for its first messages there](bugs/new-part-is-not-billed.md)
+- [CloudWatch's `Minimum` and `Average` of old minutes are their `Maximum`](bugs/merged-minutes-keep-only-the-highest.md)
+- [A change of leader loses up to a minute of CloudWatch's counts](bugs/leader-takes-its-minute-along.md)
+- [An unexpected exception in one read stops its shard's leader, and then the next](bugs/one-throw-stops-two-nodes.md)
+- [A large `GetMetricData` on a wide queue can fail, and get other tenants' sends refused](bugs/wide-metrics-crowd-out-sends.md)
+- [Removing a running node strands the calls that it has under way](bugs/removal-strands-calls.md)
+- [A change of visibility that meets its message's move to a dead-letter queue gets 503](bugs/first-attempt-meets-a-move.md)
+- [Large calls can get several times a tenant's quota of bytes](bugs/large-calls-pass-the-byte-quota.md)
+- [One cut link between nodes can double a tenant's quotas](bugs/cut-link-doubles-quotas.md)
+- [As a flood starts, each node lets a whole quota through](bugs/flood-starts-with-every-nodes-quota.md)
+- [Every node allows a tenant one connection, whatever its quota](bugs/one-connection-on-every-node.md)
+- [A node's death just after `shard add` can leave the new shard with no leader](bugs/added-shard-doubts-an-old-reboot.md)
+- [The console hides a failing backup, and misreports a rebuild](bugs/console-misses-a-failing-backup.md)
+- [An import sent nothing, after a trial on a rehearsal's copy](bugs/import-skipped-after-a-rehearsal.md), which is left for a restore at the same addresses
+- [The console makes a second key](bugs/console-made-a-second-key.md)
 - [Comparing founders shut out nodes of the same cluster](bugs/founders-compared-too-strictly.md)
 - [What the harness and the simulator left out](bugs/harness-blind-spots.md)
 - [`metrics-token` waits in silence for hung nodes](bugs/metrics-token-waits.md)
@@ -71,6 +91,10 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Roles' sessions filled a small node's heap](bugs/sessions-filled-the-heap.md)
 - [A stopping node left nearly every lead to one peer](bugs/stopping-node-piled-its-leads.md)
 - [`salvage` called a copy whole, and had left messages out](bugs/salvage-called-a-part-whole.md)
+- [In an outage CloudWatch answered 200 with no values](bugs/outage-read-as-an-empty-queue.md)
+- [Usage was kept for 44 days and some hours](bugs/usage-was-kept-a-day-short.md)
+- [A queue's alerts cleared whenever its lead moved](bugs/queue-alerts-cleared-as-a-lead-moved.md)
+- [The remedy for a lost host failed on a cluster with zones](bugs/remedy-lacked-the-zone.md)
 - [One throttled receive ended a Celery worker](bugs/throttled-receive-ended-celery.md)
 - [A queue's later change hid that a new subscription did not lead to it](bugs/later-change-hid-a-stale-link.md)
 - [A purge that had got 503 took sends of two minutes later](bugs/refused-purge-outlasted-a-pause.md)

@@ -239,6 +239,24 @@ tests:
           - {labels: '{alertname="TideqDeadLetters", queue="failed"}', value: 1}
           - {labels: '{alertname="TideqMessagesExpired"}', value: 1}
 
+  - name: a queue's alerts outlast the move of its lead
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - *shard
+      - {series: 'tideq_queue_dead_letters{queue="failed", instance="a"}', values: 77x56 stale}
+      - {series: 'tideq_queue_dead_letters{queue="failed", instance="b"}', values: _x58 77x2}
+      - {series: 'tideq_queue_nearing_retention_messages{queue="forgotten", instance="a"}', values: 4x56 stale}
+      - {series: 'tideq_queue_nearing_retention_messages{queue="forgotten", instance="b"}', values: _x58 4x2}
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqMessagesNearRetention", queue="forgotten"}', value: 1}
+          - {labels: '{alertname="TideqDeadLetters", queue="failed"}', value: 1}
+
   - name: a clock that stays behind raises an alert, and one that is soon set right does not
     interval: 1m
     input_series:

@@ -233,6 +233,31 @@ const stories = {
     await page.getByRole("row", { name: "pings-" }).waitFor({ state: "detached" });
   },
 
+  async keyAfterALostAnswer(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "Keys" }).click();
+    await button(page, "Create…").click();
+    await page.getByLabel("names start with").fill("pings-");
+    const mend = await intercept(page, /CreateLimitedAccessKey/, loseAnswer);
+    await button(page, "Create").click();
+    await sees(page, /The node did not answer/);
+    await mend();
+    await button(page, "Create").click();
+    await sees(page, /AWS_SECRET_ACCESS_KEY=.{40}/);
+  },
+
+  async expiredKey(page) {
+    await intercept(page, /ListAccessKeys/, async (route) => {
+      const response = await route.fetch();
+      const json = await response.json();
+      for (const key of json.AccessKeyMetadata) key.Expiration = "2001-01-01T00:00:00Z";
+      await route.fulfill({ response, json });
+    });
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "Keys" }).click();
+    await page.getByRole("row", { name: "Expired" }).waitFor();
+  },
+
   async repeatTooLate(page) {
     let millis = Date.now();
     await spoilEachChange(page, loseAnswer, async ({ action, press }) => {

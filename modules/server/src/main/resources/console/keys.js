@@ -18,17 +18,19 @@ export function keysView(session, signal) {
     update(listing, table(HEADINGS, await Promise.all(AccessKeyMetadata.map(keyRow))));
   }
 
-  async function keyRow({ AccessKeyId, Status, Rights, Prefix, CreateDate }) {
+  async function keyRow({ AccessKeyId, Status, Rights, Prefix, CreateDate, Expiration }) {
     const { AccessKeyLastUsed } = await session.call("GetAccessKeyLastUsed", { AccessKeyId });
     const [label, next] = Status === "Active" ? ["Switch off", "Inactive"] : ["Switch on", "Active"];
     const button = (text, action, request) =>
       h("button", { onclick: () => changeDialog(text, action, { AccessKeyId, ...request }) }, `${text}…`);
+    const hasExpired = Date.parse(Expiration) <= Date.now();
+    const state = hasExpired ? "Expired" : Status + (Expiration ? ` until ${time(Expiration)}` : "");
     const buttons =
       AccessKeyId === session.accessKey
         ? ["You are using it."]
-        : [button(label, "UpdateAccessKey", { Status: next }), " ", button("Delete", "DeleteAccessKey")];
+        : [hasExpired ? "" : button(label, "UpdateAccessKey", { Status: next }), " ", button("Delete", "DeleteAccessKey")];
     const used = time(AccessKeyLastUsed.LastUsedDate);
-    return row(AccessKeyId, Status, Rights, Prefix || "–", time(CreateDate), used, h("td", {}, buttons));
+    return row(AccessKeyId, state, Rights, Prefix || "–", time(CreateDate), used, h("td", {}, buttons));
   }
 
   function changeDialog(label, action, request) {

@@ -6,6 +6,7 @@ import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,20 @@ class ConsoleTest {
   @Test
   void aKeyIsMadeSwitchedOffAndDeleted(Tenant tenant) throws Exception {
     play("keys", tenant);
+  }
+
+  @Test
+  void anExpiredKeyIsCalledSo(Tenant tenant) throws Exception {
+    play("expiredKey", tenant);
+  }
+
+  @Test
+  @KnownBug("After a lost answer, the console's Create makes a second key")
+  void aSecondPressMakesNoSecondKey(DevCluster cluster, Tenant tenant) throws Exception {
+    play("keyAfterALostAnswer", tenant);
+
+    assertThat(cluster.admin("DescribeTenant", Map.of("name", tenant.name())).path("keys"))
+        .hasSize(2);
   }
 
   @Test

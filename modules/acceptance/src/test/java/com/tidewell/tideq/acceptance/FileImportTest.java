@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import com.tidewell.tideq.server.transfer.QueueDump;
+import com.tidewell.tideq.server.transfer.RemoteQueue;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -305,5 +308,20 @@ class FileImportTest extends TransferStory {
     tideq("import", "scans", "--from", file).succeeds();
 
     assertThat(drain(url)).containsExactly("in", "in");
+  }
+
+  @Test
+  @KnownBug("A delayed message is delivered at once after `salvage` and `import`")
+  void aSalvagedMessageKeepsItsDelay() throws Exception {
+    String source = tenant.createQueue("later", "DelaySeconds", "900");
+    String target = tenant.createQueue("jobs");
+    tenant.send(source, "tomorrow's job");
+    try (var queue = new RemoteQueue(source, tenant.credentials(), tenant::dial)) {
+      var _ = QueueDump.write(queue, file);
+    }
+
+    tideq("import", "jobs", "--from", file).succeeds();
+
+    assertThat(drain(target)).isEmpty();
   }
 }

@@ -463,6 +463,31 @@ class SiteBackupTest {
     }
   }
 
+  @Test
+  void anImportThatWasTriedOnARehearsalIsNotTakenForDoneOnTheLiveSite() throws Exception {
+    var store = Files.createDirectory(dir.resolve("store"));
+    var file = Files.writeString(dir.resolve("orders"), "{\"Body\":\"order\"}");
+    try (var live = DevCluster.start(1, "--shards", "1");
+        var tenant = new Tenant(live)) {
+      String url = tenant.createQueue("orders");
+      live.run("backup", "start", "--to", store, "--every=1").succeeds();
+      Program.run(restoring(live, store.toString(), 1, "--rehearse").toArray()).succeeds();
+      var command = List.<Object>of(DevCluster.LAUNCHER, "import", "orders", "--from", file);
+      try (var copy = startRestored(1)) {
+        var onCopy = new HashMap<>(tenant.commandEnvironment());
+        onCopy.put("TIDEQ_ENDPOINT", copy.endpoint(1).toString());
+        Program.run(onCopy, "", command).succeeds();
+      }
+
+      assertThat(Program.run(tenant.commandEnvironment(), "", command).fails())
+          .contains("rehearsal");
+
+      Files.delete(dir.resolve("orders.orders.progress"));
+      Program.run(tenant.commandEnvironment(), "", command).succeeds();
+      assertThat(tenant.counts(url)).containsExactly(1, 0, 0);
+    }
+  }
+
   private List<Object> restoring(DevCluster old, String place, int nodes, String... options)
       throws IOException {
     int port = FreePorts.take(nodes);

@@ -65,6 +65,10 @@ final class Tenant implements AutoCloseable {
     return credentials;
   }
 
+  BlockingClient dial() {
+    return new BlockingClient(cluster.file());
+  }
+
   List<URI> endpoints() {
     return cluster.file().endpoints();
   }

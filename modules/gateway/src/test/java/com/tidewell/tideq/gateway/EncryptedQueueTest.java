@@ -208,6 +208,16 @@ class EncryptedQueueTest {
     assertThat(bodies(receive("jobs"))).isEmpty();
   }
 
+  @Test
+  @KnownBug("A node that lacks a master key refuses calls for good, and raises no alert")
+  void aSendThatAnotherNodeCouldEncryptMayBeRetried() {
+    create("jobs", "");
+    use(key("e"));
+    settings.keyring().hold(List.of());
+
+    assertThat(send("jobs", "a").status()).isEqualTo(503);
+  }
+
   /** Encrypts the first message for another account. An xTopicArn becomes a topic's mark. */
   private void replaceWithAStrangers() {
     var stored = node.shards.stored().getFirst().payload();

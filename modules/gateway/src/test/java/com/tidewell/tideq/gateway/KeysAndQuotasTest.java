@@ -15,6 +15,7 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.net.URLEncoder;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -491,6 +492,26 @@ class KeysAndQuotasTest {
     assertThat(call(STRANGER, "SendMessage", SEND.replace("app-", "/111122223333/app-")).code())
         .isEqualTo("OverLimit");
     assertThat(call(TENANT, "ReceiveMessage", "{'QueueUrl':'app-jobs'}").code()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("A tenant with a reused account ID inherits the former one's throttle and counters")
+  void anHeirOfTheAccountOwesNoBytes() {
+    var quotas = new Quotas(100, 100, 100, 0, 100);
+    node.tenants.change(TENANT, tenant -> tenant.with(quotas));
+    call(TENANT, "SendMessage", SEND.replace("'x'", "'" + "x".repeat(50_000) + "'"));
+    node.tenants.change(TENANT, _ -> new Tenant("heir", TENANT.account()).with(quotas));
+
+    assertThat(call(TENANT, "ListQueues", "{}").code()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("A tenant with a reused account ID inherits the former one's throttle and counters")
+  void norHasItMadeItsLastTenantsCalls() {
+    node.tenants.change(TENANT, _ -> new Tenant("heir", TENANT.account()));
+    call(TENANT, "ListQueues", "{}");
+
+    assertThat(node.gateway.callsByTenant().get(TENANT.account()).calls()).isOne();
   }
 
   private static String redrive(String source, String target) {

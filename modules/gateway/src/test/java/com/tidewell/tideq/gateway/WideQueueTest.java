@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.metrics.Figures;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -340,6 +341,26 @@ class WideQueueTest {
     sockets.forEach(TestNode.Socket::close);
     small.loop.runFor(200);
     assertThat(pollWide(small, "wide19").read()).isNull();
+  }
+
+  @Test
+  @KnownBug(
+      "A large `GetMetricData` on a wide queue can fail, and get other tenants' sends refused")
+  void aRequestForMetricsPinsItsBytesOnceAndNotForEachPart() {
+    node.call("CreateQueue", "{'QueueName':'widest','Attributes':{'Width':'64'}}");
+    String query =
+        "{'Id':'q%d','MetricStat':{'Metric':{'Namespace':'AWS/SQS','MetricName':'NumberOfMessagesSent','Dimensions':[{'Name':'QueueName','Value':'widest'}]},'Period':60,'Stat':'Sum'}}";
+    var queries = IntStream.range(0, 500).mapToObj(query::formatted).toList();
+    String body = "{'StartTime':0,'EndTime':600,'MetricDataQueries':" + queries + "}";
+    node.service = "monitoring";
+    node.shards.holding = true;
+
+    node.connect()
+        .write(
+            node.request(FakeCatalog.TENANT, "GraniteServiceVersion20100801.GetMetricData", body));
+    node.loop.runFor(10);
+
+    assertThat(node.shards.held.size() * node.shards.pinnedBytes).isLessThan(16L * body.length());
   }
 
   private static TestNode.Socket pollWide(TestNode node, String name) {

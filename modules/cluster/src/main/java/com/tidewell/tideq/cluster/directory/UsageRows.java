@@ -40,7 +40,10 @@ import java.util.stream.Stream;
  * loop.
  */
 public final class UsageRows {
-  /** Days are dropped by their number and not their age, so a clock that jumps destroys none. */
+  /**
+   * Besides the day under way. They are dropped by their number and not their age, so a clock that
+   * jumps destroys none.
+   */
   private static final int KEPT_DAYS = 45;
 
   /** Those of a destroyed tenant, whose days no new ones push out. */
@@ -265,7 +268,7 @@ public final class UsageRows {
     var edits = new ArrayList<Edit>();
     Sets.union(stored.keySet(), changed.keySet()).stream()
         .sorted(Comparator.comparingLong(key -> -Day.decode(key).number))
-        .skip(KEPT_DAYS)
+        .skip(KEPT_DAYS + 1L)
         .toList()
         .forEach(old -> {
           changed.remove(old);

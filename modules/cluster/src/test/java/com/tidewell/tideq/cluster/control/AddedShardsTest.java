@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -132,5 +133,22 @@ class AddedShardsTest {
 
     cluster.kill(3);
     assertThatThrownBy(() -> raiseTo(5)).hasMessageContaining("Nodes [3] do not answer");
+  }
+
+  @Test
+  @KnownBug("A node's death just after `shard add` can leave the new shard with no leader")
+  void anEarlierRebootOfAllDoesNotKeepTwoNodesFromFoundingAShard() {
+    List.of(1, 2, 3).forEach(cluster::cutPower);
+    cluster.start(1, 2, 3);
+    cluster.awaitReady();
+    cluster.simulation.runFor(30_000);
+    List.of(Groups.stream(4), Groups.state(4)).forEach(cluster::silence);
+
+    raiseTo(5);
+    cluster.kill(3);
+    cluster.feedAll();
+    cluster.simulation.runFor(30_000);
+
+    assertThat(cluster.leaders(Groups.stream(4))).isNotEmpty();
   }
 }

@@ -11,6 +11,7 @@ import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.Traffic;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.simkit.SimNetwork;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -371,5 +372,20 @@ public class MembershipTest {
         .hasSize(3)
         .contains("The stream of shard 0 would have 1 of its 3 replicas up to date.");
     assertThat(obstacles.apply(3)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("Removing a running node strands the calls that it has under way")
+  void aPollOutlastsTheRemovalOfItsNode() {
+    var cluster = new TestCluster(1, 3, 1);
+    var queue = cluster.create(1, "jobs");
+    cluster.joinWithNoReplica(4);
+    cluster.simulation.runFor(10_000);
+    var poll = cluster.poll(4, queue, 5_000);
+
+    cluster.on(1, node -> node.admin().removeNode(4));
+    cluster.simulation.runFor(8_000);
+
+    assertThat(poll).isCompleted();
   }
 }

@@ -11,12 +11,15 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -238,6 +241,26 @@ class DeadLetterLinkTest {
     exhaustAMessage();
 
     assertThat(cluster.drain(2, source)).containsExactly("poison");
+  }
+
+  @Test
+  @KnownBug("A change of visibility that meets its message's move to a dead-letter queue gets 503")
+  void aFirstAttemptThatMeetsAMoveIsRefusedPlainly() {
+    createSource();
+    var source = cluster.lookUp(2, "jobs");
+    cluster.send(2, source, "slow");
+    var held =
+        cluster
+            .finish(cluster.call(2, source, new Call.Receive(1, 0, 0, 1, false)))
+            .messages()
+            .getFirst();
+    var change = new Call.Change(new Receipt(held.sequence(), held.claim()), 60);
+    cluster.send(2, source, "other");
+    cluster.finish(cluster.call(2, source, new Call.Receive(1, 30, 0, 2, false)));
+
+    var reply = cluster.finish(cluster.call(2, source, new Call.ChangeVisibility(List.of(change))));
+
+    assertThat(reply.verdicts()).containsExactly(Reply.Verdict.STALE_RECEIPT);
   }
 
   private void leaveAWideSourceWithNoTargetAndAPartDown() {

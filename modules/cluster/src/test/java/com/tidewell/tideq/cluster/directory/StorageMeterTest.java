@@ -8,9 +8,12 @@ import com.tidewell.tideq.api.Quotas;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.retry.DedupKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.wide.WideCalls;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +136,23 @@ class StorageMeterTest {
 
     assertThat(cluster.on(7, node -> node.tenants().describe(tenant.name())).tenant().full())
         .isTrue();
+  }
+
+  @Test
+  @KnownBug(
+      "While the catalog is down, a tenant that has emptied its queues still gets `OverLimit`")
+  void aTenantThatEmptiesItsQueueIsNotCalledFullForWantOfTheCatalog() {
+    var tenant = tenant(1);
+    var queue = queueOn(1, tenant);
+    fill(queue);
+    cluster.simulation.runFor(10_000);
+    cluster.kill(2, 3);
+
+    cluster.on(4, node -> WideCalls.purge(node.queues(), queue, new DedupKey(1, 1, 0)));
+    cluster.simulation.runFor(25_000);
+
+    assertThat(cluster.node(4).backend(0).tenants().withAccount(tenant.account()))
+        .returns(false, Tenant::full);
   }
 
   private void killDoomedShard() {

@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.metrics.Figures;
 import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.wide.Readings;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.List;
@@ -79,6 +80,37 @@ class QueueHistoryTest {
 
     assertThat(figures).isNotEmpty().containsOnlyKeys(served);
     assertThat(figures.values()).allMatch(part -> part.visible() == 1);
+  }
+
+  @Test
+  @KnownBug("A change of leader loses up to a minute of CloudWatch's counts")
+  void aFinishedMinuteOutlastsItsLeader() {
+    var queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(toNextMinute() + 5_000);
+    int leader = cluster.leader(TestCluster.shardOf(queue));
+    cluster.send(1, queue, "job");
+    cluster.simulation.runFor(toNextMinute() + 2_000);
+
+    cluster.kill(leader);
+
+    assertThat(history(leader % 3 + 1, queue).stream().mapToLong(Sample::sent).sum()).isOne();
+  }
+
+  @Test
+  @KnownBug("A change of leader loses up to a minute of CloudWatch's counts")
+  void aLeadThatIsHandedOverTakesItsCountsAlong() {
+    var queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(toNextMinute() + 5_000);
+    int shard = TestCluster.shardOf(queue);
+    cluster.send(1, queue, "job");
+
+    cluster.passLead(shard, cluster.leader(shard) % 3 + 1);
+
+    assertThat(history(1, queue).stream().mapToLong(Sample::sent).sum()).isOne();
+  }
+
+  private long toNextMinute() {
+    return 60_000 - cluster.node(1).backend(0).loop().wallMillis() % 60_000;
   }
 
   private void work(Queue queue, int sends, int receives, int deletes) {

@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.rate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.Arrays;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -182,5 +183,47 @@ final class RateArbiterTest {
     assertThat(model.reports).isEqualTo(reports);
     assertThat(model.arbiter.isIdle()).isTrue();
     assertThat(model.bucket(0, 1).share()).isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug("Large calls can get several times a tenant's quota of bytes")
+  void callsOfTenSecondsQuotaEachGetNoMore() {
+    var model = new RateModel(6);
+    int quota = 100_000;
+    long spent = 0;
+    for (; model.nowMillis < 320_000; model.passMillisecond()) {
+      var bucket = model.bucket(model.random.nextInt(6), 1);
+      if (!bucket.admits(quota, model.nowMillis)) continue;
+      var _ = bucket.spend(10L * quota, quota, model.nowMillis);
+      if (model.nowMillis >= 20_000) spent += 10L * quota;
+    }
+
+    assertThat(spent / 300.0 / quota).isLessThan(1.2);
+  }
+
+  @Test
+  @KnownBug("Every node allows a tenant one connection, whatever its quota")
+  void aQuotaOfTwoCallsHoldsOnSixNodes() {
+    var model = new RateModel(6);
+    int[] open = new int[6];
+    IntStream.range(0, 6).forEach(node -> model.calls(node).follow(() -> open[node]));
+    long sum = 0;
+    for (; model.nowMillis < 90_000; model.passMillisecond()) {
+      int node = model.random.nextInt(6);
+      open[node] = 1;
+      open[node] = Math.min(1, model.calls(node).limit(2));
+      if (model.nowMillis >= 30_000) sum += Arrays.stream(open).sum();
+    }
+
+    assertThat(sum / 60_000.0 / 2).isLessThan(1.2);
+  }
+
+  @Test
+  @KnownBug("As a flood starts, each node lets a whole quota through")
+  void theFirstBurstDoesNotGrowWithTheCluster() {
+    var model = new RateModel(27);
+    var tenant = new Tenant(model, 27, 1, 200);
+
+    assertThat(tenant.ask(100, 2, () -> model.random.nextInt(27))).isLessThan(3);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,16 @@ class RateExchangeTest {
     cluster.network.heal();
     var _ = flood(cluster, cluster.running(), 5);
     assertThat(flood(cluster, cluster.running(), 5)).isBetween(0.8, 1.2);
+  }
+
+  @Test
+  @KnownBug("One cut link between nodes can double a tenant's quotas")
+  void aQuotaHoldsThoughOneNodeCannotReachTheArbiter() {
+    var cluster = new TestCluster(1, 5, 3);
+    cluster.network.cut(4, 1);
+    var _ = flood(cluster, cluster.running(), 10);
+
+    assertThat(flood(cluster, cluster.running(), 5)).isLessThan(1.2);
   }
 
   /** Asks each node for twice the quota, and gives what all let through, in quotas. */

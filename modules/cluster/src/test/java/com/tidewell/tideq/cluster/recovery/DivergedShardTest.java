@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Preconditions;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Orphans;
 import com.tidewell.tideq.api.Queue;
@@ -12,6 +13,7 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -316,6 +318,35 @@ class DivergedShardTest {
     for (int node : List.of(2, 4))
       assertThatThrownBy(() -> acceptLossFrom(cluster, node, SHARD, Set.of()))
           .hasMessageContaining("holds nothing of shard 1");
+  }
+
+  @Test
+  @KnownBug("`nodes drain` and `nodes remove` take a diverged node for empty")
+  void aNodeWithTheOnlyCopyOfASendIsNotRemoved() {
+    var cluster = new TestCluster(1, 3, 1);
+    var queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(2_000);
+    cluster.kill(3);
+    cluster.send(1, queue, "only on 1");
+    cluster.simulation.runFor(2_000);
+    cluster.kill(1);
+    cluster.wipe(2);
+    cluster.start(2, 3);
+    cluster.simulation.runFor(15_000);
+    acceptLosses(cluster, 3, Set.of(1));
+    cluster.simulation.runFor(10_000);
+    cluster.start(1);
+    cluster.simulation.runFor(10_000);
+    cluster.join(2, 4, "");
+    cluster.on(2, node -> node.admin().setDraining(1, true));
+    cluster.simulation.runFor(120_000);
+    Preconditions.checkState(cluster.node(1).divergedShards().contains(0));
+    Preconditions.checkState(!cluster.node(2).placement(0).hosts().contains(1));
+
+    var removal = cluster.begin(2, node -> node.admin().removeNode(1));
+    cluster.simulation.runUntil(removal::isDone);
+
+    assertThat(removal).isCompletedExceptionally();
   }
 
   private static void acceptLossFrom(TestCluster cluster, int id, int shard, Set<Integer> gone) {

@@ -2,14 +2,22 @@ package com.tidewell.tideq.cluster.routing;
 
 import static com.tidewell.tideq.cluster.TestCluster.bodies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Matcher;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.simkit.SimNetwork;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -376,5 +384,37 @@ class FailoverTest {
     cluster.network.setWeather(SimNetwork.Weather.FAIR);
 
     assertThat(cluster.drain(GATEWAY, queue)).containsExactlyInAnyOrderElementsOf(sent);
+  }
+
+  @Test
+  @KnownBug("An unexpected exception in one read stops its shard's leader, and then the next")
+  void aSearchThatThrowsStopsNoNode() {
+    var faulty = new TestCluster(1, 3, 1);
+    var queue = faulty.create(1, "jobs");
+    faulty.send(1, queue, "job");
+    faulty.matchers =
+        _ ->
+            new Matcher() {
+              @Override
+              public Function<Bytes, Result> compile(Bytes criteria) {
+                throw new IllegalArgumentException("a bug in a search");
+              }
+
+              @Override
+              public @Nullable Refusal authenticate(Decoder payload, long owner, long wallMillis) {
+                return null;
+              }
+            };
+    faulty.start(1, 2, 3);
+    faulty.awaitReady();
+
+    assertThatCode(
+            () -> {
+              var _ =
+                  faulty.call(1, queue, new Call.Search(0, Long.MAX_VALUE, 10, Bytes.utf8("job")));
+              faulty.simulation.runFor(5_000);
+            })
+        .doesNotThrowAnyException();
+    assertThat(faulty.running()).hasSize(3);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.api.Backups;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
@@ -14,7 +15,10 @@ import com.tidewell.tideq.api.usage.UsageBook;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.cluster.TestCluster;
+import com.tidewell.tideq.cluster.directory.UsageRows;
+import com.tidewell.tideq.cluster.directory.UsageSheet;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -152,6 +156,31 @@ class UsageMeterTest {
     }
     cluster.on(1, node -> node.tenants().remove("heir"));
     assertThat(totalOf("orders").calls()).isEqualTo(7);
+  }
+
+  @Test
+  void fortyFiveWholeDaysAreKeptBesidesToday() {
+    var days = new UsageSheet();
+    for (int day = 0; day < 50; day++) days.add(ACCOUNT, 24L * day, new Counts(1, 1, 0, 0, 0, 0));
+
+    assertThat(new UsageRows(cluster.node(1).catalog()).addingToDays(ACCOUNT, "orders", days))
+        .hasSize(46);
+  }
+
+  @Test
+  @KnownBug(
+      "An old queue that is widened onto an unused shard is not billed for its first messages there")
+  void anOldQueuesFirstMessageOnAnUnusedShardIsBilled() {
+    cluster.create(1, "jobs");
+    cluster.simulation.runFor(SETTLING_MILLIS);
+    cluster.running().forEach(id -> cluster.setWallClockBy(id, 25 * 3_600_000L));
+    cluster.simulation.runFor(SETTLING_MILLIS);
+
+    Queue wide =
+        cluster.on(1, node -> node.directory().update(ACCOUNT, "jobs", old -> old.withWidth(2)));
+    cluster.on(1, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("job")));
+
+    assertThat(total().sent()).isOne();
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.metrics.Period;
 import com.tidewell.tideq.api.metrics.Sample;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -93,6 +94,22 @@ class HistoryTest {
     for (int minute : List.of(0, 1, 2, 50, 51, 2)) record(history, minute, AMPLE_BYTES);
 
     assertThat(history.of(7)).map(Sample::period).containsExactly(minute(0), minute(1), minute(2));
+  }
+
+  @Test
+  @KnownBug("CloudWatch's `Minimum` and `Average` of old minutes are their `Maximum`")
+  void mergedMinutesRememberTheirLowestLevel() {
+    var full = frameOf(1, 10);
+
+    assertThat(frameOf(0, 0).through(full).toBytes())
+        .isNotEqualTo(frameOf(0, 10).through(full).toBytes());
+  }
+
+  private static Frame frameOf(int minute, long visible) {
+    var period = new Period(60_000L * minute, 60_000L * (minute + 1), 60_000);
+    var frame = new Frame.Builder();
+    frame.add(1, new Sample(period, 0, 0, 0, visible, 0, 0, 0));
+    return frame.build(period);
   }
 
   private static void record(History into, int minute, long limitBytes) {

@@ -147,7 +147,12 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
     var config = founding.config(1, host);
     for (String known : members.findValuesAsString("machine"))
       Hosts.requireOneSpelling("machine", known, host.machineName());
-    if (zone != null) confirmIfNew(zone, new TreeSet<>(members.findValuesAsString("zone")));
+    var zones = new TreeSet<>(members.findValuesAsString("zone"));
+    if (zone != null) confirmIfNew(zone, zones);
+    else
+      UserException.require(
+          zones.stream().allMatch(String::isEmpty),
+          "the nodes have zones, so give the new one's with --zone: " + String.join(", ", zones));
     NodeProcess.requireUnused(dir, config);
     requireMasterKeys();
   }

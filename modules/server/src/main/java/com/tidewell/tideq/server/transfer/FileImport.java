@@ -8,12 +8,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -32,13 +34,27 @@ public final class FileImport {
   /**
    * The header of the progress.
    *
+   * @param site as {@link RemoteQueue#site}, and null if 0.4.0 began the import
    * @param checksum of the first {@code lines}, which are all in the queue
    * @param namesByContent false if a release that read lines by other rules began the import
    */
   private record Header(
-      String queue, String run, long lines, long checksum, boolean namesByContent) {
+      String queue,
+      @Nullable List<String> site,
+      String run,
+      long lines,
+      long checksum,
+      boolean namesByContent) {
     Header after(long newLines, long newChecksum) {
-      return new Header(queue, run, newLines, newChecksum, namesByContent);
+      return new Header(queue, site, run, newLines, newChecksum, namesByContent);
+    }
+
+    Header at(List<String> newSite) {
+      return new Header(queue, newSite, run, lines, checksum, namesByContent);
+    }
+
+    boolean mayBeAt(List<String> other) {
+      return site == null || site.isEmpty() || !Collections.disjoint(site, other);
     }
   }
 
@@ -51,15 +67,20 @@ public final class FileImport {
     this.progress = progress;
     this.queue = queue;
     this.crew = crew;
-    start =
+    var site = queue.site();
+    var saved =
         Objects.requireNonNullElse(
             progress.header(Header.class, "queue", "run", "lines", "checksum"),
-            new Header(queue.identity(), UUID.randomUUID().toString(), 0, 0, true));
+            new Header(queue.identity(), site, UUID.randomUUID().toString(), 0, 0, true));
     UserException.require(
-        start.namesByContent,
+        saved.namesByContent,
         progress
             + " is of an import that an earlier release began. Finish it with that release's tideq, or delete the file to import every line anew, even those that were sent.");
-    require(start.queue.equals(queue.identity()), "is of another queue");
+    require(saved.queue.equals(queue.identity()), "is of another queue");
+    require(
+        saved.mayBeAt(site),
+        "is of this queue's copy at other addresses, such as a rehearsal's, or this node is not yet upgraded");
+    start = saved.at(site);
   }
 
   /** Returns how many lines earlier runs had sent. */

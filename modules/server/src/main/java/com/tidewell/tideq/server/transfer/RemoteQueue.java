@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.transfer;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
@@ -67,6 +68,24 @@ public final class RemoteQueue implements AutoCloseable {
   /** Tells it from a queue that had its name before, through whichever node or region. */
   public String identity() {
     return arn() + " " + created();
+  }
+
+  /**
+   * Tells it from its copy in a site that was restored elsewhere, with which it shares no mark.
+   * Empty for another service, or a node of 0.4.0.
+   */
+  List<String> site() {
+    if (!isTideq()) return List.of();
+    try {
+      var answer = call("GetQueueAttributes", Map.of("AttributeNames", List.of("Site")));
+      return Splitter.on(' ')
+          .omitEmptyStrings()
+          .splitToList(answer.at("/Attributes/Site").asString(""));
+    } catch (UserException e) {
+      if (e.getCause() instanceof CallFailedException failure
+          && failure.errorCode().equals("InvalidAttributeName")) return List.of();
+      throw e;
+    }
   }
 
   String created() {

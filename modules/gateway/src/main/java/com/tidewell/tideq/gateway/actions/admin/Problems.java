@@ -24,7 +24,7 @@ final class Problems {
       "Check the peer addresses in the nodes' settings, and the peer ports in both directions.";
 
   private static final String ADD_VOTERS =
-      "A replica votes once it has caught up. Start each lost node with an empty data/, or drain it if other nodes can take over, or replace it: tideq join HOST --dir DIR --replaces ID";
+      "A replica votes once it has caught up. Start each lost node with an empty data/, or drain it if other nodes can take over, or replace it: tideq join HOST --dir DIR --replaces ID, with --zone if nodes have zones";
 
   private static final String MAKE_ROOM =
       "Drain or purge the largest queues (tideq_queue_stored_bytes), or add room. Never delete files under data/.";
@@ -123,12 +123,12 @@ final class Problems {
                 "node",
                 cluster.nodesThat(node -> !node.up() && !voteless.contains(node.id())),
                 (allServe ? "Every queue is still served by the others. " : "")
-                    + "Read the end of the node's log, and start it again. If its host is lost: tideq join HOST --dir DIR --replaces ID"),
+                    + "Read the end of the node's log, and start it again. If its host is lost: tideq join HOST --dir DIR --replaces ID, with --zone if nodes have zones"),
             Finding.about(
                 "Down, and without a vote",
                 "node",
                 cluster.nodesThat(node -> !node.up() && voteless.contains(node.id())),
-                "If accept-loss named it with --gone, never start it with its old data: tideq join HOST --dir DIR --replaces ID. Otherwise bring it back."),
+                "If accept-loss named it with --gone, never start it with its old data: tideq join HOST --dir DIR --replaces ID, with --zone if nodes have zones. Otherwise bring it back."),
             Finding.about(
                 "Up, but out of reach of the node that was asked",
                 "node",

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.actions.metrics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.Refusals;
@@ -23,7 +24,8 @@ import java.util.regex.Pattern;
 
 /**
  * One page of {@code GetMetricData}. It reads a few queues' histories at a time, and keeps only
- * their points. A queue whose shard does not answer fails its own queries, and no others.
+ * their points. A queue whose shard does not answer fails its own queries, and the call only if it
+ * has no others.
  */
 final class MetricData {
   private static final int PAGE_POINTS = 10_000;
@@ -51,6 +53,7 @@ final class MetricData {
   private final List<Result> results = new ArrayList<>();
   private int pointsLeft;
   private int next;
+  private int unserved;
   private long givenSeconds = NONE_GIVEN;
 
   private MetricData(Exchange exchange) {
@@ -146,6 +149,8 @@ final class MetricData {
     results.add(
         describe(
             query, given, all.isEmpty() ? "InternalError" : isWhole ? "Complete" : "PartialData"));
+    // An autoscaler that ignores the status would take that answer for an empty queue.
+    if (all.isEmpty() && ++unserved == queries.size()) throw Refusals.explain(Refusal.UNAVAILABLE);
     pointsLeft -= given.size();
     givenSeconds = isWhole ? NONE_GIVEN : given.getLast().seconds();
     if (isWhole) next++;

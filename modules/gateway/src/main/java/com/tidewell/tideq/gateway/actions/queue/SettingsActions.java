@@ -46,7 +46,9 @@ public final class SettingsActions {
       return counts.thenCombine(
           inForce.thenCompose(exchange.directory()::whenPartsFollow),
           (total, _) -> {
-            var attributes = QueueAttributes.select(names, queue, exchange.region(), total);
+            var attributes =
+                QueueAttributes.select(
+                    names, queue, exchange.region(), total, exchange.backend().admin());
             return out -> out.textMap(MapShape.ATTRIBUTES, attributes);
           });
     };

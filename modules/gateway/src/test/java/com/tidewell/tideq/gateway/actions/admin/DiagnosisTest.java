@@ -305,6 +305,13 @@ class DiagnosisTest {
     assertThat(problems()).isEmpty();
   }
 
+  @Test
+  void theRemedyForALostHostNamesTheZone() {
+    status.withObject("/nodes/2").put("up", false);
+
+    assertThat(problems().getFirst()).contains("--replaces ID", "--zone");
+  }
+
   private List<String> problems() {
     return inZones().problems();
   }
