@@ -59,4 +59,5 @@ The same rules moved up by one: the build writes 9 and 10, format 8 is migrated,
 - 0.4.0 stored "no version" as 9 with the flag, and wrote the forms of 8 under it. Such a directory counts as old, or a node of it would roll to this build beside peers that may still go back. The flag now goes with 10.
 - `Age` keeps its gate. Migrated data may have run under a build that keeps no mark, so until it has a version every restart counts as a reboot.
 - `UnreadKeys` stays, for dedup IDs of the five minutes before a migration. To call all of them doubtful would have deleted 160 lines, but a resend would then get 503 until its ID expired, and be stored again.
+- `LastReleaseTest` demanded a wait from a node that is upgraded as another dies, since `641eee0c` kept no mark. 0.4.0 keeps one, so that case now demands service, and the wait is demanded after a reboot.
 - Tests of the gates were deleted, with the planted bug `cold-file-before-finalizing`. The tests of old dedup IDs now store their first send with the old tag.

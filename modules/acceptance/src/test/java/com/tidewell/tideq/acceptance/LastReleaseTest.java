@@ -3,7 +3,10 @@ package com.tidewell.tideq.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,8 +56,28 @@ class LastReleaseTest {
   }
 
   @Test
-  void theDiskOfANodeThatWasUpgradedAsAnotherDiedCanBeVouchedFor() throws Exception {
+  void aNodeThatIsUpgradedAsAnotherDiesServesByTheMarkOfTheLastRelease() throws Exception {
     cluster.stop(1);
+    cluster.kill(3);
+
+    cluster.restart(1, DevCluster.LAUNCHER);
+
+    cluster.awaitReady(1);
+    cluster.tideq("queue", "create", "jobs");
+    cluster.tideq("send", "jobs", "order");
+  }
+
+  @Test
+  void theDiskOfANodeThatWasUpgradedAndRebootedAsAnotherDiedCanBeVouchedFor() throws Exception {
+    String maps = Files.readString(Path.of("/proc/" + cluster.process(1).pid() + "/maps"));
+    var mark =
+        Pattern.compile("/dev/shm/tideq-node1-\\w+")
+            .matcher(maps)
+            .results()
+            .findAny()
+            .orElseThrow();
+    cluster.stop(1);
+    Files.delete(Path.of(mark.group()));
     cluster.kill(3);
     cluster.restart(1, DevCluster.LAUNCHER);
     cluster.awaitLive(1);
