@@ -124,6 +124,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`tideq forward` ran a job twice beside a hung node](bugs/forward-waited-for-a-hung-node.md)
 - [A quota starved deletes, so finished jobs ran again](bugs/quota-starved-deletes.md)
 - [`tideq forward` stopped renewing a long job](bugs/forward-stopped-renewing.md)
+- [One dead part of a queue stopped `tideq forward`](bugs/forward-stopped-beside-a-dead-part.md)
 - [`tideq forward` posted jobs that were purged](bugs/forward-posted-purged-jobs.md)
 - [`tideq forward` brought failed jobs back too early](bugs/forward-retried-too-early.md)
 - [`tideq forward` posted events over Lambda's size](bugs/forward-event-too-large.md)

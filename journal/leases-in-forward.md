@@ -29,12 +29,23 @@ What that costs:
 
 - One more call for each batch, three in place of two: the record must have our stamp before the handler has the receipt. That call is also the proof that the lease holds. A failed batch takes one more.
 - Those refusals are 503s that differ only in their words, which `Answers` matches. `ForwardTest` fails if they change.
-- A timeout shorter than the lease is lengthened if a renewal falls due while the handler still works. The batch stays hidden, and that back-off is lost.
+- A timeout shorter than the lease is lengthened if a renewal falls due before it ends, while the handler still works. The batch stays hidden, and that back-off is lost.
 - Attempts are counted to 127, which takes half an hour with the defaults. Then a new call begins, which shortens a timeout that the handler has set by then to one lease. We first stayed at 127, which [ended the renewals](bugs/forward-stopped-renewing.md).
 
 ## Deletes
 
-A delete is tried until it is answered. Once it is late, no worker of the command receives, since that could bring the same message back. So one silent part of a wide queue stops the command's receives from the others too, while it holds a finished job of that part.
+A delete is tried until it is answered. Meanwhile a receive could bring the same message back.
+
+| Option | Verdict |
+|---|---|
+| No worker receives while a delete is late | The first design. One dead part of a wide queue [stopped the whole command](bugs/forward-stopped-beside-a-dead-part.md). It stays for deletes that a quota refuses, where more batches would only compete with them. |
+| Release the batch's waiting messages, and go on | Not built: it uses up their receives, so an outage would make dead letters. |
+| Put the batch aside, and remember its finished jobs | Chosen. One that comes back is deleted, and not posted. |
+
+## Left open
+
+- **Renewals that alone exceed a quota of requests.** A tester ran 80 workers with leases of 3 s, so 160 renewals a second, under a quota of 20. Leases lapsed, and four runs repeated 12, 0, 16 and 24 jobs. A command now spares the jobs that it has finished itself, but another command can still get them: in one run each, one command repeated none and two repeated 8. Lengthening the lease under throttling might end it, and was not tried.
+- **A handler's timeout that ends before the next renewal** shows its message while the handler works, as in Lambda. The command is not told of the change, so only renewing without pause could prevent that. The manual says so.
 
 ## Under faults
 

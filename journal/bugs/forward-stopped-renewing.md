@@ -10,4 +10,4 @@
 
 **Cost.** The new call's first attempt is not guarded, so it replaces a timeout that the handler has set by then. That takes a job of 21 leases, or 32 minutes by default, which is past the default `--timeout-seconds`. To keep attempt 127 until it is made would spare that timeout, but after a lost answer it would be refused for ever, as before.
 
-**Test.** `WorkerTest.renewalsGoOnAfterAHandlersOwnTimeoutHoweverLateItIsSet`. The fake nodes now keep stamps.
+**Test.** `WorkerTest.renewalsGoOnAfterAHandlersOwnTimeoutHoweverLateItIsSet`. The fake nodes now keep stamps. `aHandlersOwnTimeoutStandsThroughAnyNumberOfRenewals` shows the cost, as a known bug.

@@ -28,6 +28,8 @@ final class Answers {
   private static final Set<String> PASSING =
       Set.of("", "OverLimit", "RequestThrottled", "RequestTimeout");
 
+  private static final Set<String> THROTTLED = Set.of("OverLimit", "RequestThrottled");
+
   private Answers() {}
 
   /** Whether to repeat the call is of no use, as when its key or its queue is gone. */
@@ -37,6 +39,13 @@ final class Answers {
     return withheld.find()
         ? !PASSING.contains(withheld.group(1))
         : !answer.isRetryable() && !PASSING.contains(answer.errorCode());
+  }
+
+  /** Whether a quota has refused it, which any other call would use up further. */
+  static boolean isThrottled(Outcome failure) {
+    if (!(failure instanceof Outcome.Answered answer)) return false;
+    var withheld = WITHHELD.matcher(answer.errorMessage());
+    return THROTTLED.contains(withheld.find() ? withheld.group(1) : answer.errorCode());
   }
 
   static Entry of(JsonNode answer, String id) {

@@ -14,10 +14,11 @@ public final class Forwarder {
   final int leaseSeconds;
   final Consumer<String> notes;
   final QueueFacts queue = new QueueFacts();
+  final FinishedJobs finished = new FinishedJobs();
   final AtomicLong done = new AtomicLong();
   final AtomicLong failed = new AtomicLong();
 
-  /** The workers whose finished jobs' deletes are late. */
+  /** The workers that wait for late deletes, since they cannot put them aside. */
   final AtomicInteger waitingDeletes = new AtomicInteger();
 
   public Forwarder(

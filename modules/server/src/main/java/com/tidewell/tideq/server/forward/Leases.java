@@ -27,12 +27,13 @@ import tools.jackson.databind.JsonNode;
  * timeout, and a repeated attempt is refused if anyone has changed the lease since.
  */
 final class Leases {
+  static final long TICK_MILLIS = 100;
+
   /** So five sixths of a lease are left when an outage begins. */
   private static final int RENEWALS_PER_LEASE = 6;
 
   private static final long MOST_PATIENCE_MILLIS = 3_000;
   private static final long RETRY_PAUSE_MILLIS = 500;
-  private static final long TICK_MILLIS = 100;
   private static final long NOTE_AFTER_MILLIS = 15_000;
 
   /** From its receive a message can be hidden for 12 hours. A minute is left for a call's way. */
@@ -55,6 +56,7 @@ final class Leases {
   /** Whether the latest round has left something undone. */
   private boolean hasFailed;
 
+  private boolean isThrottled;
   private long untroubledMillis;
   private boolean hasNotedTrouble;
   private String trouble = "no answer";
@@ -108,6 +110,16 @@ final class Leases {
     return refusal;
   }
 
+  /** Whether the latest answer was a quota's refusal. */
+  boolean isThrottled() {
+    return isThrottled;
+  }
+
+  /** Whether no call is owed, or to wait for one is of no use. */
+  boolean isSettled() {
+    return refusal != null || all.stream().noneMatch(Lease::isOwedACall);
+  }
+
   /** For calls that have just become owed, which need not wait for a pause or an older refusal. */
   void hurry() {
     nextRoundMillis = mailbox.nowMillis();
@@ -116,9 +128,13 @@ final class Leases {
 
   void keepUntil(BooleanSupplier isOver) throws InterruptedException {
     while (!isOver.getAsBoolean()) {
-      if (mailbox.nowMillis() >= nextRoundMillis) beginRound();
+      tick();
       mailbox.runNext(TICK_MILLIS);
     }
+  }
+
+  void tick() {
+    if (mailbox.nowMillis() >= nextRoundMillis) beginRound();
   }
 
   private void beginRound() {
@@ -196,9 +212,11 @@ final class Leases {
   /** Returns whether each entry was made or refused. */
   private boolean read(
       String action, Outcome outcome, List<Lease> leases, BiConsumer<Lease, Answers.Entry> reader) {
+    isThrottled = false;
     if (!(outcome instanceof Outcome.Answered answer) || !answer.isSuccess()) {
       var failure = Answers.explained(line, action, outcome);
       trouble = String.valueOf(failure.getMessage());
+      isThrottled = Answers.isThrottled(outcome);
       if (Answers.isFinal(outcome)) refusal = failure;
       return false;
     }

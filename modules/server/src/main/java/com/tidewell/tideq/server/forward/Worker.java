@@ -15,44 +15,62 @@ import tools.jackson.databind.JsonNode;
 /**
  * Takes one batch after another from its receive to its deletes. It posts only messages whose
  * leases it has just renewed. A FIFO queue gives no more of a group meanwhile, which keeps its
- * order.
+ * order. A batch whose calls are late is put aside, so that one dead part of a queue stops no
+ * other.
  */
 final class Worker {
   private static final long IDLE_MILLIS = 100;
   private static final long FIRST_PAUSE_MILLIS = 1_000;
   private static final long LONGEST_PAUSE_MILLIS = 5_000;
 
+  /** Longer than any attempt, or on a slow cluster a batch would be put aside again and again. */
+  private static final long RESUMED_PATIENCE_MILLIS = 20_000;
+
   /** How long a worker that is to stop waits for the cluster. */
   private static final long STOP_PATIENCE_MILLIS = 60_000;
 
   private final Forwarder shared;
+  private final LateBatches late;
   private final Mailbox mailbox;
   private final BooleanSupplier isStopping;
   private final Receiver receiver;
 
+  /** The batch in hand, if it had been put aside. */
+  private @Nullable Leases resumed;
+
   Worker(Forwarder shared, Mailbox mailbox, BooleanSupplier isStopping) {
     this.shared = shared;
-    this.mailbox = mailbox;
+    late = new LateBatches(mailbox);
+    this.mailbox = late;
     this.isStopping = isStopping;
-    receiver = new Receiver(shared.line, mailbox, shared.notes);
+    receiver = new Receiver(shared.line, late, shared.notes);
   }
 
   /** Until it is stopped, or the queue refuses a call for good. */
   void run() throws InterruptedException {
-    while (!isStopping.getAsBoolean()) {
-      if (!mayReceive()) {
-        mailbox.sleep(IDLE_MILLIS);
-      } else if (shared.queue.refresh(receiver, mailbox.nowMillis(), this::mayReceive)) {
-        long startMillis = mailbox.nowMillis();
-        var batch = receiver.receive(shared.batchSize, shared.leaseSeconds, this::mayReceive);
-        work(
-            new Leases(
-                shared.line, mailbox, shared.notes, shared.leaseSeconds, startMillis, batch));
+    try {
+      while (!isStopping.getAsBoolean() || !late.all().isEmpty()) {
+        resumed = late.take(leases -> leases.isSettled() || isStopping.getAsBoolean());
+        if (resumed != null) work(resumed);
+        else if (!mayReceive()) mailbox.sleep(IDLE_MILLIS);
+        else if (shared.queue.refresh(receiver, mailbox.nowMillis(), this::mayReceive))
+          work(receive());
       }
+    } finally {
+      late.all().forEach(this::noteUndeleted);
     }
   }
 
-  /** A receive could bring back the very message whose delete waits. */
+  private Leases receive() throws InterruptedException {
+    long startMillis = mailbox.nowMillis();
+    var batch = receiver.receive(shared.batchSize, shared.leaseSeconds, this::mayReceive);
+    var leases =
+        new Leases(shared.line, mailbox, shared.notes, shared.leaseSeconds, startMillis, batch);
+    leases.that(lease -> shared.finished.include(lease.message)).forEach(Lease::finish);
+    return leases;
+  }
+
+  /** More batches would take from a quota that the deletes need. */
   private boolean mayReceive() {
     return !isStopping.getAsBoolean() && shared.waitingDeletes.get() == 0;
   }
@@ -75,8 +93,9 @@ final class Worker {
     }
   }
 
-  /** Empty once no message waits, and no call is owed. */
+  /** Empty once no message waits and no call is owed, or the batch has been put aside. */
   private List<Lease> nextEvent(Leases leases) throws InterruptedException {
+    if (!settle(leases)) return List.of();
     for (boolean isProven = false; ; isProven = true) {
       releaseUnfit(leases);
       var waiting = leases.that(lease -> lease.is(WAITING));
@@ -85,7 +104,7 @@ final class Worker {
       if (!isOwed && isProven && waiting.stream().allMatch(leases::isFresh))
         return waiting.subList(0, LambdaEvent.countFitting(shared.queue.arn(), messages(waiting)));
       waiting.forEach(lease -> lease.askForProof(leases.nextRound()));
-      settle(leases);
+      if (!settle(leases)) return List.of();
     }
   }
 
@@ -114,46 +133,60 @@ final class Worker {
     }
   }
 
-  private void conclude(Leases leases, List<Lease> event, Verdict verdict)
-      throws InterruptedException {
+  private void conclude(Leases leases, List<Lease> event, Verdict verdict) {
     var failedIds = verdict.failed().stream().map(Verdict::idOf).toList();
     for (var lease : event) {
       if (failedIds.contains(lease.id()))
         lease.fail(shared.queue.retrySeconds(), leases.nextRound());
       else lease.finish();
     }
+    verdict.done().forEach(shared.finished::add);
     shared.done.addAndGet(verdict.done().size());
     shared.failed.addAndGet(failedIds.size());
     if (!failedIds.isEmpty())
       shared.notes.accept(
           "Failed, since %s: %s".formatted(verdict.reason(), String.join(" ", failedIds)));
-    settle(leases);
   }
 
-  /** Returns once no call is owed. It gives up only at a refusal for good, or long after a stop. */
-  private void settle(Leases leases) throws InterruptedException {
+  /**
+   * Returns true once no call is owed, or false once it has put the batch aside. It gives up only
+   * at a refusal for good, or long after a stop.
+   */
+  private boolean settle(Leases leases) throws InterruptedException {
     leases.hurry();
-    long lateMillis = mailbox.nowMillis() + leases.patienceMillis();
-    BooleanSupplier isOver =
-        () -> leases.that(Lease::isOwedACall).isEmpty() || leases.refusal() != null;
-    leases.keepUntil(() -> isOver.getAsBoolean() || mailbox.nowMillis() >= lateMillis);
-    int waits = leases.that(lease -> lease.is(DONE)).isEmpty() ? 0 : 1;
+    long lateMillis =
+        mailbox.nowMillis()
+            + (resumed != null ? RESUMED_PATIENCE_MILLIS : 2 * leases.patienceMillis());
+    leases.keepUntil(() -> leases.isSettled() || mailbox.nowMillis() >= lateMillis);
+    BooleanSupplier mayPutAside = () -> late.hasRoom() && !leases.isThrottled();
+    int waits =
+        mayPutAside.getAsBoolean() || leases.that(lease -> lease.is(DONE)).isEmpty() ? 0 : 1;
     shared.waitingDeletes.addAndGet(waits);
     try {
-      leases.keepUntil(() -> isOver.getAsBoolean() || isStopping.getAsBoolean());
+      leases.keepUntil(
+          () -> leases.isSettled() || isStopping.getAsBoolean() || mayPutAside.getAsBoolean());
+      if (!leases.isSettled() && !isStopping.getAsBoolean()) {
+        late.add(leases);
+        return false;
+      }
       long endMillis = mailbox.nowMillis() + STOP_PATIENCE_MILLIS;
-      leases.keepUntil(() -> isOver.getAsBoolean() || mailbox.nowMillis() >= endMillis);
+      leases.keepUntil(() -> leases.isSettled() || mailbox.nowMillis() >= endMillis);
     } finally {
       shared.waitingDeletes.addAndGet(-waits);
     }
-    if (leases.that(Lease::isOwedACall).isEmpty()) return;
-    for (var lease : leases.that(lease -> lease.is(DONE)))
-      shared.notes.accept(
-          "Message %s was handled but not deleted, and may run twice.".formatted(lease.id()));
+    for (var lease : leases.that(lease -> lease.is(DELETED))) shared.finished.remove(lease.message);
+    if (leases.that(Lease::isOwedACall).isEmpty()) return true;
+    noteUndeleted(leases);
     var refusal = leases.refusal();
     throw refusal != null
         ? refusal
         : new UserException(shared.line.url() + " gave no answer, so a batch was given up.");
+  }
+
+  private void noteUndeleted(Leases leases) {
+    for (var lease : leases.that(lease -> lease.is(DONE)))
+      shared.notes.accept(
+          "Message %s was handled but not deleted, and may run twice.".formatted(lease.id()));
   }
 
   private static List<JsonNode> messages(List<Lease> leases) {

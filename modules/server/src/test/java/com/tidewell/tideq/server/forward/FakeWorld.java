@@ -30,6 +30,9 @@ final class FakeWorld implements Mailbox, Line, Handler {
     int runs;
     boolean isGone;
 
+    /** Whether its part of the queue is down. */
+    boolean isOutOfReach;
+
     /** Whether it was visible at any time between its first receive and its end. */
     boolean hasLapsed;
 
@@ -65,6 +68,7 @@ final class FakeWorld implements Mailbox, Line, Handler {
 
   Function<List<JsonNode>, Verdict> verdict = batch -> Verdict.of(batch, new byte[0]);
   long handlerMillis = 10;
+  long answerMillis = 5;
   int queueSeconds = 30;
   boolean isFifo;
 
@@ -152,7 +156,7 @@ final class FakeWorld implements Mailbox, Line, Handler {
           case "ReceiveMessage" -> receive(request.path("VisibilityTimeout").asLong());
           default -> useReceipts(request.path("Entries"), invocation);
         };
-    return later(result.isEmpty() ? 5_000 : 5, answer(200, result));
+    return later(result.isEmpty() ? 5_000 : answerMillis, answer(200, result));
   }
 
   private ObjectNode attributes() {
@@ -167,7 +171,7 @@ final class FakeWorld implements Mailbox, Line, Handler {
   private ObjectNode receive(long seconds) {
     var result = object();
     for (var job : jobs) {
-      if (job.isGone) continue;
+      if (job.isGone || job.isOutOfReach) continue;
       if (job.hiddenUntilMillis > nowMillis) {
         if (isFifo) break;
         continue;
@@ -195,8 +199,11 @@ final class FakeWorld implements Mailbox, Line, Handler {
   /** Empty if it was made. */
   private ObjectNode useReceipt(JsonNode entry, Invocation call) {
     var job = jobOf(entry.path("Id").asString());
+    if (job.isOutOfReach) return object().put("Code", "ServiceUnavailable");
     if (job.isGone || entry.path("ReceiptHandle").asInt() != job.receives)
       return object().put("SenderFault", true).put("Code", "ReceiptHandleIsInvalid");
+    if (isFifo && job.hiddenUntilMillis <= nowMillis)
+      return object().put("SenderFault", true).put("Code", "InvalidParameterValue");
     if (!entry.has("VisibilityTimeout")) job.isGone = true;
     else if (!job.hide(nowMillis + 1_000 * entry.path("VisibilityTimeout").asLong(), call))
       return object().put("Message", "It could undo a newer call.");

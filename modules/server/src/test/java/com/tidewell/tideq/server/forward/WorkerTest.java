@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +57,7 @@ class WorkerTest {
   }
 
   @Test
-  void aDeleteIsNeverGivenUpAndNoWorkerReceivesMeanwhile() throws Exception {
+  void aThrottledDeleteIsNeverGivenUpAndNoWorkerReceivesMeanwhile() throws Exception {
     var job = world.add("job");
     var throttled = refusal(503, "RequestThrottled", "");
     world.fault = attempt -> attempt.action().startsWith("Delete") ? throttled : null;
@@ -72,6 +73,107 @@ class WorkerTest {
     forwarder.waitingDeletes.incrementAndGet();
     world.run(forwarder, 800_000);
     assertThat(next.receives).isZero();
+  }
+
+  /** The part goes down before the post, or while the handler works. */
+  @ParameterizedTest
+  @CsvSource({"7, false", "7, true", "500, false", "500, true"})
+  void otherJobsGoOnBesideADeadPartAndNoneRunsTwice(long downMillis, boolean isFifo)
+      throws Exception {
+    world.isFifo = isFifo;
+    world.handlerMillis = 1_000;
+    var held = world.add("held");
+    world.at(downMillis, () -> held.isOutOfReach = true);
+    world.at(20_000, () -> world.add("other"));
+    world.at(40_000, () -> assertRanOnceInHiding(world.jobs.getLast()));
+    world.at(300_000, () -> held.isOutOfReach = false);
+
+    world.run(world.forwarder(90), 400_000);
+
+    assertThat(held.runs).isEqualTo(1);
+    assertThat(held.isGone).isTrue();
+  }
+
+  @Test
+  void aFinishedJobThatComesBackIsDeletedAndItsGroupGoesOn() throws Exception {
+    world.isFifo = true;
+    world.handlerMillis = 200_000;
+    var first = world.add("first");
+    world.at(100, () -> first.isOutOfReach = true);
+    world.at(300_000, () -> world.add("second"));
+    world.at(300_000, () -> first.isOutOfReach = false);
+
+    world.run(world.forwarder(90), 400_000);
+
+    assertThat(world.events).containsExactly(List.of("0"), List.of("1"));
+    assertThat(world.jobs).allMatch(job -> job.isGone);
+  }
+
+  @Test
+  void aJobRunsThoughEveryAnswerIsLate() throws Exception {
+    var job = world.add("job");
+    world.answerMillis = 9_000;
+    world.at(90_000, () -> assertRanOnceInHiding(job));
+
+    world.run(world.forwarder(90), 100_000);
+  }
+
+  @Test
+  void aStopWaitsForALateDelete() throws Exception {
+    world.handlerMillis = 1_000;
+    var job = world.add("job");
+    world.at(500, () -> job.isOutOfReach = true);
+    world.at(50_000, () -> job.isOutOfReach = false);
+
+    world.run(world.forwarder(90), 20_000);
+
+    assertRanOnceInHiding(job);
+  }
+
+  @Test
+  void aStopNamesEachJobWhoseDeleteItGivesUp() {
+    world.handlerMillis = 1_000;
+    world.add("first");
+    world.at(10_000, () -> world.add("second"));
+    var working = world.verdict;
+    world.verdict =
+        batch -> {
+          world.jobs.getLast().isOutOfReach = true;
+          return working.apply(batch);
+        };
+
+    assertThatThrownBy(() -> world.run(world.forwarder(90), 30_000))
+        .isInstanceOf(UserException.class);
+
+    assertThat(world.notes).filteredOn(note -> note.contains("may run twice")).hasSize(2);
+  }
+
+  @Test
+  @KnownBug("`tideq forward` can repeat jobs if its renewals alone exceed a quota of requests")
+  void aJobStaysHiddenUnderAQuotaThatItsRenewalsExceed() throws Exception {
+    var job = world.add("job");
+    world.handlerMillis = 20_000;
+    var throttled = refusal(503, "RequestThrottled", "");
+    // Other workers' renewals take ever more of the quota.
+    world.at(1_000, () -> world.fault = _ -> world.nowMillis() % 2_000 < 1_000 ? null : throttled);
+    world.at(10_000, () -> world.fault = _ -> world.nowMillis() % 5_000 < 1_000 ? null : throttled);
+
+    world.run(world.forwarder(3), 1_000);
+
+    assertRanOnceInHiding(job);
+  }
+
+  @Test
+  @KnownBug("`tideq forward` can cut short a handler's own timeout in a very long job")
+  void aHandlersOwnTimeoutStandsThroughAnyNumberOfRenewals() throws Exception {
+    var job = world.add("job");
+    world.handlerMillis = 100_000;
+    world.verdict = batch -> Verdict.failure(batch, "not yet");
+    world.at(1_000, () -> job.hide(600_000, Invocation.first()));
+
+    world.run(world.forwarder(3), 1_000);
+
+    assertThat(job.hiddenUntilMillis).isEqualTo(600_000);
   }
 
   @ParameterizedTest
