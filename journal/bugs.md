@@ -59,6 +59,24 @@ Each that a user can meet has a line in the [known issues](../README.md#known-is
 - [A slow node goes on leading beside late peers, or if only its clients' links are slow](bugs/slow-node-leads-on.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bugs/volumes-of-an-old-release.md)
 - [A node that was suspended just after its start failed a call on another](bugs/suspended-just-after-its-start.md), which was seed 4000088
+- [A cut had a purge, and lacked the send before it](bugs/cut-has-a-purge-without-its-send.md)
+- [A former place never heard that the backup had moved](bugs/former-place-never-told.md)
+- [The loss of the newest manifests went unnoticed](bugs/newest-cuts-lost-unnoticed.md)
+- [`--before-purge` omitted messages that were moving](bugs/purge-restore-omits-moving-letters.md)
+- [Of two purges at once, only one's share came back](bugs/held-up-purge-is-not-joined.md)
+- [An election held up every cut until a shard's rows were stored again](bugs/election-delays-cuts.md)
+- [A jump of most clocks expired the earlier cuts](bugs/jumped-clocks-expire-cuts.md)
+- [One refused object began a shard's upload anew](bugs/failed-upload-starts-over.md)
+- [Expiry fell behind a busy cluster](bugs/expiry-falls-behind.md)
+- [Beside a slow upload, stored cuts ended no purge's note](bugs/slow-upload-keeps-purge-notes.md)
+- [A queue that was purged often never freed its disk](bugs/frequent-purges-keep-their-disk.md)
+- [A directory that hung kept the backup from a sound store](bugs/hung-store-blocks-the-next.md)
+- [Three seconds without the store ended `restore-queue`](bugs/store-outage-ends-queue-restore.md)
+- [S3's 409 ended a restore](bugs/conflict-ends-a-restore.md)
+- [A bucket with Object Lock refused every upload](bugs/locked-bucket-refuses-uploads.md)
+- [A versioned bucket kept purged messages for good](bugs/versioned-bucket-keeps-everything.md)
+- [A store with a private authority could not be used](bugs/store-with-a-private-authority.md)
+- [The store's client misread the environment](bugs/stores-client-misreads-variables.md)
 - At full size on nine cores, [`random` failed calls and `cleanup-race` missed its goal](checks-of-the-fixes-after-0.3.0.md#fault-scenarios), with the seeds given there.
 
 ## Limits

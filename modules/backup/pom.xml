@@ -29,5 +29,10 @@
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>apache5-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-simkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import com.tidewell.tideq.backup.store.Place;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +43,16 @@ class ChainsTest {
     assertThat(shelf().faults()).singleElement().asString().startsWith(live.path("begun"));
     trail().sealFor(THERE);
     assertThat(live.isSealed()).isTrue();
+  }
+
+  @Test
+  @KnownBug("If a store loses only its newest cuts, a restore takes an older one unawares")
+  void aMissingNewestCutIsNamed() throws IOException {
+    var chain = begin(dir, HERE, 100, 200, 300);
+    var _ = chain.create(Run.begin(300, 7).name(0), new Encoder(0).text("rows").toBytes());
+    Files.delete(dir.resolve(chain.path(Archive.nameOfCut(300))));
+
+    assertThatThrownBy(() -> shelf().cutAt(NEWEST)).isInstanceOf(IOException.class);
   }
 
   @Test

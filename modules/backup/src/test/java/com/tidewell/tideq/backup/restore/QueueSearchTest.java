@@ -24,6 +24,7 @@ import com.tidewell.tideq.queue.cleanup.PurgeNote;
 import com.tidewell.tideq.raft.log.Lineage;
 import com.tidewell.tideq.raft.log.SnapshotPoint;
 import com.tidewell.tideq.raft.membership.Membership;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -179,6 +180,24 @@ class QueueSearchTest {
         numbered(3, 1, 20, 205_000),
         numbered(4, 0, 20, 205_001));
     assertThat(find(LAST).sources()).extracting(QueueSearch.Source::shard).containsExactly(0, 1);
+  }
+
+  @Test
+  @KnownBug("Of two purges of a wide queue at once, only one's share may be restored")
+  void twoPurgesAtOnceComeBackTogetherThoughOneIsHeldUp() throws IOException {
+    cut(
+        100_000,
+        numbered(1, 0, 10, 95_000),
+        numbered(2, 0, 10, 95_001).after(10),
+        numbered(2, 1, 10, 95_001));
+    cut(110_000);
+    cut(120_000, numbered(1, 1, 20, 115_000));
+
+    assertThat(find(LAST).sources())
+        .as("what the purges took first from each part")
+        .filteredOn(source -> source.purge() != null && source.purge().afterSequence() == 0)
+        .extracting(QueueSearch.Source::shard)
+        .containsExactly(0, 1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue.cleanup;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Verify;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.retry.DedupKey;
@@ -10,6 +11,7 @@ import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.queue.QueueEngine;
 import com.tidewell.tideq.queue.SimulatedShards;
 import com.tidewell.tideq.queue.TestQueue;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +89,34 @@ class PurgeHoldsTest {
     shards.simulation.runFor(1_000);
     queue.purge();
     assertThat(ask(PurgeHolds::list).notes()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("A queue that is purged several times a second frees no disk while a backup is on")
+  void aStoredPurgeFreesItsDiskThoughALaterOneIsHeld() {
+    var queue = queueWithAMessage();
+    queue.send(TestQueue.numbered("job".repeat(300), 100));
+    long littleBytes = queue.heldBytes() / 10;
+    queue.purge();
+    var stored = ask(PurgeHolds::list);
+    queue.send("job");
+    queue.purge();
+
+    save(stored);
+    long heldBytes = queue.heldBytes();
+
+    save(ask(PurgeHolds::list));
+    Verify.verify(queue.heldBytes() < littleBytes, "with no later purge the disk is freed");
+    assertThat(heldBytes).isLessThan(littleBytes);
+  }
+
+  private void save(PurgeHolds.Listing listing) {
+    var _ =
+        ask(holds -> {
+          holds.saved(listing.throughKey());
+          return true;
+        });
+    shards.simulation.runFor(30_000);
   }
 
   private TestQueue queueWithAMessage() {

@@ -86,7 +86,7 @@ public final class Boot {
               ? lanes
               : lane -> store.delayingOrders(lanes.apply(lane), loops.get(lane));
         };
-    var backup = store == null ? null : store.newBackup(loops.getFirst());
+    var backup = store == null ? null : store.newBackup(id, loops.getFirst());
     var started =
         Node.start(
             shape.spec(id),

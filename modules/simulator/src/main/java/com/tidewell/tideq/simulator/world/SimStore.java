@@ -20,6 +20,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An object store that is slow, fails, and loses answers, and the nodes' way to it. */
@@ -33,11 +35,16 @@ public final class SimStore implements Store {
   private static final int ORDER_TO_BE_READY = 2;
   private static final int ORDER_TO_PASS = 3;
 
+  /** Ends an errand with no answer. */
+  private static final class Hung extends Error {}
+
   private final World world;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private final NavigableSet<Long> readyNanos = new TreeSet<>();
   private final int objectBytes;
   private Consumer<String> onCreate = _ -> {};
+  private Predicate<String> hangs = _ -> false;
+  private IntToLongFunction extraMillis = _ -> 0;
   private int failOneIn;
   private int slowestMillis = 5;
 
@@ -61,11 +68,30 @@ public final class SimStore implements Store {
     onCreate = listener;
   }
 
-  NodeBackup newBackup(Loop home) {
+  /** A node that creates an object of such a name gets no answer, ever. */
+  public void hangWrites(Predicate<String> names) {
+    hangs = names;
+  }
+
+  /** Each errand takes so many milliseconds longer, by its node. */
+  public void slowDown(IntToLongFunction millisOfNode) {
+    extraMillis = millisOfNode;
+  }
+
+  private static void runUnlessHung(Runnable errand) {
+    try {
+      errand.run();
+    } catch (Hung _) {
+      // Its thread would never return.
+    }
+  }
+
+  NodeBackup newBackup(int node, Loop home) {
     var errands =
         new Errands(task ->
             world.simulation.afterMillis(
-                world.dice.anyScale(slowestMillis), () -> home.execute(task)));
+                world.dice.anyScale(slowestMillis) + extraMillis.applyAsLong(node),
+                () -> home.execute(() -> runUnlessHung(task))));
     return new NodeBackup(new NodeBackup.Means(ENVELOPE, SITE, _ -> this, errands, objectBytes));
   }
 
@@ -113,6 +139,7 @@ public final class SimStore implements Store {
 
   @Override
   public boolean create(String name, byte[] content) throws IOException {
+    if (hangs.test(name)) throw new Hung();
     perhapsFail();
     boolean isNew = objects.putIfAbsent(name, content) == null;
     if (isNew) world.simulation.afterMicros(0, () -> onCreate.accept(name));
