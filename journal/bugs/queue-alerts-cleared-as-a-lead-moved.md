@@ -10,4 +10,4 @@
 
 **Fix.** Both take the highest value of two minutes. So they clear two minutes later, and three minutes of trouble now fire them. `keep_firing_for` would not load in a Prometheus before 2.42.
 
-**Test.** `PrometheusTest`, with a story in `alert-stories.yaml`.
+**Test.** `PrometheusTest`, with a story in `alert-stories.yaml`. Its first form passed on the old rules too, since its gap came after the time at which the stories are judged.

@@ -247,10 +247,10 @@ tests:
       - *shards
       - *catalog
       - *shard
-      - {series: 'tideq_queue_dead_letters{queue="failed", instance="a"}', values: 77x56 stale}
-      - {series: 'tideq_queue_dead_letters{queue="failed", instance="b"}', values: _x58 77x2}
-      - {series: 'tideq_queue_nearing_retention_messages{queue="forgotten", instance="a"}', values: 4x56 stale}
-      - {series: 'tideq_queue_nearing_retention_messages{queue="forgotten", instance="b"}', values: _x58 4x2}
+      - {series: 'tideq_queue_dead_letters{queue="failed", instance="a"}', values: 77x36 stale}
+      - {series: 'tideq_queue_dead_letters{queue="failed", instance="b"}', values: _x38 77x22}
+      - {series: 'tideq_queue_nearing_retention_messages{queue="forgotten", instance="a"}', values: 4x36 stale}
+      - {series: 'tideq_queue_nearing_retention_messages{queue="forgotten", instance="b"}', values: _x38 4x22}
     promql_expr_test:
       - <<: *firing
         exp_samples:
