@@ -152,6 +152,8 @@ class BackupFaultsTest {
   @KnownBug("After an election, no cut is stored until the shard's index is uploaded whole")
   void aNewLeaderBuildsOnTheRowsThatAreStored() throws IOException {
     shard.fill(500, Bytes.utf8("job"));
+    // The leads are spread out first.
+    world.simulation.runFor(60_000);
     backUpTo(first);
     awaitCuts(first, 2);
     int group = Groups.stream(shard.shard());
