@@ -148,6 +148,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [`tideq forward` posted events over Lambda's size](bugs/forward-event-too-large.md)
 - [Sound files that could not be opened counted as lost, and were given up](bugs/unopenable-files-counted-as-lost.md)
 - [A quick restart counted as a long stop if the node had met no peer](bugs/quick-restart-counted-as-a-long-stop.md)
+- [One damaged body kept a topic's later messages out of a salvage](bugs/salvage-stopped-at-a-damaged-publish.md), in part
 - [A topic gave up a lost message after a minute](bugs/topic-gave-up-by-a-timer.md)
 - [One file that could not be opened stopped its node at every start](bugs/unopenable-file-stopped-its-node.md)
 - [`can-stop` let the last good copy go beside missing files](bugs/missing-files-passed-for-a-copy.md)

@@ -2,6 +2,7 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** An encrypted body that has rotted on all three disks. */
@@ -49,6 +51,48 @@ class LostBodyTest {
       assertThat(owner.counts(url)).containsExactly(2, 0, 0);
       assertThat(List.of(owner.take(url).body(), owner.take(url).body()))
           .containsExactly("before", "after");
+    }
+  }
+
+  @Test
+  void aSalvageReadsWhatWaitsBehindItInATopic(@TempDir Path to) throws Exception {
+    salvageBehindADamagedBody(1, to);
+  }
+
+  @Test
+  @KnownBug("Salvage leaves out what waits in a topic behind a damaged body")
+  void andSoDoesOneOfANodeThatHadPeers(@TempDir Path to) throws Exception {
+    salvageBehindADamagedBody(3, to);
+  }
+
+  private static void salvageBehindADamagedBody(int nodes, Path to) throws Exception {
+    try (var cluster = DevCluster.start(nodes, "--shards", "1");
+        var partner = new Tenant(cluster)) {
+      String topic = "arn:aws:sns:us-east-1:%s:events".formatted(cluster.file().accountId());
+      partner.createQueue(
+          "jobs",
+          "Policy",
+          """
+          {"Statement": [{"Effect": "Allow", "Principal": {"Service": "sns.amazonaws.com"},
+            "Action": "sqs:SendMessage", "Condition": {"ArnEquals": {"aws:SourceArn": "%s"}}}]}
+          """
+              .formatted(topic));
+      cluster.tideq("topic", "create", "events");
+      cluster.tideq("topic", "subscribe", "events", partner.arn("jobs"), "--raw");
+      cluster.admin("SuspendTenant", Map.of("name", partner.name()));
+      for (String body : List.of("before", doomed(), "after"))
+        cluster.tideq("publish", "events", body);
+      for (int node : cluster.ids()) cluster.stop(node);
+      rot(cluster.nodeDir(1).resolve("data/log"));
+
+      var port = "--port=" + FreePorts.take(3);
+      var salvage =
+          cluster.run("salvage", cluster.nodeDir(1), "--to", to, port, "--stand-in-mb=256");
+
+      assertThat(salvage.fails()).contains("The bodies of 1 messages are damaged");
+      assertThat(to.resolve("node1/messages/" + partner.name() + "/jobs.jsonl"))
+          .content()
+          .contains("before", "after");
     }
   }
 

@@ -32,6 +32,7 @@ final class Harvest {
   private static final int MOST_KEYS = 100;
   private static final int MOST_REQUESTS_PER_SECOND = 100_000_000;
   private static final Duration TOPIC_PATIENCE = Duration.ofMinutes(1);
+  private static final Duration STALL = Duration.ofSeconds(2);
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   private record Queue(String tenant, String url) {
@@ -49,6 +50,8 @@ final class Harvest {
 
   /** How many messages each one's file has. A queue that has failed is no longer here. */
   private final Map<Queue, Long> written = new LinkedHashMap<>();
+
+  private long damaged;
 
   Harvest(ClusterFile sandbox, BlockingClient client, Salvage.Calls admin, Path out) {
     this.sandbox = sandbox;
@@ -72,6 +75,7 @@ final class Harvest {
     adoptOrphans();
     for (String tenant : keys.keySet())
       attempt("The topics of " + tenant, () -> awaitTopics(tenant));
+    if (damaged > 0) problems.add("The bodies of %d messages are damaged.".formatted(damaged));
     for (String tenant : keys.keySet()) {
       attempt(
           "The queues of " + tenant,
@@ -163,12 +167,25 @@ final class Harvest {
       for (long waiting; (waiting = waitingIn(tenant, topic)) > 0; Thread.sleep(PAUSE)) {
         if (waiting < least) sinceProgress.reset().start();
         least = Math.min(least, waiting);
+        if (sinceProgress.elapsed().compareTo(STALL) > 0 && deleteLost())
+          sinceProgress.reset().start();
         if (sinceProgress.elapsed().compareTo(TOPIC_PATIENCE) > 0) {
           problems.add("%s does not hand on %d messages.".formatted(topic, waiting));
           break;
         }
       }
     }
+  }
+
+  /** A damaged body holds up its topic's sound ones. Only the sandbox loses it. */
+  private boolean deleteLost() {
+    long before = damaged;
+    for (var shard : admin.call("Status", Map.of()).path("shards")) {
+      if (shard.findValues("lostBodies").stream().allMatch(lost -> lost.asLong() == 0)) continue;
+      var request = Map.of("shard", shard.path("shard").asString());
+      damaged += admin.call("DeleteLostMessages", request).path("deleted").asLong();
+    }
+    return damaged > before;
   }
 
   private long waitingIn(String tenant, JsonNode topic) {
