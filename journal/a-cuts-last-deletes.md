@@ -44,3 +44,8 @@ The first run of the prototype lost 3 jobs. It had undone nothing, since the sta
 
 - A purge, a removal by ID and a queue's deletion are not undone. One that follows a send within the window can be in a cut that lacks the send. `restore-queue --before-purge` brings back what the first and the last took.
 - A frame that is left over from an earlier cut can take a ready node past before all are ready. The cut is given up only if such a node is then heard by one that is not ready. This was found by reading.
+
+## Undoing revived jobs for `--before-purge`
+
+A tester (a model) found that a delete and then a purge, both within a cut's window, made `restore-queue --before-purge` bring the finished job back: in 4 of 30 queues, beside two nodes that paused in turn. The cut had the lease again, under the purge's floor, which reads as "the purge took it".
+A delete is now left as it is if a purge that the cut lists covers it. A restored site has that message closed either way. `RelayedJobTest.aJobThatWasDeletedJustBeforeAPurgeIsNotAmongWhatThatTook` shows it.

@@ -144,6 +144,9 @@ final class Capture {
     still = replica.tap().freezeIfLeader();
     if (still != null && bodies != null) endHold = bodies.hold();
     if (still != null && cleanup != null) purges = cleanup.purgeHolds().list();
+    purges
+        .notes()
+        .forEach(purge -> lastDeletes.forgetThrough(purge.part().subject(), purge.lastSequence()));
   }
 
   private void stopWatching() {

@@ -136,7 +136,7 @@ public final class UsageMeter {
         (payer, sheet) -> edits.addAll(rows.addingToDays(payer.account(), payer.tenant(), sheet)));
     if (!due.isEmpty()) edits.add(tables.usageBatches.put(self, due.lastKey()));
     // Shards keep their own counts, so they can wait until it is known which hour this is.
-    boolean isDated = home.clusterClock().isDateSure() || catalog.topology().members().size() == 1;
+    boolean isDated = home.clusterClock().isDateSure() || catalog.decidesAlone();
     var rests =
         readings.stream()
             .filter(_ -> isDated)

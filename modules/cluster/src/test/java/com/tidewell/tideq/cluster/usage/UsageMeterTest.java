@@ -209,6 +209,18 @@ class UsageMeterTest {
     assertThat(rows()).extracting(HourOfUse::hour).containsExactly(hour);
   }
 
+  @Test
+  void aLoneNodeBillsWhileAnotherHasJoinedAndNotStarted() {
+    var lone = withATenant(new TestCluster(1, 1, 1));
+    lone.on(1, node -> node.admin().addNode(TestCluster.founder(2, "").asMember()));
+
+    lone.send(1, lone.create(1, "jobs"), "an order");
+    lone.simulation.runFor(SETTLING_MILLIS);
+
+    var rows = lone.on(1, node -> node.usage().read(null, 0, 0, Long.MAX_VALUE)).rows();
+    assertThat(rows).extracting(row -> row.counts().sent()).containsExactly(1L);
+  }
+
   private Counts totalOf(String tenant) {
     return cluster.on(2, node -> node.usage().read(tenant, 0, 0, Long.MAX_VALUE)).rows().stream()
         .map(HourOfUse::counts)

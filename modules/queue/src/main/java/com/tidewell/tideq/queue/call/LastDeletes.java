@@ -61,6 +61,13 @@ public final class LastDeletes {
     return byRow.isEmpty();
   }
 
+  /** A purge that the cut lists has closed those messages, and must not seem to have taken them. */
+  public void forgetThrough(long subject, long lastSequence) {
+    if (!subjects.contains(subject)) return;
+    long space = Spaces.messages(subject);
+    byRow.values().removeIf(undo -> undo.space == space && undo.sequence <= lastSequence);
+  }
+
   /** Gives the next of the frozen rows in which a delete has to be undone, and forgets those. */
   public void undoNext(Function<Bytes, @Nullable Bytes> frozen, BiConsumer<Bytes, Bytes> altered) {
     var key = byRow.keySet().iterator().next();

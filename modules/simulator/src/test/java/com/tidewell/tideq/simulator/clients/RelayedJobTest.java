@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Verify;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.SavedQueue;
@@ -110,6 +112,34 @@ class RelayedJobTest {
         .isEqualTo(2);
   }
 
+  @Test
+  void aJobThatWasDeletedJustBeforeAPurgeIsNotAmongWhatThatTook() throws IOException {
+    var stop = found().getFirst();
+    var archive = backUp();
+    int answered = 0;
+    for (int cuts = 0; cuts < CUTS; cuts++) {
+      long newest = archive.cuts().getLast();
+      while (archive.cutsAfter(newest).isEmpty()) {
+        var job =
+            call(stop, new Call.Receive(1, 600, 5_000, world.dice.random().nextLong() | 1, false))
+                .messages()
+                .getFirst();
+        var _ = call(stop, again(job));
+        var _ = call(stop, new Call.Delete(List.of(new Receipt(job.sequence(), job.claim()))));
+        var _ = call(stop, new Call.Purge(Letter.newDedupKey(world.dice)));
+        var _ = call(stop, again(job));
+        world.simulation.runFor(5);
+      }
+      try {
+        assertThat(count(archive, stop, /* isBeforePurge= */ true)).as("cut %d", cuts).isOne();
+        answered++;
+      } catch (RejectedException _) {
+        // No cut lists a purge yet, or there were too many to note.
+      }
+    }
+    assertThat(answered).isGreaterThan(CUTS / 4);
+  }
+
   /** The first has a job. */
   private List<Stop> found() {
     world.found();
@@ -164,10 +194,14 @@ class RelayedJobTest {
   private void handOn(Stop from, Stop to) {
     long attempt = world.dice.random().nextLong() | 1;
     var job = call(from, new Call.Receive(1, 600, 5_000, attempt, false)).messages().getFirst();
-    var again = new Call.Outgoing(Letter.newDedupKey(world.dice), 0, 0, job.payload());
-    var _ = call(to, new Call.Send(List.of(again)));
+    var _ = call(to, again(job));
     var _ = call(from, new Call.Delete(List.of(new Receipt(job.sequence(), job.claim()))));
     world.simulation.runFor(5);
+  }
+
+  private Call.Send again(Message job) {
+    return new Call.Send(
+        List.of(new Call.Outgoing(Letter.newDedupKey(world.dice), 0, 0, job.payload())));
   }
 
   private <R extends Reply> R call(Stop stop, Call<R> call) {
