@@ -117,6 +117,8 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A queue's later change hid that a new subscription did not lead to it](bugs/later-change-hid-a-stale-link.md)
 - [A purge that had got 503 took sends of two minutes later](bugs/refused-purge-outlasted-a-pause.md)
 - [The remedy for a leaked key left the keys that its thief had made](bugs/remedy-for-a-leak-left-made-keys.md)
+- [Release 0.4.0's `key revoke` ended keys through an upgraded node, and said that they stay](bugs/old-command-ended-made-keys.md)
+- [`key revoke` succeeded, and left a thief who had replaced his key ten times](bugs/revocation-said-done-beside-a-thief.md)
 - [An issuer's withdrawn key got sessions while its keys were being fetched](bugs/withdrawn-key-passed-during-a-fetch.md)
 - [A leaked key outlived its rotation where one clock was wrong](bugs/rotated-key-outlived-a-clock.md)
 - [A tenant was billed for the last one with its account ID](bugs/heir-was-billed.md)

@@ -73,6 +73,22 @@ class OwnKeysTest {
   }
 
   @Test
+  void aRevocationFailsIfItCannotTraceWhatWasMadeWithTheKey() throws Exception {
+    var leaked = credentials(call(tenant.credentials(), "CreateAccessKey", "{}"));
+    var thief = leaked;
+    for (int i = 0; i < 10; i++) {
+      var next = credentials(call(thief, "CreateAccessKey", "{}"));
+      String old = "{'AccessKeyId':'%s'}".formatted(thief.accessKey());
+      assertThat(call(next, "DeleteAccessKey", old).status()).isEqualTo(200);
+      thief = next;
+    }
+
+    assertThat(cluster.run("key", "revoke", leaked.accessKey()).fails()).contains("may be left");
+    assertThat(cluster.run("key", "revoke", tenant.credentials().accessKey()).succeeds())
+        .contains(thief.accessKey());
+  }
+
+  @Test
   void aKeyMakesNoneThatAllowsMore() {
     var maker = limited(tenant.credentials(), "{'Rights':['manage','send'],'Prefix':'app-'}");
 

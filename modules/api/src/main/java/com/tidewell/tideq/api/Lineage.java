@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Which of a tenant's keys were made with which, directly or through others.
@@ -41,6 +42,11 @@ public final class Lineage {
     return key.with(
         new TenantKey.Traits(
             String.join(" ", named), traits.inactiveSeconds(), traits.role(), traits.duty()));
+  }
+
+  /** Whether {@link #traced} may have left out some of its makers that have gone. */
+  public static boolean mayBeCut(TenantKey key, Predicate<String> exists) {
+    return makersOf(key).stream().filter(exists.negate()).count() >= MOST_GONE_MAKERS;
   }
 
   /** The last that a key names may be the only way to earlier ones. */

@@ -179,6 +179,9 @@ public interface Tenants {
   CompletableFuture<Revoked> revokeKey(
       String keyId, boolean endsMadeKeys, @Nullable CallStamp call);
 
+  /** Whether any tenant's key may have been made with one that has gone, and not name it. */
+  boolean mayHaveForgottenMakers();
+
   /** Those of roles too, as far as this node's copy knows. */
   List<TenantKey> keysOf(long account);
 

@@ -130,6 +130,11 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
+  public boolean mayHaveForgottenMakers() {
+    return false;
+  }
+
+  @Override
   public long revokedSeconds(String keyId) {
     return revokedSeconds;
   }

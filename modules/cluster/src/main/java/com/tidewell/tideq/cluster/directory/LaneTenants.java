@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.api.LastUse;
+import com.tidewell.tideq.api.Lineage;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
@@ -265,6 +266,12 @@ public final class LaneTenants implements Tenants {
     else
       recent.attempt(
           job, AdminKeys.ACCOUNT, null, (part, attempt) -> keys.removeExpired(part, key, attempt));
+  }
+
+  @Override
+  public boolean mayHaveForgottenMakers() {
+    return tables.keys.sorted().values().stream()
+        .anyMatch(key -> Lineage.mayBeCut(key, id -> tables.keys.get(id) != null));
   }
 
   @Override

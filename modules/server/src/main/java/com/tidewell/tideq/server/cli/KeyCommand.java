@@ -3,6 +3,7 @@ package com.tidewell.tideq.server.cli;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,14 +56,20 @@ final class KeyCommand extends Subcommand {
       @Mixin MadeKeys madeKeys,
       @Mixin EveryNode everyNode,
       @Mixin Output output) {
-    var answer =
-        everyNode.run(
-            tideq(),
-            "RotateKey",
-            madeKeys.addTo(Map.of("accessKey", accessKey, "graceSeconds", graceSeconds)),
-            output,
-            key -> issued(key) + MadeKeys.lineOfEnded(key));
-    if (graceSeconds == 0) madeKeys.check(answer, accessKey, output);
+    Function<Map<String, ?>, JsonNode> rotate =
+        whole ->
+            everyNode.run(
+                tideq(),
+                "RotateKey",
+                whole,
+                output,
+                key -> issued(key) + MadeKeys.lineOfEnded(key));
+    var request = Map.of("accessKey", accessKey, "graceSeconds", graceSeconds);
+    if (graceSeconds == 0) {
+      madeKeys.end(request, rotate, output);
+    } else {
+      var _ = rotate.apply(request);
+    }
   }
 
   @Command(description = "Stop a key, and the keys that it made, from working, for good.")
@@ -71,14 +78,16 @@ final class KeyCommand extends Subcommand {
       @Mixin MadeKeys madeKeys,
       @Mixin EveryNode everyNode,
       @Mixin Output output) {
-    var answer =
-        everyNode.run(
-            tideq(),
-            "RevokeKey",
-            madeKeys.addTo(Map.of("accessKey", accessKey, "orConfirm", 1)),
-            output,
-            key -> "Revoked " + accessKey + MadeKeys.lineOfEnded(key));
-    madeKeys.check(answer, accessKey, output);
+    madeKeys.end(
+        Map.of("accessKey", accessKey, "orConfirm", 1),
+        request ->
+            everyNode.run(
+                tideq(),
+                "RevokeKey",
+                request,
+                output,
+                key -> "Revoked " + accessKey + MadeKeys.lineOfEnded(key)),
+        output);
   }
 
   private static String variables(JsonNode key) {

@@ -37,6 +37,26 @@ class AdminKeyChoiceTest {
   }
 
   @Test
+  void aNodeThatCannotEndMadeKeysEndsTheKeyItself(@TempDir Path dir) throws IOException {
+    HttpHandler former =
+        exchange -> {
+          if (!new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("MadeKeys")) {
+            answer(exchange, true);
+            return;
+          }
+          try (exchange) {
+            String json =
+                "{'__type':'com.amazonaws.sqs#InvalidParameterValue','message':'RevokeKey has no member endMadeKeys.'}";
+            exchange.sendResponseHeaders(400, json.length());
+            exchange.getResponseBody().write(json.replace('\'', '"').getBytes(UTF_8));
+          }
+        };
+
+    assertThat(run(former, dir, "key", "revoke", "LEAKED")).isOne();
+    assertThat(accepted.getLast()).endsWith("RevokeKey");
+  }
+
+  @Test
   void aRotationFailsRatherThanSpareTheEarlierKey(@TempDir Path dir) throws IOException {
     int status = run(dir, "admin-key", "rotate", "--grace-seconds", "0");
 

@@ -8,6 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.Lineage;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +31,7 @@ class EndedKeysTest {
     var child = madeBy(leaked);
     var washed = wash(madeBy(leaked), 12);
 
-    var answer = end(remedy, leaked, "");
+    var answer = end(remedy, leaked, ",'endMadeKeys':1");
 
     assertThat(working(first, sibling, leaked, child, washed)).containsExactly(first, sibling);
     assertThat(answer.body()).contains(child.id(), washed.id()).doesNotContain(sibling.id());
@@ -39,19 +44,41 @@ class EndedKeysTest {
     var others = madeBy(other);
     var washed = wash(first, 12);
 
-    end("RevokeKey", first, ",'orConfirm':1");
+    end("RevokeKey", first, ",'orConfirm':1,'endMadeKeys':1");
 
     assertThat(working(other, others, washed)).containsExactly(other, others);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"RotateKey", "RevokeKey"})
-  void anOperatorCanSpareThem(String remedy) {
+  void aCallThatDoesNotAskForThatSparesThem(String remedy) {
     var made = madeBy(first);
 
-    end(remedy, first, ",'keepMadeKeys':1");
+    end(remedy, first, "");
 
     assertThat(working(first, made)).containsExactly(made);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7, 8, 9, 10, 12})
+  void aRevocationEndsTheThiefsKeyOrSaysThatItMayNotHave(int replacements) {
+    var leaked = madeBy(first);
+    var washed = wash(leaked, replacements);
+
+    var answer = end("RevokeKey", leaked, ",'orConfirm':1,'endMadeKeys':1");
+
+    assertThat(answer.body().contains("mayHaveLeftKeys")).isEqualTo(!working(washed).isEmpty());
+  }
+
+  @Test
+  @KnownBug("Revoking a key misses those that were made through one that release 0.4.0 deleted")
+  void aLinkThatWasDeletedBeforeTheUpgradeHidesNothing() {
+    var leaked = new TenantKey("LEAKED", Bytes.EMPTY, 1, Scope.ALL, 0, TenantKey.NEVER);
+    var hidden =
+        new TenantKey("HIDDEN", Bytes.EMPTY, 1, Scope.ALL, 0, TenantKey.NEVER)
+            .with(new TenantKey.Traits("DELETED", TenantKey.NEVER, null));
+
+    assertThat(Lineage.madeWith("LEAKED", List.of(leaked, hidden))).containsExactly(hidden);
   }
 
   @Test

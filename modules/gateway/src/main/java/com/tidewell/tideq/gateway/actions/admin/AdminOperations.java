@@ -97,7 +97,7 @@ public final class AdminOperations {
                   ENDS_KEYS,
                   ALWAYS,
                   NOTE,
-                  "accessKey graceSeconds keepMadeKeys goneNodes[]",
+                  "accessKey graceSeconds endMadeKeys goneNodes[]",
                   TenantActions::rotateKey)),
           openTo(
               Duty.TENANTS,
@@ -106,7 +106,7 @@ public final class AdminOperations {
                   ENDS_KEYS,
                   ALWAYS,
                   NOTE,
-                  "accessKey orConfirm keepMadeKeys goneNodes[]",
+                  "accessKey orConfirm endMadeKeys goneNodes[]",
                   TenantActions::revokeKey)),
           openTo(
               Duty.TENANTS,

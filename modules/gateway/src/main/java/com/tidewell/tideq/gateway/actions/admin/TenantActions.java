@@ -173,7 +173,7 @@ final class TenantActions {
                 .addKey(key, owner -> owner.name().equals(name), Issuing.stamp(exchange, name)));
   }
 
-  /** With no grace it is the remedy for a leak, and so ends all that the old key has made. */
+  /** With no grace it is the remedy for a leak, and can end all that the old key has made. */
   static CompletableFuture<Result> rotateKey(Exchange exchange) {
     String oldId = exchange.params().text("accessKey");
     long expirySeconds = expirySeconds(exchange);
@@ -214,7 +214,7 @@ final class TenantActions {
     boolean orConfirm = exchange.params().integer("orConfirm", 0, 1, 0) == 1;
     boolean endsMadeKeys = endsMadeKeys(exchange);
     return tenants(exchange)
-        .revokeKey(id, endsMadeKeys, exchange.stamp(id, endsMadeKeys ? "" : "alone"))
+        .revokeKey(id, endsMadeKeys, exchange.stamp(id, endsMadeKeys ? "made" : ""))
         .exceptionallyCompose(failure ->
             orConfirm
                     && Refusals.unwrap(failure) instanceof RejectedException
@@ -224,13 +224,19 @@ final class TenantActions {
                 : CompletableFuture.failedFuture(failure))
         .thenApply(revoked -> {
           var key = revoked.key();
+          if (key != null) return withEndedKeys(show(key), revoked.madeKeyIds());
+          boolean mayHaveLeftKeys = endsMadeKeys && tenants(exchange).mayHaveForgottenMakers();
           return withEndedKeys(
-              key == null ? out -> out.text("accessKey", id) : show(key), revoked.madeKeyIds());
+              out -> {
+                out.text("accessKey", id);
+                if (mayHaveLeftKeys) out.bool("mayHaveLeftKeys", true);
+              },
+              revoked.madeKeyIds());
         });
   }
 
   private static boolean endsMadeKeys(Exchange exchange) {
-    return exchange.params().integer("keepMadeKeys", 0, 1, 0) == 0;
+    return exchange.params().integer("endMadeKeys", 0, 1, 0) == 1;
   }
 
   private static Result withEndedKeys(Result result, List<String> ids) {
