@@ -35,7 +35,7 @@ On three real nodes with disks of 1,000 MB, 725 used, and one tenant that sent 1
 
 A fourth node that joined under the same load took one snapshot in each of three runs, on four cores that all nodes and the load shared. In one, its move ended after about 100 s, with 173,159 failed attempts. In the other two it had not ended after 120 s, with 207,009 and 281,906. The simulator shared the cores in the first of those, and the machine's load was 49 after the second, whose node was level but had no vote. We did not trace what it waited for. On 0.4.0 the tester saw 16 snapshots and no end.
 
-A slow replica that still gains now sets the pace of the largest tenants, on short disks. A send pays one more pass over its followers, which was not timed.
+A slow replica that still gains now sets the pace of the largest tenants, on short disks, for three minutes at most. At first [one that did not gain did so too](bugs/short-disks-never-caught-up.md#the-fix-let-one-slow-replica-refuse-sends). A send pays one more pass over its followers, which was not timed.
 
 ## Tests
 

@@ -18,6 +18,7 @@ import com.tidewell.tideq.raft.replica.Group;
 import com.tidewell.tideq.raft.replica.RaftReplica;
 import com.tidewell.tideq.raft.replica.Scratch;
 import com.tidewell.tideq.raft.replication.CatchUpLine;
+import com.tidewell.tideq.raft.replication.SlowPeers;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Inspector;
 import com.tidewell.tideq.storage.Storage;
@@ -40,6 +41,7 @@ public final class RaftNode {
   private final Map<Loop, Ticker> tickers = new ConcurrentHashMap<>();
   private final Map<Loop, Scratch> scratches = new ConcurrentHashMap<>();
   private final CatchUpLine catchUpLine = new CatchUpLine();
+  private final SlowPeers slowPeers = new SlowPeers();
   private final SharedQuota pendingBytes;
   private final SharedQuota changedKeyBytes;
   private volatile long rebuildingUntilMillis = Long.MIN_VALUE;
@@ -105,6 +107,10 @@ public final class RaftNode {
 
   public CatchUpLine catchUpLine() {
     return catchUpLine;
+  }
+
+  public SlowPeers slowPeers() {
+    return slowPeers;
   }
 
   public Quota newPendingQuota() {

@@ -13,6 +13,7 @@ import com.tidewell.tideq.cluster.TestCluster;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.simkit.SimLink;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,37 @@ class CatchUpOnShortDisksTest {
     cluster.on(1, node -> node.admin().setDraining(3, true));
 
     demandCatchUpUnderTraffic(4);
+  }
+
+  private void narrowLinksTo(int node, long bytesPerSecond) {
+    var capacity = new SimLink.Capacity(bytesPerSecond, 16 << 10, 384 << 10);
+    for (int peer = 1; peer <= 3; peer++) {
+      if (peer != node) cluster.network.setCapacity(peer, node, capacity);
+    }
+  }
+
+  @Test
+  void followerThatIsSlowerThanTheTrafficStopsNobody() {
+    fillUntilShort(1);
+    narrowLinksTo(3, 25_000);
+
+    runJobs(200);
+
+    assertThat(runJobs(800)).isZero();
+    assertThat(isCloseBehind(3)).isFalse();
+  }
+
+  @Test
+  void snapshotThatIsSlowerThanTheTrafficStopsNobodyForGood() {
+    fillUntilShort(1);
+    cluster.wipe(3);
+    narrowLinksTo(3, 25_000);
+    cluster.start(3);
+
+    runJobs(1_400);
+
+    assertThat(runJobs(400)).isZero();
+    assertThat(isCloseBehind(3)).isFalse();
   }
 
   @ParameterizedTest

@@ -16,7 +16,7 @@ final class CatchUpThrottle {
   private static final double NEW_SHARE = 0.8;
 
   /** The least that a follower must take, as a share of the group's usual pace. */
-  private static final double LEAST_PACE = 0.75;
+  static final double LEAST_PACE = 0.75;
 
   private final int periodTicks;
   private int ticks;

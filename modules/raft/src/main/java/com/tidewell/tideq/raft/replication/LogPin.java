@@ -7,25 +7,20 @@ import com.tidewell.tideq.raft.replica.Core;
 import com.tidewell.tideq.raft.replica.Group;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Keeps the entries that a member which is catching up will need next. A leader knows its
  * followers' needs. But any member may lead next, so the one that lags tells them all. See
  * journal/catching-up-under-changing-leaders.md.
  *
- * <p>What it asks for is kept even if sends must be refused for the room. So it asks only while it
- * gains, and a member that is stuck stops nobody. See journal/room-for-catching-up.md.
+ * <p>What it asks for is kept even if sends must be refused for the room, while its {@link Wish} is
+ * a claim. A member that is stuck does not ask.
  */
 public final class LogPin {
-  /** It outlasts an election, and a pause of the one that lags. */
-  private static final long WISH_MILLIS = 10_000;
-
-  private record Wish(long index, long tick) {}
-
   private final Core<?> core;
   private final Group group;
   private final Map<Integer, Wish> wishes = new TreeMap<>();
-  private long ticks;
 
   public LogPin(Core<?> core) {
     this.core = core;
@@ -40,14 +35,17 @@ public final class LogPin {
   }
 
   public void onAwaits(int node, Awaits awaits) {
-    wishes.put(node, new Wish(awaits.index(), ticks));
+    wishes
+        .computeIfAbsent(node, _ -> new Wish(group, node))
+        .renew(heldIndex(node, awaits.index()), core.log);
     update();
   }
 
   public void tick() {
-    ticks++;
-    if (!wishes.isEmpty())
-      wishes.values().removeIf(wish -> wish.tick < ticks - group.ticks(WISH_MILLIS));
+    if (!wishes.isEmpty()) {
+      wishes.forEach((node, wish) -> wish.tick(pinFor(node, wish) == RaftLog.NO_PIN));
+      wishes.values().removeIf(Wish::hasLapsed);
+    }
     update();
   }
 
@@ -56,20 +54,29 @@ public final class LogPin {
     var leadership = core.leadership();
     long awaited =
         leadership == null ? RaftLog.NO_PIN : leadership.followers.awaitedAfter(baseIndex);
-    long wished = wishes.isEmpty() ? RaftLog.NO_PIN : lowestWish();
+    long wished = wishes.isEmpty() ? RaftLog.NO_PIN : lowestOf(_ -> true);
+    long claimed = wishes.isEmpty() ? RaftLog.NO_PIN : lowestOf(Wish::isClaim);
     core.log.pin(Math.min(awaited, wished));
-    group.storage.claimFrom(core.log.addressAfter(wished));
+    group.storage.claimFrom(core.log.addressAfter(claimed));
+  }
+
+  private long lowestOf(Predicate<Wish> counts) {
+    long lowest = RaftLog.NO_PIN;
+    for (var wish : wishes.entrySet()) {
+      if (counts.test(wish.getValue()))
+        lowest = Math.min(lowest, pinFor(wish.getKey(), wish.getValue()));
+    }
+    return lowest;
+  }
+
+  private long pinFor(int node, Wish wish) {
+    return core.log.pinFor(heldIndex(node, wish.index()));
   }
 
   /** A wish outlasts its need, so a leader goes by what the member has acknowledged since. */
-  private long lowestWish() {
+  private long heldIndex(int node, long askedIndex) {
     var leadership = core.leadership();
-    long lowest = RaftLog.NO_PIN;
-    for (var wish : wishes.entrySet()) {
-      var follower = leadership == null ? null : leadership.followers.find(wish.getKey());
-      long heldIndex = Math.max(wish.getValue().index, follower == null ? 0 : follower.syncedIndex);
-      lowest = Math.min(lowest, core.log.pinFor(heldIndex));
-    }
-    return lowest;
+    var follower = leadership == null ? null : leadership.followers.find(node);
+    return Math.max(askedIndex, follower == null ? 0 : follower.syncedIndex);
   }
 }
