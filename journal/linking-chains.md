@@ -71,3 +71,8 @@ A tester (a model) broke it five ways on real processes.
 - A site that neither reaches the store nor answers the command serves on. The cluster must not wait for its store.
 - Only each chain's last cut is read. A key that a return to a cold copy has revived *within* one chain is as the live site has it.
 - Withdrawn grants in policies are not carried back.
+
+## A repeat stopped the new site
+
+A tester (a model) ran one host's command again, with `--old-site-is-off` and an empty directory, after the new site had begun its own backup. The flag overrode the doubt about a site at the new addresses, and the seal stopped it. 0.4.0 spared it, and its test had gone with the old seal.
+Under any such doubt the new addresses are now asked, and a node that answers refuses the restore. `SiteBackupTest.aRepeatOfARestoreSparesTheSiteThatItHasMade` shows it.

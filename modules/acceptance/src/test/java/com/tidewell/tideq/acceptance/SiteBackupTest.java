@@ -267,6 +267,26 @@ class SiteBackupTest {
         .anyMatch(chain -> Files.exists(chain.toPath().resolve(name)));
   }
 
+  @Test
+  void aRepeatOfARestoreSparesTheSiteThatItHasMade() throws Exception {
+    var store = Files.createDirectory(dir.resolve("store"));
+    try (var old = DevCluster.start(1, "--shards", "1")) {
+      old.run("backup", "start", "--to", store, "--every=1").succeeds();
+      var restore = restoring(old, store.toString(), 1, "--old-site-is-off", "--node=1");
+      restore.add("--at=" + newestCut(old));
+      old.kill(1);
+      Program.run(restore.toArray()).succeeds();
+
+      try (var site = startRestored(1)) {
+        site.run("backup", "start", "--to", store, "--every=1").succeeds();
+        restore.set(restore.indexOf("--dir") + 1, dir.resolve("again"));
+
+        assertThat(Program.run(restore.toArray()).fails()).contains("Nothing was sealed");
+        var _ = bytesOfNextCut(site);
+      }
+    }
+  }
+
   private static long sentBy(DevCluster site, String tenant) {
     return site.admin("GetUsage", Map.of("tenant", tenant)).findValues("sent").stream()
         .mapToLong(JsonNode::asLong)

@@ -31,6 +31,12 @@ record OldSite(Set<URI> endpoints, Trust trust, Credentials admin) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(500);
 
+  List<URI> serving() {
+    try (var client = new Client(1, trust)) {
+      return serving(Maps.toMap(endpoints, client::connection));
+    }
+  }
+
   /** Gives those that still answer when they should long have seen the seal. */
   List<URI> awaitStop(Runnable whileWaiting) {
     try (var client = new Client(1, trust)) {

@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -177,6 +178,7 @@ final class RestoreSiteCommand implements Callable<Integer> {
       UserException.require(
           doubt.isEmpty() || isOldSiteOff,
           "the old site may serve on: " + doubt + ". " + IF_IT_IS_OFF);
+      if (!doubt.isEmpty()) requireNewAddressesSilent(old, site);
       requireRestorable(cut, site, trail.isLastRestoredAt(site.addresses()));
       // A node of 0.4.0 lets a wanted cut expire.
       var _ = chosen.read();
@@ -215,12 +217,26 @@ final class RestoreSiteCommand implements Callable<Integer> {
             .formatted(Iterables.limit(serving, MOST_NAMED), IF_IT_IS_OFF));
   }
 
+  /** The operator's word is of the old site. What serves there is one that a restore has made. */
+  private void requireNewAddressesSilent(Founding old, NewSite site) throws IOException {
+    var endpoints = new TreeSet<URI>();
+    site.members().forEach(member -> endpoints.add(URI.create(member.endpoint())));
+    var serving = nodesAt(endpoints, old).serving();
+    UserException.require(
+        serving.isEmpty(),
+        "this cluster serves at %s, which a seal would stop. Nothing was sealed. To give it a missing node, start that with an empty data/.".formatted(Iterables.limit(serving, MOST_NAMED)));
+  }
+
   private OldSite oldSite(Trail trail, Founding old, NewSite site) throws IOException {
     var endpoints = new TreeSet<URI>();
     for (var address : oldAddresses(trail.allHolders(), old)) {
       if (address.contains("://")) endpoints.add(URI.create(address));
     }
     site.members().forEach(member -> endpoints.remove(URI.create(member.endpoint())));
+    return nodesAt(endpoints, old);
+  }
+
+  private OldSite nodesAt(Set<URI> endpoints, Founding old) throws IOException {
     var file = oldClusterFile(old);
     return new OldSite(
         endpoints,
