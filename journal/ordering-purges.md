@@ -57,3 +57,10 @@ A tenant that `catalog restore` has brought back has a new revision, and must st
 - A search reads the lists of 36 minutes before the purge, where it read one minute's: a retry may finish a purge so late. That was not timed against S3.
 - Two purges at once are not joined if one is held up for longer than a cut, or if sends between them leave no part in which the later was first. The later one's share is then restored, and `--until` gives the other's.
 - Messages on their way to a dead-letter queue [are not restored](undoing-a-purge.md#left).
+
+## A tenant that was brought back
+
+A tester (a model) found that knowing it by its keys refused it twice, where 0.4.0 did not.
+
+- **Its removal's own deletion** was denied. A removal drops the keys before the queues, and starts a cut, so neither of the two cuts beside the deletion had the tenant. Up to 16 earlier cuts are now asked, but only for that very queue, by its ID: a namesake may have come between. `RestoreQueueTest.aTenantThatIsBroughtBackGetsWhatItsRemovalTook` shows it.
+- **Open:** after a rotation the cut and the catalog's backup share no key. `catalog restore` would have to keep the former creation's revision, which its file lacks. The fix stays, since a refusal is better than a stranger's reading.

@@ -7,6 +7,8 @@ import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Client;
 import com.tidewell.tideq.client.Outcome;
+import com.tidewell.tideq.simkit.KnownBug;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -212,6 +214,50 @@ class RestoreQueueTest {
       cluster.run("tenant", "resume", name).succeeds();
       assertThat(cluster.run(atCut).succeeds()).contains("Restored 1 message");
       assertThat(cluster.run(purged).succeeds()).contains("Restored 1 message");
+    }
+  }
+
+  @Test
+  void aTenantThatIsBroughtBackGetsWhatItsRemovalTook(@TempDir Path store, @TempDir Path elsewhere)
+      throws Exception {
+    assertThat(restoreAfterARemoval(store, elsewhere, /* rotates= */ false).succeeds())
+        .contains("Restored 1 message");
+  }
+
+  @Test
+  @KnownBug(
+      "A tenant that `catalog restore` brings back is refused its messages if its keys changed after that backup")
+  void soDoesOneWhoseKeyWasRotatedSinceTheCatalogsBackup(
+      @TempDir Path store, @TempDir Path elsewhere) throws Exception {
+    assertThat(restoreAfterARemoval(store, elsewhere, /* rotates= */ true).output())
+        .contains("Restored 1 message");
+  }
+
+  private static Program restoreAfterARemoval(Path store, Path elsewhere, boolean rotates)
+      throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1");
+        var former = new Tenant(cluster)) {
+      former.send(former.createQueue("jobs"), "order");
+      var saved = elsewhere.resolve("catalog.json");
+      cluster.run("catalog", "backup", saved).succeeds();
+      if (rotates)
+        cluster
+            .run("key", "rotate", former.credentials().accessKey(), "--grace-seconds=0")
+            .succeeds();
+      cluster.run("backup", "start", "--to", store, "--every=1").succeeds();
+      String name = former.name();
+      cluster.run("tenant", "remove", name, "--now", "--yes").succeeds();
+      DevCluster.await("its queue is gone", () -> isRestored(cluster, saved, name));
+      cluster.run("tenant", "resume", name).succeeds();
+      return cluster.run("backup", "restore-queue", name + "/jobs", "--into=y", "--before-purge");
+    }
+  }
+
+  private static boolean isRestored(DevCluster cluster, Path saved, String tenant) {
+    try {
+      return cluster.run("catalog", "restore", saved, "--tenant", tenant, "--yes").status() == 0;
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
     }
   }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.backup.restore;
 
+import com.google.common.collect.Iterables;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.SavedQueue;
@@ -11,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyIds those of the tenant that asks
  */
 record QueueSearch(Shelf shelf, SavedQueue wanted, List<String> keyIds) {
+  private static final int MOST_CUTS_OF_A_REMOVAL = 16;
+
   /** One part of the queue in one cut, with the purge that has closed it there, if any. */
   record Source(Shelf.Entry cut, int shard, long subject, @Nullable PurgeNote purge) {}
 
@@ -31,6 +35,16 @@ record QueueSearch(Shelf shelf, SavedQueue wanted, List<String> keyIds) {
     for (var chain : shelf.chains())
       chain.cuts().forEach(time -> cuts.add(new Shelf.Entry(chain, time)));
     return wanted.isBeforePurge() ? beforePurge(cuts) : inCut(cuts);
+  }
+
+  /** A tenant's removal takes its keys some cuts before its queues. */
+  private Optional<SavedCatalog> lastWithQueue(List<Shelf.Entry> cuts, long queueId)
+      throws IOException {
+    for (var cut : Iterables.limit(cuts.reversed(), MOST_CUTS_OF_A_REMOVAL)) {
+      var catalog = SavedCatalog.in(cut, wanted, keyIds);
+      if (catalog.hasQueue(queueId)) return Optional.of(catalog);
+    }
+    return Optional.empty();
   }
 
   private Plan inCut(List<Shelf.Entry> cuts) throws IOException {
@@ -76,7 +90,9 @@ record QueueSearch(Shelf shelf, SavedQueue wanted, List<String> keyIds) {
       catalogs.add(SavedCatalog.in(cuts.get(i), wanted, keyIds));
     long queueId = first.note().queue().id();
     if (catalogs.stream().noneMatch(each -> each.isCallers(queueId, first.subject())))
-      throw noPurge(history);
+      catalogs.add(
+          lastWithQueue(cuts.subList(0, Math.max(0, first.index() - 1)), queueId)
+              .orElseThrow(() -> noPurge(history)));
     String time = textOf(purge.timeMillis());
     var gap = history.gapAfter(purge);
     if (gap != null)

@@ -44,9 +44,12 @@ record SavedCatalog(@Nullable QueueEntry entry, long creation) {
 
   /** A subject that was made before the tenant is an earlier one's, unless it was handed over. */
   boolean isCallers(long queueId, long subject) {
-    return Part.revisionOf(subject) > creation
-        || (entry != null
-            && entry.phase() != QueueEntry.Phase.DELETING
-            && entry.queue().owner().id() == queueId);
+    return Part.revisionOf(subject) > creation || hasQueue(queueId);
+  }
+
+  boolean hasQueue(long queueId) {
+    return entry != null
+        && entry.phase() != QueueEntry.Phase.DELETING
+        && entry.queue().owner().id() == queueId;
   }
 }

@@ -224,7 +224,8 @@ final class RestoreSiteCommand implements Callable<Integer> {
     var serving = nodesAt(endpoints, old).serving();
     UserException.require(
         serving.isEmpty(),
-        "this cluster serves at %s, which a seal would stop. Nothing was sealed. To give it a missing node, start that with an empty data/.".formatted(Iterables.limit(serving, MOST_NAMED)));
+        "this cluster serves at %s, which a seal would stop. Nothing was sealed. To give it a missing node, start that with an empty data/."
+            .formatted(Iterables.limit(serving, MOST_NAMED)));
   }
 
   private OldSite oldSite(Trail trail, Founding old, NewSite site) throws IOException {
