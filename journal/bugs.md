@@ -106,6 +106,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 
 ## Fixed
 
+- [An issuer whose answer trickled hung its tokens](bugs/trickling-issuer-hung-tokens.md)
 - [Roles' sessions filled a small node's heap](bugs/sessions-filled-the-heap.md)
 - [A stopping node left nearly every lead to one peer](bugs/stopping-node-piled-its-leads.md)
 - [`salvage` called a copy whole, and had left messages out](bugs/salvage-called-a-part-whole.md)

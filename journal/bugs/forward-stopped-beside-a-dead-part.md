@@ -15,3 +15,5 @@ The first version put a resumed batch aside again if its fresh renewal was late 
 **Cost.** A batch that was put aside may wait for the worker's next job to end. A finished job that comes back uses up a receive. As before, another command may run it if its lease lapses.
 
 **Tests.** `WorkerTest.otherJobsGoOnBesideADeadPartAndNoneRunsTwice`, `aFinishedJobThatComesBackIsDeletedAndItsGroupGoesOn` and `aJobRunsThoughEveryAnswerIsLate`.
+
+**Open, with no test.** A tester (a model) cut a command off for longer than its lease while jobs finished on their last allowed receive. Its own receives then raced its late deletes, and moved 12 and 5 of 18 finished jobs to the dead-letter queue. 0.4.0 moved 6, and the code before this fix none. The fix stays, since 0.4.0 has this fault and not the one that it ends. To try: after a failed receive, hurry the late deletes before receiving again.

@@ -1,6 +1,9 @@
 package com.tidewell.tideq.gateway.federation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.base.CharMatcher;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -20,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class IssuerKeys {
   private static final Logger LOG = LoggerFactory.getLogger(IssuerKeys.class);
   private static final int PATIENCE_MILLIS = 4_000;
+  private static final long FETCH_MILLIS = 2 * PATIENCE_MILLIS;
   private static final int MOST_DOCUMENT_BYTES = 256 << 10;
   private static final long FRESH_MILLIS = 5 * 60_000;
 
@@ -50,7 +54,8 @@ final class IssuerKeys {
   private final ReentrantLock fetching = new ReentrantLock();
   private volatile Known known = new Known(List.of(), LONG_AGO, false);
   private volatile long failedMillis = LONG_AGO;
-  private long lastTryMillis = LONG_AGO;
+  private volatile boolean isFetching;
+  private volatile long lastTryMillis = LONG_AGO;
   private long tryBeforeMillis = LONG_AGO;
 
   IssuerKeys(Issuer.Address address) {
@@ -75,15 +80,21 @@ final class IssuerKeys {
 
   /** Gives the same ones if they have been fetched too often. */
   Known laterThan(Known seen, long nowMillis) {
-    fetching.lock();
+    // A read's timeout does not end a fetch whose answer trickles, so that counts as an outage.
+    long waitMillis = Math.clamp(lastTryMillis + FETCH_MILLIS - nowMillis, 0, FETCH_MILLIS);
+    if (!Uninterruptibles.tryLockUninterruptibly(
+        fetching, isFetching ? waitMillis : FETCH_MILLIS, MILLISECONDS))
+      return new Known(seen.keys, seen.fetchedMillis, false);
     try {
       if (known.equals(seen) && nowMillis - tryBeforeMillis >= REFETCH_MILLIS) {
         tryBeforeMillis = lastTryMillis;
         lastTryMillis = nowMillis;
+        isFetching = true;
         known = fetchKeys(nowMillis);
       }
       return known;
     } finally {
+      isFetching = false;
       fetching.unlock();
     }
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -20,10 +21,12 @@ import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.tidewell.tideq.api.Role;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import com.tidewell.tideq.simkit.KnownBug;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
@@ -47,6 +50,8 @@ class IssuersTest {
   private volatile ECKey key;
   private volatile String oddKey = "";
   private long elapsedMillis;
+  private final CompletableFuture<Boolean> isTrickling = new CompletableFuture<>();
+  private volatile boolean trickles;
   private HttpServer provider;
   private Role role;
 
@@ -59,6 +64,7 @@ class IssuersTest {
     provider.createContext(
         "/",
         call -> {
+          if (trickles) trickle(call);
           answering.join();
           fetches.incrementAndGet();
           String text =
@@ -70,6 +76,16 @@ class IssuersTest {
           call.close();
         });
     provider.start();
+  }
+
+  private void trickle(HttpExchange call) throws IOException {
+    call.sendResponseHeaders(200, 0);
+    while (!answering.isDone()) {
+      call.getResponseBody().write(' ');
+      call.getResponseBody().flush();
+      isTrickling.complete(true);
+      Uninterruptibles.sleepUninterruptibly(100, MILLISECONDS);
+    }
   }
 
   @AfterEach
@@ -211,6 +227,21 @@ class IssuersTest {
     var burst = IntStream.range(0, 20).mapToObj(_ -> laterOutcome(old)).toList();
 
     assertThat(burst).map(CompletableFuture::join).containsOnly("InvalidIdentityToken");
+  }
+
+  @Test
+  void anIssuerWhoseAnswerTricklesCountsAsDown() throws Exception {
+    var token = signed(claims(), key);
+    assertThat(outcome(token)).isEmpty();
+    elapsedMillis += 5 * 60_000;
+    answering = new CompletableFuture<>();
+    trickles = true;
+    var _ = laterOutcome(token);
+    isTrickling.join();
+
+    elapsedMillis += 8_000;
+
+    assertThat(laterOutcome(token).get(10_000, MILLISECONDS)).isEmpty();
   }
 
   @Test
