@@ -1,6 +1,8 @@
 package com.tidewell.tideq.raft.replication;
 
 import com.tidewell.tideq.raft.replica.Group;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds new entries to a little less than a lagging follower takes, so that it gains on them.
@@ -9,6 +11,8 @@ import com.tidewell.tideq.raft.replica.Group;
  * those. One that is much slower is left behind, since waiting for it would be an outage.
  */
 final class CatchUpThrottle {
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUpThrottle.class);
+
   /** A follower is watched for this long at a time, so a short lag holds nothing back. */
   private static final int PERIOD_SECONDS = 5;
 
@@ -18,6 +22,8 @@ final class CatchUpThrottle {
   /** The least that a follower must take, as a share of the group's usual pace. */
   static final double LEAST_PACE = 0.75;
 
+  private final int group;
+  private final int follower;
   private final int periodTicks;
   private int ticks;
   private long lastAtStart;
@@ -30,7 +36,9 @@ final class CatchUpThrottle {
   private double entriesPerTick = Double.POSITIVE_INFINITY;
   private double limitIndex = Double.POSITIVE_INFINITY;
 
-  CatchUpThrottle(Group group) {
+  CatchUpThrottle(Group group, int follower) {
+    this.group = group.id;
+    this.follower = follower;
     periodTicks = group.ticks(1000L * PERIOD_SECONDS);
   }
 
@@ -56,7 +64,17 @@ final class CatchUpThrottle {
   }
 
   private void judge(long written, long taken, long backlog) {
-    if (!heldBack) usualEntries = written;
+    if (heldBack)
+      LOG.info(
+          "Group {} has held new entries back for node {}, which lacks {}: {} came in {} s, where {} were usual, and it took {}",
+          group,
+          follower,
+          backlog,
+          written,
+          PERIOD_SECONDS,
+          usualEntries,
+          taken);
+    else usualEntries = written;
     boolean farBehind = heldBack || backlog > usualEntries / PERIOD_SECONDS;
     boolean withinReach = usualEntries > 0 && taken >= LEAST_PACE * usualEntries;
     // A limit above the mean pace would still hold back every burst.

@@ -81,7 +81,7 @@ public final class Progress {
     this.node = node;
     this.nextIndex = nextIndex;
     this.streamedAfter = nextIndex - 1;
-    catchUpThrottle = new CatchUpThrottle(group);
+    catchUpThrottle = new CatchUpThrottle(group, node);
     readAhead = new ReadAhead(group, log);
   }
 
