@@ -111,6 +111,11 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** The same for the one thread that runs this loop. Safe for any thread. */
+  default double threadLoad() {
+    return load();
+  }
+
   /**
    * For end-of-turn work: how long its thread has worked since the last turn came to that point.
    */

@@ -118,6 +118,11 @@ public final class LoopGroup {
     return load;
   }
 
+  /** See {@link Loop#threadLoad}. It is read without the lock, and may be one review old. */
+  double loadOf(int thread) {
+    return foregroundLoads[thread];
+  }
+
   int size() {
     return loops.size();
   }

@@ -163,6 +163,11 @@ final class MovableLoop implements Loop {
   }
 
   @Override
+  public double threadLoad() {
+    return group.loadOf(host.index());
+  }
+
+  @Override
   public long cpuMillis() {
     return THREADS.getCurrentThreadCpuTime() / 1_000_000;
   }

@@ -2,11 +2,12 @@ package com.tidewell.tideq.cluster.control;
 
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.control.BusyQueues.Need;
 import com.tidewell.tideq.cluster.directory.DeepQueues;
 import com.tidewell.tideq.cluster.directory.LaneDirectory;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
@@ -14,22 +15,17 @@ import com.tidewell.tideq.cluster.placement.Placement;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * On the catalog's leader, widens the {@link BusyQueues} that stay busy, and the {@link
- * DeepQueues}. A part is never taken away again, so it asks more of a queue than the advice to an
- * operator does.
+ * DeepQueues}. A part is never taken away again, so a need must last, on a sound cluster.
  */
 public final class AutoWidener {
-  /**
-   * A leader this busy has calls waiting. What it serves is then less than what is asked of it, so
-   * no rate can say whether it carries its queue.
-   */
-  static final double SATURATED_LOAD = 0.8;
-
   /** A shorter burst is over before more parts could repay what they cost for good. */
   private static final long LASTING_MILLIS = 30_000;
+
+  /** For an urgent need, which so takes two surveys in a row. */
+  private static final long URGENT_MILLIS = 1_500;
 
   /** A queue's rate is unknown for some seconds after its lead has moved. */
   private static final long MOST_GAP_MILLIS = 8_000;
@@ -38,7 +34,10 @@ public final class AutoWidener {
    * Receives go to all parts alike, so the messages of a backlog would be overtaken by new ones,
    * and might wait until their retention ends.
    */
-  private static final long MOST_BACKLOG_SECONDS = 10;
+  private static final long MOST_BACKLOG_MILLIS = 10_000;
+
+  /** A bulk load shows by a backlog of all that it has sent, however lately it began. */
+  private static final int STREAK_TIMES_BACKLOG = 2;
 
   /** Trades of replicas even out shards that are less far apart. */
   private static final int DEEP_TIMES_MEAN = 2;
@@ -50,12 +49,34 @@ public final class AutoWidener {
   private static final int DEEP_WIDENING = 4;
 
   /**
-   * A time in which a queue has stayed busy, and has saturated one leader after another. A leader
-   * that is saturated passes the lead on, and the next may take half a minute to look so.
+   * A time in which a queue has stayed busy, and has pressed one leader after another. A lead may
+   * move, and the next leader take half a minute to look so.
    */
-  private record Streak(long version, long sinceMillis, long saturatedMillis, long busyMillis) {
+  private static final class Streak {
+    final long version;
+    final long sinceMillis;
+    long busyMillis;
+    long neededMillis;
+    long urgentSinceMillis = Long.MAX_VALUE;
+
+    Streak(long version, long now) {
+      this.version = version;
+      sinceMillis = now;
+    }
+
     boolean isOver(long now) {
-      return now - busyMillis > MOST_GAP_MILLIS || now - saturatedMillis > LASTING_MILLIS;
+      return now - busyMillis > MOST_GAP_MILLIS || now - neededMillis > LASTING_MILLIS;
+    }
+
+    void note(Need need, long now) {
+      busyMillis = now;
+      if (need != Need.NONE) neededMillis = now;
+      urgentSinceMillis = need == Need.URGENT ? Math.min(urgentSinceMillis, now) : Long.MAX_VALUE;
+    }
+
+    boolean hasLasted(long now) {
+      return neededMillis == now
+          && (now - sinceMillis >= LASTING_MILLIS || urgentSinceMillis <= now - URGENT_MILLIS);
     }
   }
 
@@ -64,6 +85,7 @@ public final class AutoWidener {
   private final DeepQueues deepQueues;
   private final LaneDirectory directory;
   private final Map<QueueName, Streak> streaks = new HashMap<>();
+  private final Stalls stalls = new Stalls();
   private long searchDueMillis;
 
   /** The directory is that of the home loop. */
@@ -71,13 +93,14 @@ public final class AutoWidener {
     this.catalog = catalog;
     this.directory = directory;
     deepQueues = directory.deepQueues();
-    busyQueues = new BusyQueues(catalog.tables(), index);
+    busyQueues = new BusyQueues(catalog, index);
   }
 
   void review(Survey survey, long now) {
-    int widest = widest(survey);
-    widenBusy(survey, widest, now);
-    if (widest > 1 && now >= searchDueMillis) widenDeep(survey, widest, now);
+    stalls.review(survey, catalog.topology().shards(), now);
+    boolean mayWiden = mayWiden(survey);
+    widenBusy(survey, mayWiden, now);
+    if (mayWiden && now >= searchDueMillis) widenDeep(survey, busyQueues.widest(), now);
   }
 
   private void widenDeep(Survey survey, int widest, long now) {
@@ -87,12 +110,9 @@ public final class AutoWidener {
         found -> {
           searchDueMillis = now + LASTING_MILLIS;
           for (var queue : found) {
-            int width =
-                Math.min(
-                    DEEP_WIDENING * queue.parts().size(),
-                    Math.min(widest, QueueSettings.MAX_WIDTH));
+            int width = Math.min(DEEP_WIDENING * queue.parts().size(), widest);
             // To be overtaken is the lesser harm for a backlog that would stop all sends.
-            if (width > queue.parts().size() && settled(QueueName.of(queue)) != null)
+            if (width > queue.parts().size() && isSettled(queue) && queue.formerWidths().isEmpty())
               directory.widen(queue, width, Long.MAX_VALUE);
           }
         });
@@ -119,57 +139,54 @@ public final class AutoWidener {
         > nodes.size() / 2;
   }
 
-  private void widenBusy(Survey survey, int widest, long now) {
+  private void widenBusy(Survey survey, boolean mayWiden, long now) {
+    var verdicts = busyQueues.verdicts(survey);
     streaks.values().removeIf(streak -> streak.isOver(now));
-    busyQueues
-        .byName(survey)
-        .forEach((name, busy) -> {
-          var queue = settled(name);
-          // Only a doubling is worth its look-ups, and so a queue is widened a few times at most.
-          if (queue == null || busy.advisedWidth() < 2 * busy.width()) return;
-          int width = Math.min(busy.advisedWidth(), widest);
-          // Survivors may be saturated only for the fault that keeps the queue from being widened.
-          boolean saturates =
-              width > busy.width()
-                  && queue.parts().stream().anyMatch(part -> survey.isSaturated(part.shard()));
-          if (hasLasted(name, queue, saturates, now)) {
-            streaks.remove(name);
-            directory.widen(queue, width, MOST_BACKLOG_SECONDS * busy.sendsPerSecond());
-          }
-        });
+    streaks.forEach((name, streak) -> {
+      if (!verdicts.containsKey(name)) streak.urgentSinceMillis = Long.MAX_VALUE;
+    });
+    verdicts.forEach((name, verdict) -> {
+      var queue = verdict.queue();
+      // Survivors may be pressed only by the fault that keeps the queue from being widened.
+      var need = mayWiden ? discounted(verdict) : Need.NONE;
+      var streak = streaks.get(name);
+      if (streak == null || streak.version != queue.version()) {
+        if (need == Need.NONE) return;
+        streak = new Streak(queue.version(), now);
+        streaks.put(name, streak);
+      }
+      streak.note(need, now);
+      if (!streak.hasLasted(now) || !isSettled(queue)) return;
+      long backlogMillis =
+          Math.min(MOST_BACKLOG_MILLIS, (now - streak.sinceMillis) / STREAK_TIMES_BACKLOG);
+      directory.widen(queue, verdict.width(), backlogMillis * verdict.sendsPerSecond() / 1000);
+    });
   }
 
-  /** The queue, unless a change or the look-ups of a widening are still under way. */
-  private @Nullable Queue settled(QueueName name) {
-    var entry = catalog.tables().queues.get(name);
-    if (entry == null || entry.phase() != QueueEntry.Phase.SETTLED) return null;
-    return entry.queue().formerWidths().isEmpty() ? entry.queue() : null;
+  /** Sends that meet a stall are repeated, and the rush after it is no reason for haste. */
+  private Need discounted(BusyQueues.Verdict verdict) {
+    var shards = verdict.queue().parts().stream().map(Part::shard).toList();
+    if (shards.stream().anyMatch(stalls::isUnderWay)) return Need.NONE;
+    boolean mayBeRush = shards.stream().anyMatch(stalls::mayBeCatchingUp);
+    return mayBeRush && verdict.need() == Need.URGENT ? Need.IF_IT_LASTS : verdict.need();
   }
 
-  private boolean hasLasted(QueueName name, Queue queue, boolean saturates, long now) {
-    var earlier = streaks.get(name);
-    if (earlier == null || earlier.version != queue.version()) {
-      if (saturates) streaks.put(name, new Streak(queue.version(), now, now, now));
-      return false;
-    }
-    long saturatedMillis = saturates ? now : earlier.saturatedMillis;
-    streaks.put(name, new Streak(earlier.version, earlier.sinceMillis, saturatedMillis, now));
-    return saturates && now - earlier.sinceMillis >= LASTING_MILLIS;
+  private boolean isSettled(Queue queue) {
+    var entry = catalog.tables().queues.get(QueueName.of(queue));
+    return entry != null && entry.phase() == QueueEntry.Phase.SETTLED;
   }
 
   /**
-   * One part for each node at most. None is added where every node stores every message anyway, or
-   * during a fault: a new part might be on the next shard to fail.
+   * No part is added where every node stores every message anyway, or during a fault: it might be
+   * on the next shard to fail. A lead that is only changing hands is no fault.
    */
-  private int widest(Survey survey) {
+  private boolean mayWiden(Survey survey) {
     var topology = catalog.topology();
     var hosts =
         topology.members().stream().filter(member -> member.role() == Member.Role.ACTIVE).toList();
-    boolean sound =
-        hosts.stream().allMatch(member -> survey.isUp(member.id()))
-            && IntStream.range(0, topology.shards()).allMatch(survey::isLed);
-    return sound && hosts.size() > Placement.REPLICAS
-        ? Math.min(hosts.size(), topology.shards())
-        : 1;
+    return hosts.size() > Placement.REPLICAS
+        && hosts.stream().allMatch(member -> survey.isUp(member.id()))
+        && IntStream.range(0, topology.shards())
+            .noneMatch(shard -> stalls.isUnderWay(shard) && !survey.isLed(shard));
   }
 }

@@ -71,7 +71,7 @@ public final class LaneAdmin implements Admin {
     this.topology = catalog.topology();
     this.index = index;
     this.control = control;
-    busyQueues = new BusyQueues(tables, index);
+    busyQueues = new BusyQueues(catalog, index);
     recent = new RecentCalls(loop, catalog);
     roster = new Roster(catalog);
     shardAdder = new ShardAdder(catalog, control);

@@ -48,6 +48,11 @@ public record Report(
     return "recoveringShard" + shard;
   }
 
+  /** The vital that is there while that shard's sends put any {@link Pressure} on the node. */
+  static String pressure(int shard) {
+    return "pressureOfShard" + shard;
+  }
+
   /** The vital that is there while the node keeps a diverged replica of that shard. */
   static String diverged(int shard) {
     return "divergedShard" + shard;

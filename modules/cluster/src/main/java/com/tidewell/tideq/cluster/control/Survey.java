@@ -239,11 +239,22 @@ public final class Survey {
     return says(node, Report.LAGGING) ? Standing.LAGGING : Standing.WELL;
   }
 
-  /** Whether a node is saturated that has just served the shard. It may have passed the lead on. */
-  boolean isSaturated(int shard) {
-    return usage().stream()
-        .anyMatch(each ->
-            each.shard() == shard && each.sends().all() > 0 && says(each.node(), Report.SATURATED));
+  /** Whether its loops, disk or links have no time to spare. */
+  boolean isSaturated(int node) {
+    return says(node, Report.SATURATED);
+  }
+
+  /** On a node that has just served the shard. It may have passed the lead on. */
+  Pressure pressure(int node, int shard) {
+    return Pressure.fromVital(vital(node, Report.pressure(shard)));
+  }
+
+  /** Whether it is led, and a majority of its disks work and have room. */
+  boolean takesSends(int shard) {
+    var leader = leader(Groups.stream(shard));
+    return leader != null
+        && isLed(shard)
+        && leader.status().hasMajority(voter -> canWrite(voter) && !isFull(voter));
   }
 
   private boolean isRecovering(int shard) {

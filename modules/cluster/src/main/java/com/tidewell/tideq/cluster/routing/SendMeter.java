@@ -28,10 +28,11 @@ public final class SendMeter {
     }
   }
 
-  private record Window(Reading reading, long endMillis) {}
+  private record Window(Reading reading, boolean wereHeldBack, long endMillis) {}
 
-  private volatile Window last = new Window(Reading.IDLE, 0);
+  private volatile Window last = new Window(Reading.IDLE, false, 0);
   private long all;
+  private long heldBack;
   private long watched;
   private long ofWatched;
   private long candidate;
@@ -43,9 +44,16 @@ public final class SendMeter {
     return nowMillis - window.endMillis > KEPT_MILLIS ? Reading.IDLE : window.reading;
   }
 
-  void count(long subject, int messages, long nowMillis) {
+  /** Whether most of those sends came from busy routers, or met a line. Safe for any thread. */
+  public boolean wereHeldBack(long nowMillis) {
+    var window = last;
+    return nowMillis - window.endMillis <= KEPT_MILLIS && window.wereHeldBack;
+  }
+
+  void count(long subject, int messages, boolean isHeldBack, long nowMillis) {
     if (Math.abs(nowMillis - last.endMillis) >= WINDOW_MILLIS) endWindow(nowMillis);
     all += messages;
+    if (isHeldBack) heldBack += messages;
     if (subject == watched) ofWatched += messages;
     lead += subject == candidate ? messages : -messages;
     if (lead < 0) {
@@ -56,10 +64,11 @@ public final class SendMeter {
 
   private void endWindow(long nowMillis) {
     long millis = Math.abs(nowMillis - last.endMillis);
-    last =
-        new Window(new Reading(all * 1000 / millis, watched, ofWatched * 1000 / millis), nowMillis);
+    var reading = new Reading(all * 1000 / millis, watched, ofWatched * 1000 / millis);
+    last = new Window(reading, 2 * heldBack > all, nowMillis);
     watched = candidate;
     all = 0;
+    heldBack = 0;
     ofWatched = 0;
     lead = 0;
   }

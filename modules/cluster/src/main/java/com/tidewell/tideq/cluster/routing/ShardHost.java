@@ -131,8 +131,11 @@ public final class ShardHost {
     boolean leads = state.isLeader();
     if (leads) work.count(head);
     if (ask.isRouterBusy) credit.countAsBusy(attempt.node, attempt.lane);
-    if (head.kind() == CallKind.SEND)
-      sends.count(ask.subject, head.count(), transport.loop().nowMillis());
+    // A router's repeats are no more traffic.
+    if (head.kind() == CallKind.SEND && attempt.number == 1) {
+      boolean isHeldBack = ask.isRouterBusy || !transport.admission().isEmpty();
+      sends.count(ask.subject, head.count(), isHeldBack, transport.loop().nowMillis());
+    }
     // Log time stands still between two terms, so an earlier one's deadline may hold though its
     // caller has given up. A router that still waits asks again.
     if (!leads || ask.term != term || !Deadlines.isPlausible(ask, head.waitMillis(), engine)) {

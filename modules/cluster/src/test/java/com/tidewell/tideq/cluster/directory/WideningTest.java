@@ -139,12 +139,15 @@ class WideningTest {
 
   @Test
   void statusNamesAQueueUntilItIsWideEnough() {
+    assertThat(busyUnderLoad(narrow)).as("while its leader has time to spare").isEmpty();
+
+    cluster.running().forEach(id -> cluster.process(id).setLoad(0.6));
     assertThat(busyUnderLoad(narrow))
         .singleElement()
         .satisfies(busy -> {
           assertThat(busy.name()).isEqualTo("jobs");
           assertThat(busy.sendsPerSecond()).isBetween(3_500L, 4_500L);
-          assertThat(busy.advisedWidth()).isEqualTo(6);
+          assertThat(busy.advisedWidth()).isEqualTo(3);
         });
     assertThat(busyUnderLoad(widen(3))).isEmpty();
   }
