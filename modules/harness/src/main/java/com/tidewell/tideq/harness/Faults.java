@@ -112,7 +112,7 @@ public final class Faults implements Callable<Integer> {
   @Command(
       description =
           "Records mixed traffic on a running cluster while you make the faults. When the time is"
-              + " up it waits for the cluster to be healthy, drains its queues and checks.")
+              + " up it waits for the cluster to serve, drains its queues and checks.")
   int record(
       @Option(
               names = "--cluster",

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.DeserializationFeature;
@@ -189,26 +190,30 @@ public final class Admin {
 
   /** The status, once every group has a leader that is up. */
   public Status status() {
-    return Wait.toGet("leaders", () -> statusFrom(wire.anyNode()).filter(Admin::isLed));
+    return Wait.toGet("leaders", () -> statusFrom(wire.anyNode()).filter(s -> s.outages().isEmpty()));
   }
 
-  private static boolean isLed(Status status) {
-    var up = status.nodes().stream().filter(Status.Node::up).map(Status.Node::id).toList();
-    return status.groups().stream().allMatch(group -> up.contains(group.leader()));
+  /** Waits until every node serves, and sees every group led. Other load cannot put that off. */
+  public void awaitService() {
+    awaitNo(Status::outages, "the cluster to serve: ");
   }
 
   /** Waits until every node serves, and sees every replica sound and current. */
   public void awaitHealth() {
-    if (!Wait.atMost(Wait.PATIENCE, () -> ailments().isEmpty())) {
-      throw Wait.gaveUp("the cluster to recover: " + ailments());
+    awaitNo(Status::ailments, "the cluster to recover: ");
+  }
+
+  private void awaitNo(Function<Status, List<?>> trouble, String what) {
+    if (!Wait.atMost(Wait.PATIENCE, () -> firstSeen(trouble).isEmpty())) {
+      throw Wait.gaveUp(what + firstSeen(trouble));
     }
   }
 
-  private List<Object> ailments() {
+  private List<Object> firstSeen(Function<Status, List<?>> trouble) {
     for (int node : wire.nodes()) {
-      List<Object> found =
+      List<?> found =
           wire.isReady(node)
-              ? statusFrom(node).map(Status::ailments).orElse(List.of("no status"))
+              ? statusFrom(node).<List<?>>map(trouble).orElse(List.of("no status"))
               : List.of("not ready");
       if (!found.isEmpty() && !wasRemoved(node)) {
         return List.of("node " + node + " says", found);

@@ -32,13 +32,13 @@ public final class Recording implements Closeable {
   private final Facts facts;
   private final List<TopicTraffic> topics = new ArrayList<>();
 
-  /** Waits for the cluster to be healthy. */
+  /** Waits for the cluster to serve. */
   public Recording(ClusterFile cluster, Protocol protocol, Path historyFile, Report report)
       throws IOException {
     this.report = report;
     wire = new Wire(cluster, protocol);
     admin = new Admin(wire, cluster.admin());
-    admin.awaitHealth();
+    admin.awaitService();
     history = new HistoryWriter(historyFile);
     client = new RecordedClient(wire, history, report);
     traffic = new Traffic(wire.nodes(), report);
@@ -226,12 +226,12 @@ public final class Recording implements Closeable {
     which.forEach(queue -> history.add(new Event.Healthy(queue.id(), node, sinceNanos, now)));
   }
 
-  /** Once the faults are over: waits for health, stops the traffic, and empties every queue. */
+  /** Once the faults are over: waits for service, stops the traffic, and empties every queue. */
   public void drain() {
-    admin.awaitHealth();
+    admin.awaitService();
     traffic.stop();
     topics.forEach(TopicTraffic::awaitDeliveries);
-    report.say("the cluster is healthy; draining");
+    report.say("the cluster serves; draining");
     long since = report.nowNanos();
     List<TestQueue> all = queues.all();
     // Sources first, because draining them can still move messages.

@@ -46,6 +46,12 @@ public record Status(List<Node> nodes, Group catalog, List<Shard> shards) {
         .count();
   }
 
+  /** The groups that cannot serve. One can whose follower lags, or is being rebuilt. */
+  List<Group> outages() {
+    var up = nodes.stream().filter(Node::up).map(Node::id).toList();
+    return groups().stream().filter(group -> !up.contains(group.leader())).toList();
+  }
+
   /** What stands between the cluster and full health. */
   List<Object> ailments() {
     return Stream.<Object>concat(

@@ -81,6 +81,7 @@ final class Run implements Closeable {
             options.protocol(),
             options.historyFile(),
             report);
+    recording.admin().awaitHealth();
     report.say("the cluster is healthy");
     return recording;
   }
@@ -130,6 +131,7 @@ final class Run implements Closeable {
     cluster().network().mend();
     cluster().nodes().forEach(NodeProcess::mendDisk);
     cluster().startAll();
+    recording().admin().awaitHealth();
     recording().drain();
   }
 

@@ -32,6 +32,7 @@ final class Herd implements Case {
     try (var recording =
         new Recording(
             ClusterFile.read(clusterFile), Protocol.HTTP1, dir.resolve("history"), stage.report)) {
+      recording.admin().awaitHealth();
       TestQueue queue = recording.queues().create("orders");
       var crowd = new Storm.Crowd(processes, clients / processes, /* redials= */ true);
       try (var storm = new Storm(crowd, recording, queue, clusterFile, dir, stage.report)) {
