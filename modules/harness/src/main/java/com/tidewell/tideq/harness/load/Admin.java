@@ -190,7 +190,8 @@ public final class Admin {
 
   /** The status, once every group has a leader that is up. */
   public Status status() {
-    return Wait.toGet("leaders", () -> statusFrom(wire.anyNode()).filter(s -> s.outages().isEmpty()));
+    return Wait.toGet(
+        "leaders", () -> statusFrom(wire.anyNode()).filter(s -> s.outages().isEmpty()));
   }
 
   /** Waits until every node serves, and sees every group led. Other load cannot put that off. */
