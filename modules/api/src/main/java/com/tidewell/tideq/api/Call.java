@@ -229,6 +229,17 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** Looks for earlier sends with these keys, and stores nothing. */
   record FindSends(List<DedupKey> keys) implements Call<Reply.Found> {}
 
+  /**
+   * Reads a page of a filter with the keys of all sends and retried receives that a part took under
+   * earlier routes.
+   *
+   * @param mostKeys no filter of more is worth its cost to the caller
+   */
+  record ReadKeys(long mostKeys, int fromByte) implements Call<Reply.Keys> {}
+
+  /** Gives no page, but a quorum confirms the number of losses. */
+  record ConfirmKeys() implements Call<Reply.Keys> {}
+
   /** Looks for an earlier purge that has either key or bars it, and purges nothing. */
   record FindPurge(DedupKey key, @Nullable DedupKey byName) implements Call<Reply.Found> {
     public FindPurge(DedupKey key) {

@@ -61,6 +61,9 @@ final class CallCodec {
       case Call.FindSends(var keys) ->
           CallHead.writeOfSends(out, CallKind.FIND_SENDS, keys.stream().anyMatch(DedupKey::isNamed))
               .list(keys);
+      case Call.ReadKeys read ->
+          CallHead.write(out, CallKind.READ_KEYS).number(read.mostKeys()).number(read.fromByte());
+      case Call.ConfirmKeys _ -> CallHead.write(out, CallKind.CONFIRM_KEYS);
       case Call.FindPurge(var key, var byName) -> {
         if (byName == null) CallHead.write(out, CallKind.FIND_PURGE).value(key);
         else CallHead.write(out, CallKind.FIND_RECORDED_PURGE).value(key).value(byName);
@@ -184,6 +187,8 @@ final class CallCodec {
       case PURGE -> new Call.Purge(DedupKey.decode(in), null, in.bool());
       case RECORDED_PURGE -> new Call.Purge(DedupKey.decode(in), DedupKey.decode(in), in.bool());
       case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));
+      case READ_KEYS -> new Call.ReadKeys(in.number(), in.smallNumber());
+      case CONFIRM_KEYS -> new Call.ConfirmKeys();
       case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));
       case FIND_RECORDED_PURGE -> new Call.FindPurge(DedupKey.decode(in), DedupKey.decode(in));
       case FIND_CLAIM -> new Call.FindClaim(head.attempt(), head.stamp());

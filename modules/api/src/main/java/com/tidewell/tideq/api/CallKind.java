@@ -45,7 +45,10 @@ public enum CallKind {
   /** From version 8. */
   CONFIRM_MOVES(Effect.READS, Date.NONE, Need.VIEWS),
   LIST_OWED(Effect.READS, Date.NONE, Need.VIEWS),
-  LIST_TAILS(Effect.READS, Date.NONE, Need.FIRST_ROUND);
+  LIST_TAILS(Effect.READS, Date.NONE, Need.FIRST_ROUND),
+  /** From version 10. */
+  READ_KEYS(Effect.READS, Date.NONE, Need.FIRST_ROUND),
+  CONFIRM_KEYS(Effect.READS, Date.NONE, Need.FIRST_ROUND);
 
   public enum Effect {
     READS,

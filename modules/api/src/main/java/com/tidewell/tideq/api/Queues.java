@@ -39,6 +39,15 @@ public interface Queues {
   }
 
   /**
+   * False only if that part surely has nothing from the queue's former widths under a send's key
+   * with this high half, or under a receive's attempt, so that a look-up there would be in vain.
+   * Parts are counted from 0.
+   */
+  default boolean mayRemember(Queue queue, int part, long key) {
+    return true;
+  }
+
+  /**
    * The client endpoint of the node that this loop's calls to the part go to, if that is another.
    */
   default Optional<String> forwardsTo(Part part) {

@@ -309,6 +309,18 @@ public sealed interface Reply extends Encodable {
   /** The source and the target are subjects. The tag and the memo are as in {@link Call.Moved}. */
   record TakenMove(long source, long target, long number, Arrival arrival, long tag, Bytes memo) {}
 
+  /**
+   * A page of a filter of dedup keys. It is empty if the shard has none to give now.
+   *
+   * @param losses how many the shard has accepted. A filter holds only until the next.
+   * @param scope a key is tested as its high half XOR this
+   */
+  record Keys(long losses, long scope, int filterBytes, Bytes page) implements Reply {
+    public static Keys none(long losses) {
+      return new Keys(losses, 0, 0, Bytes.EMPTY);
+    }
+  }
+
   /** Unless the list is whole, any other subject may be owed messages too. */
   record Owed(List<Long> subjects, boolean isWhole) implements Reply {}
 

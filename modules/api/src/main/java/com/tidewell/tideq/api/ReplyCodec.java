@@ -71,6 +71,10 @@ final class ReplyCodec {
               .list(taken.moves(), ReplyCodec::takenMove)
               .number(taken.losses())
               .bool(taken.isWhole());
+      case Reply.Keys keys -> {
+        out.choice(ReplyKind.KEYS).number(keys.losses()).fixed64(keys.scope());
+        out.number(keys.filterBytes()).bytes(keys.page());
+      }
       case Reply.Owed owed ->
           out.choice(ReplyKind.OWED).list(owed.subjects(), Encoder::number).bool(owed.isWhole());
       case Reply.MoveFloor floor ->
@@ -114,6 +118,7 @@ final class ReplyCodec {
               in.list(ReplyCodec::arrival), in.number(), in.number(), in.number(), in.number());
       case TAKEN_MOVES ->
           new Reply.TakenMoves(in.list(ReplyCodec::takenMove), in.number(), in.bool());
+      case KEYS -> new Reply.Keys(in.number(), in.fixed64(), in.smallNumber(), in.bytes());
       case OWED -> new Reply.Owed(in.list(Decoder::number), in.bool());
       case MOVE_FLOOR -> new Reply.MoveFloor(in.number(), in.number());
       case BACKLOGS -> new Reply.Backlogs(in.list(Backlog::decode));

@@ -31,7 +31,9 @@ public enum ReplyKind {
   PART_FIGURES,
   SAMPLES,
   /** From version 8. */
-  OWED;
+  OWED,
+  /** From version 10. */
+  KEYS;
 
   static final ReplyKind[] ALL = values();
 

@@ -62,6 +62,8 @@ class CodecTest {
         new Call.RepeatMoves(1, 2),
         new Call.ListOwed(1, 2),
         new Call.ListTails(1),
+        new Call.ReadKeys(1L << 40, 7),
+        new Call.ConfirmKeys(),
         new Call.FindMoveFloor(),
         new Call.ListBacklogs(),
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
@@ -154,6 +156,7 @@ class CodecTest {
         new Reply.TakenMoves(
             List.of(new Reply.TakenMove(1, 2, 3, Reply.Arrival.SETTLED, -4, BODY)), 5, true),
         new Reply.MoveFloor(5, 6),
+        new Reply.Keys(1, -2, 3, BODY),
         new Reply.Owed(List.of(5L, 6L), true),
         new Reply.PartFigures(List.of(new Figures(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13))),
         new Reply.Samples(List.of(new Sample(new Period(1, 2, 3), 4, 5, 6, 7, 8, 9, 10))),

@@ -73,6 +73,9 @@ final class FakeShards implements Queues {
   /** The latest receive at each part. */
   final Map<Part, Call.Receive> receivesAt = new HashMap<>();
 
+  /** Whether a former part's filter rules out every key. */
+  boolean remembersNothing;
+
   private final FakeCatalog catalog;
   private final Map<Part, List<Message>> stored = new HashMap<>();
   private final Map<DedupKey, Long> sequences = new HashMap<>();
@@ -80,6 +83,11 @@ final class FakeShards implements Queues {
 
   FakeShards(FakeCatalog catalog) {
     this.catalog = catalog;
+  }
+
+  @Override
+  public boolean mayRemember(Queue queue, int part, long key) {
+    return !remembersNothing;
   }
 
   Set<Part> partsSentTo() {

@@ -63,6 +63,30 @@ class WideQueueTest {
     assertThat(node.shards.held).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallIsLookedUpOnlyIfAFormerPartMayKnowIt(boolean mayKnow) {
+    node.catalog.setFormerWidths("wide", List.of(1));
+    node.shards.remembersNothing = !mayKnow;
+
+    for (int i = 0; i < MESSAGES; i++) {
+      String[] sdk = {
+        "User-Agent",
+        "Botocore/1.43",
+        "amz-sdk-invocation-id",
+        "id-" + i,
+        "amz-sdk-request",
+        "attempt=1"
+      };
+      node.call("SendMessage", "{'QueueUrl':'wide','MessageBody':'job'}", sdk);
+      node.call("ReceiveMessage", "{'QueueUrl':'wide'}", sdk);
+    }
+
+    assertThat(node.shards.stored()).hasSize(2 * MESSAGES);
+    assertThat(node.shards.callsOf(Call.FindSends.class).isEmpty()).isEqualTo(!mayKnow);
+    assertThat(node.shards.callsOf(Call.FindClaim.class).isEmpty()).isEqualTo(!mayKnow);
+  }
+
   @Test
   void aSendWithAnInvocationIdKeepsItsKeyThoughItsPartIsSilent() {
     String send = "{'QueueUrl':'wide','MessageBody':'job'}";

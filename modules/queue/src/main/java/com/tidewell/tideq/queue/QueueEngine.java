@@ -219,6 +219,8 @@ public final class QueueEngine implements Engine {
       case Call.FindMoveFloor _ -> shard.inboxSweeper().findFloor(exchange);
       case Call.FindArrivals call -> lookUps.findArrivals(exchange, call);
       case Call.FindPurge call -> lookUps.findPurge(exchange, call);
+      case Call.ReadKeys call -> lookUps.readKeys(exchange, call);
+      case Call.ConfirmKeys _ -> lookUps.confirmKeys(exchange);
       case Call.FindClaim call -> LookUps.findClaim(exchange, call);
       case Call.ListBacklogs _ -> shard.fanouts().list(exchange);
       case Call.Count _ -> inspection.count(exchange);

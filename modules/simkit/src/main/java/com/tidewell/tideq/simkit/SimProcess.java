@@ -7,7 +7,7 @@ import java.util.List;
 
 /** One run of a node's program: loops that are paused together, and die together. */
 public final class SimProcess {
-  private static final long START_WALL_MILLIS = 1_800_000_000_000L;
+  public static final long START_WALL_MILLIS = 1_800_000_000_000L;
   private static final long AWAKE = -1;
 
   private final Simulation simulation;

@@ -59,6 +59,12 @@ class SimulationTest {
   }
 
   @Test
+  void noLateCallSlipsPastAWidening() {
+    assertThat(passing(Workload.FIRST_WIDE_SEED + Workload.FIRST_LATE_SEED, 50).tally())
+        .containsKey("look-ups spared");
+  }
+
+  @Test
   void promisesHoldBesideATenantThatHoardsLeases() {
     assertThat(passing(Workload.FIRST_HOARDING_SEED, 50).tally())
         .containsKey("refused MEMORY_SHARE_SPENT");

@@ -276,6 +276,19 @@ public interface Stream {
   /** It makes no object to say no. */
   boolean hasNote(long subject, long high, long low);
 
+  /**
+   * Part of a {@code KeyFilter}.
+   *
+   * @param scope a key of the subject is tested as its high half XOR this
+   */
+  record KeyPage(long scope, int filterBytes, Bytes bits) {}
+
+  /**
+   * From a filter with every key and note that versions below this one can have left. It is null
+   * before the fence, while the filter is being made, and if there are too many keys or no room.
+   */
+  @Nullable KeyPage keyPage(long subject, long version, long mostKeys, int fromByte);
+
   /** Refuses appends and marks with a lower version from now on. Gives the last sequence number. */
   void fence(long subject, long version, Consumer<StreamOutcome> done);
 

@@ -12,6 +12,7 @@ import com.tidewell.tideq.stream.StreamOutcome.Refused;
 import com.tidewell.tideq.stream.retry.DedupTable;
 import com.tidewell.tideq.stream.retry.DedupWindow;
 import com.tidewell.tideq.stream.retry.KeyClock;
+import com.tidewell.tideq.stream.retry.KeyDigest;
 import com.tidewell.tideq.stream.retry.MarkRecords;
 import com.tidewell.tideq.stream.retry.Marks;
 import com.tidewell.tideq.stream.retry.RetriedKeys;
@@ -30,6 +31,7 @@ final class StreamState {
   private final DedupTable dedup;
   private final RetriedKeys retried;
   private final SendKeys sendKeys;
+  private final KeyDigest keyDigest;
   private final KeyClock keyClock;
   private final Marks marks;
   private final MarkRecords records;
@@ -73,6 +75,7 @@ final class StreamState {
     this.dedup = dedup;
     retried = new RetriedKeys(dedup.sibling(table, DedupWindow.RETRIED));
     sendKeys = new SendKeys(dedup, retried);
+    keyDigest = new KeyDigest(dedup, retried.table());
     keyClock = new KeyClock(table, dedup);
     marks = new Marks(dedup);
     records = new MarkRecords(dedup.sibling(table, DedupWindow.MARK_RECORDS));
@@ -108,6 +111,7 @@ final class StreamState {
 
   /** Frees the memory of the dedup keys. */
   void close() {
+    keyDigest.close();
     dedup.close();
     retried.table().close();
     records.table().close();
@@ -115,6 +119,10 @@ final class StreamState {
 
   SendKeys sendKeys() {
     return sendKeys;
+  }
+
+  KeyDigest keyDigest() {
+    return keyDigest;
   }
 
   KeyClock keyClock() {

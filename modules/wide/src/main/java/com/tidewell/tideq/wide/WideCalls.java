@@ -62,7 +62,7 @@ public final class WideCalls {
       Queues via, Queue queue, Part part, List<Call.Outgoing> messages) {
     if (queue.formerWidths().isEmpty()) return via.call(queue, part, new Call.Send(messages));
     var keys = messages.stream().map(Call.Outgoing::key).toList();
-    var asked = formerParts(queue, part, keys);
+    var asked = formerParts(via, queue, keys);
     // The present part's keys could expire while a slow look-up held the send back.
     if (!asked.isEmpty()) asked.put(part, ContiguousSet.closedOpen(0, keys.size()));
     return find(via, queue, asked, keys)
@@ -72,7 +72,7 @@ public final class WideCalls {
   /** The earlier sends of keys that all pick this part, by the keys' indexes. It stores nothing. */
   public static CompletableFuture<Map<Integer, Place>> findSends(
       Queues via, Queue queue, Part part, List<DedupKey> keys) {
-    var asked = formerParts(queue, part, keys);
+    var asked = formerParts(via, queue, keys);
     asked.put(part, ContiguousSet.closedOpen(0, keys.size()));
     return find(via, queue, asked, keys);
   }
@@ -261,16 +261,31 @@ public final class WideCalls {
     return all(parts.stream().map(part -> via.call(queue, part, call)).toList());
   }
 
-  /** For each other part, the indexes of the keys that picked it at some former width. */
-  private static Map<Part, Set<Integer>> formerParts(Queue queue, Part part, List<DedupKey> keys) {
+  /** For each other part, the indexes of the keys that it may have from some former width. */
+  private static Map<Part, Set<Integer>> formerParts(Queues via, Queue queue, List<DedupKey> keys) {
     var indexes = new LinkedHashMap<Part, Set<Integer>>();
-    for (int width : queue.formerWidths()) {
-      for (int i = 0; i < keys.size(); i++) {
-        var former = queue.partFor(keys.get(i), width);
-        if (!former.equals(part)) indexes.computeIfAbsent(former, _ -> new TreeSet<>()).add(i);
+    for (int i = 0; i < keys.size(); i++) {
+      long holders = formerHolders(via, queue, keys.get(i).high(), keys.get(i).low());
+      for (; holders != 0; holders &= holders - 1) {
+        var former = queue.parts().get(Long.numberOfTrailingZeros(holders));
+        indexes.computeIfAbsent(former, _ -> new TreeSet<>()).add(i);
       }
     }
     return indexes;
+  }
+
+  /**
+   * A bit for each part that may have this key from a former width, and is not the key's own now.
+   */
+  public static long formerHolders(Queues via, Queue queue, long keyHigh, long keyLow) {
+    long seen = 1L << Queue.partIndex(keyLow, queue.parts().size());
+    long holders = 0;
+    for (int i = 0; i < queue.formerWidths().size(); i++) {
+      int part = Queue.partIndex(keyLow, queue.formerWidths().get(i));
+      if ((seen & 1L << part) == 0 && via.mayRemember(queue, part, keyHigh)) holders |= 1L << part;
+      seen |= 1L << part;
+    }
+    return holders;
   }
 
   private static CompletableFuture<Map<Integer, Place>> find(

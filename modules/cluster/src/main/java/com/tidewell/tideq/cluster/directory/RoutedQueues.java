@@ -11,13 +11,16 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.retry.FormerKeys;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives {@link Calls} the form of records and futures. */
-record RoutedQueues(Loop loop, Calls calls, String keyId, long signersAccount) implements Queues {
-  RoutedQueues(Loop loop, Calls calls, String keyId) {
-    this(loop, calls, keyId, 0);
+record RoutedQueues(
+    Loop loop, Calls calls, FormerKeys formerKeys, String keyId, long signersAccount)
+    implements Queues {
+  RoutedQueues(Loop loop, Calls calls, FormerKeys formerKeys) {
+    this(loop, calls, formerKeys, "", 0);
   }
 
   @Override
@@ -35,7 +38,12 @@ record RoutedQueues(Loop loop, Calls calls, String keyId, long signersAccount) i
 
   @Override
   public Queues signedBy(String signer, long account) {
-    return new RoutedQueues(loop, calls, signer, account);
+    return new RoutedQueues(loop, calls, formerKeys, signer, account);
+  }
+
+  @Override
+  public boolean mayRemember(Queue queue, int part, long key) {
+    return formerKeys.mayInclude(queue, part, key, loop.nowMillis());
   }
 
   @Override

@@ -30,6 +30,11 @@ public final class ShardCalls implements Queues {
         : ask(queue, part, call);
   }
 
+  @Override
+  public boolean mayRemember(Queue queue, int part, long key) {
+    return exchange.backend().queues().mayRemember(queue, part, key);
+  }
+
   <R extends Reply> CompletableFuture<R> ask(Queue queue, Part part, Call<R> call) {
     boolean waits = call instanceof Call.Receive poll && poll.waitMillis() > 0;
     var refusal = exchange.admitCall(queue.account(), call instanceof Call.Send, waits);

@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.queue.ShardExchange;
@@ -80,6 +81,25 @@ public final class LookUps {
             .filter(i -> outcomes.get(i) == StreamOutcome.Refused.STALE_VERSION)
             .anyMatch(i ->
                 exchange.shard().recall().mayLackKey(exchange.subject(), keys.get(i).attempt()));
+  }
+
+  /** While a loss may have taken keys, a filter would call them absent. */
+  public void readKeys(ShardExchange exchange, Call.ReadKeys call) {
+    long subject = exchange.subject();
+    var page =
+        exchange.shard().recall().mayLackKey(subject, AttemptTag.ANY)
+            ? null
+            : stream.keyPage(subject, exchange.version(), call.mostKeys(), call.fromByte());
+    exchange.answer(
+        page == null
+            ? Reply.Keys.none(stream.losses())
+            : new Reply.Keys(stream.losses(), page.scope(), page.filterBytes(), page.bits()));
+  }
+
+  public void confirmKeys(ShardExchange exchange) {
+    stream
+        .replica()
+        .barrier(exchange.ifSure(() -> exchange.answer(Reply.Keys.none(stream.losses()))));
   }
 
   /** A deleted queue can be asked too. */

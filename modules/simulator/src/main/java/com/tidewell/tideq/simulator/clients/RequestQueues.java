@@ -23,6 +23,11 @@ final class RequestQueues implements Queues {
   }
 
   @Override
+  public boolean mayRemember(Queue queue, int part, long key) {
+    return node.mayRemember(queue, part, key);
+  }
+
+  @Override
   public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
     return node.call(queue, part, call, arrivedMillis, 0)
         .whenComplete((_, failure) ->

@@ -4,7 +4,9 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.retry.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.wide.WideCalls;
 import java.util.ArrayList;
@@ -37,8 +39,7 @@ final class Senders {
 
   void send(TestQueue queue) {
     int count = dice.oneIn(5) ? dice.between(2, 10) : 1;
-    var letters =
-        IntStream.range(0, count).mapToObj(_ -> write(queue, Letter.newDedupKey(dice))).toList();
+    var letters = IntStream.range(0, count).mapToObj(_ -> write(queue, newKey())).toList();
     var batch = new Batch(queue, letters, client.world().nowNanos());
     sent.add(batch);
     attempt(batch);
@@ -57,6 +58,15 @@ final class Senders {
   void reuseKey(Batch expired) {
     var letter = write(expired.queue(), expired.letters().getFirst().outgoing().key());
     attempt(new Batch(expired.queue(), List.of(letter), client.world().nowNanos()));
+  }
+
+  /** A first attempt is dated by its client's clock, and a proxy's repeat has the same date. */
+  private DedupKey newKey() {
+    var key = Letter.newDedupKey(dice);
+    if (!Workload.hasLateCalls(client.world()) || dice.oneIn(3)) return key;
+    long millis = SimProcess.START_WALL_MILLIS + client.world().simulation.nowMillis();
+    long seconds = millis / 1000 + dice.between(-900, 900);
+    return new DedupKey(key.high(), key.low(), AttemptTag.first(seconds));
   }
 
   private Letter write(TestQueue queue, DedupKey dedupKey) {

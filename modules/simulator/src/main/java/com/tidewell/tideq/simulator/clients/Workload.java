@@ -37,6 +37,9 @@ public final class Workload {
    */
   public static final long FIRST_GROUPED_SEED = 500_000;
 
+  /** In each million, the 10,000 from this one on have wrong client clocks and late receives. */
+  public static final long FIRST_LATE_SEED = 200_000;
+
   /** In each million seeds, those from this one on have an operator who replaces a tenant. */
   public static final long FIRST_OPERATED_SEED = 990_000;
 
@@ -80,6 +83,10 @@ public final class Workload {
 
   static boolean hasGroups(World world) {
     return world.simulation.seed() % 1_000_000 >= FIRST_GROUPED_SEED;
+  }
+
+  static boolean hasLateCalls(World world) {
+    return world.simulation.seed() % 1_000_000 / 10_000 == FIRST_LATE_SEED / 10_000;
   }
 
   public static boolean hasRemovals(World world) {
@@ -273,6 +280,11 @@ public final class Workload {
     weigh(1, widening::lookUp);
     weigh(10, senders::resend);
     removeFrom(widening::anyPart);
+    if (!hasLateCalls(world)) return;
+    var late = new LateReceivers(client, queue);
+    weigh(8, late::retry);
+    weigh(8, late::arriveLate);
+    weigh(20, senders::resend);
   }
 
   private void removeFrom(Supplier<TestQueue> queue) {

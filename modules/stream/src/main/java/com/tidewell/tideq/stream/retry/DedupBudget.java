@@ -13,6 +13,9 @@ public final class DedupBudget {
   /** The index takes 6 to 10. */
   private static final int KEY_BYTES = 8;
 
+  /** {@link KeyFilter}s may take one part in so many. */
+  private static final int FILTERS_DIVISOR = 8;
+
   /** How full a node's memory for keys is. */
   public record Level(long usedBytes, long limitBytes) {
     /** Whether even an owner of every key could add more. */
@@ -33,6 +36,7 @@ public final class DedupBudget {
   private final long limitBytes;
   private final LongUnaryOperator ownerOfSubject;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong filterBytes = new AtomicLong();
   private final DedupHolders appends = new DedupHolders(DedupWindow.RECENT);
   private final DedupHolders marks = new DedupHolders(DedupWindow.RECENT);
   private final DedupHolders records = new DedupHolders(DedupWindow.MARK_RECORDS);
@@ -94,6 +98,21 @@ public final class DedupBudget {
     return marks.bytesOf(owner, nowMillis) + records.bytesOf(owner, nowMillis);
   }
 
+  /** A filter only saves time, so it gets no memory whose lack would refuse a send now. */
+  boolean lendToFilter(long bytes) {
+    long used = usedBytes() + bytes;
+    if (filterBytes.get() + bytes > limitBytes / FILTERS_DIVISOR
+        || !FairShare.admits(used, used, limitBytes)) return false;
+    filterBytes.addAndGet(bytes);
+    usedBytes.addAndGet(bytes);
+    return true;
+  }
+
+  void takeBackFromFilter(long bytes) {
+    filterBytes.addAndGet(-bytes);
+    usedBytes.addAndGet(-bytes);
+  }
+
   public Share newShare() {
     return new Share();
   }
@@ -108,6 +127,10 @@ public final class DedupBudget {
 
     public long bytes() {
       return bytes;
+    }
+
+    DedupBudget budget() {
+      return DedupBudget.this;
     }
 
     Memory allocate(long size, boolean onHeap) {

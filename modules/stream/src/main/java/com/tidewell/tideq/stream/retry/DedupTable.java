@@ -262,6 +262,21 @@ public final class DedupTable {
     return entries.subList(Math.max(0, entries.size() - most), entries.size());
   }
 
+  /** Adds so many rows' keys, from that entry on. Returns the number of the entry to go on with. */
+  long addTo(KeyFilter filter, long fromEntry, int mostRows) {
+    long next = Math.max(fromEntry, rows.first());
+    for (int read = 0; read < mostRows && next < rows.end(); read++) {
+      var row = rows.read(DedupRows.rowOf(next));
+      for (var entry : row) filter.add(entry.key().high);
+      next = row.getLast().number() + 1;
+    }
+    return next;
+  }
+
+  DedupBudget budget() {
+    return share.budget();
+  }
+
   /** The number that the next entry will get. */
   long end() {
     return rows.end();
@@ -318,7 +333,7 @@ public final class DedupTable {
         entries, MIN_SLICE_ENTRIES, Math.min(DedupSlice.MAX_ENTRIES, rows.window().mostKeys));
   }
 
-  private static long scopedHigh(long subject, long high) {
+  static long scopedHigh(long subject, long high) {
     return high ^ HashCommon.murmurHash3(subject);
   }
 
