@@ -111,7 +111,10 @@ public sealed interface Message extends Encodable {
    */
   record Owed(long term, long bytes, boolean whole, boolean urgent) implements FromLeader {}
 
-  /** A leader that does not hold that snapshot answers with the start of another. */
+  /**
+   * The sender has the pages before that key. A leader that does not hold that snapshot answers
+   * with the start of another.
+   */
   record Pull(long term, long snapshotId, Bytes fromKey) implements Message {}
 
   /** From the leader, or from an earlier one that has applied an entry of this term. */

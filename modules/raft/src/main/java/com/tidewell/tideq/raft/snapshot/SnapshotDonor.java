@@ -34,6 +34,7 @@ public final class SnapshotDonor {
     private final Pages.Frozen pages;
     private long pulledMillis;
     private boolean isBeingRead;
+    private final ChunkWindow window;
 
     /** Until then a first pull is taken for a repeated one. It starts with the first answer. */
     private long freshUntilMillis = Long.MAX_VALUE;
@@ -43,6 +44,7 @@ public final class SnapshotDonor {
       id = Group.randomId(core.group.loop);
       point = core.log.appliedPoint();
       pages = core.tables.live().freeze();
+      window = new ChunkWindow(core.group);
     }
   }
 
@@ -94,16 +96,15 @@ public final class SnapshotDonor {
     if (snapshot == null) return;
     if (follower != null) follower.snapshotIndex = snapshot.point.index();
     core.logPin.update();
-    var fromKey = goesOn ? pull.fromKey().compact() : Bytes.EMPTY;
-    int batchBytes = group.settings.batchBytes();
     snapshot.pulledMillis = group.loop.nowMillis();
+    var read = snapshot.window.onPull(goesOn ? pull.fromKey().compact() : Bytes.EMPTY);
+    if (read == null) return;
     snapshot.isBeingRead = true;
     snapshot.pages.readAside(
-        pages -> PageBatch.read(pages, fromKey, batchBytes),
-        batch -> group.whileOpen(() -> answer(node, pull, snapshot, batch)).run());
+        read, batches -> group.whileOpen(() -> answer(node, pull, snapshot, batches)).run());
   }
 
-  private void answer(int node, Pull pull, Snapshot snapshot, PageBatch batch) {
+  private void answer(int node, Pull pull, Snapshot snapshot, List<PageBatch> batches) {
     long nowMillis = group.loop.nowMillis();
     snapshot.isBeingRead = false;
     snapshot.pulledMillis = nowMillis;
@@ -112,7 +113,10 @@ public final class SnapshotDonor {
     if (mayAnswer(node, pull)) {
       // Only now does the lineage surely reach the snapshot, or the follower would forget its past.
       core.divergence.tell(node);
-      group.send(node, new Chunk(core.term(), snapshot.id, snapshot.point, batch));
+      for (var batch : batches) {
+        group.send(node, new Chunk(core.term(), snapshot.id, snapshot.point, batch));
+        snapshot.window.sent(batch);
+      }
     }
     waiting.remove(node, pull);
     serveWaiting(node);

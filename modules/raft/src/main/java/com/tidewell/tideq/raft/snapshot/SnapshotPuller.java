@@ -76,6 +76,9 @@ public final class SnapshotPuller {
   private int ticksSinceOffer;
   private int ticksSincePull;
 
+  /** When the rests for all chunks so far are over. */
+  private long restedMillis = Long.MIN_VALUE;
+
   /** For how long the disk has been exhausted since this snapshot's pages came. */
   private int starvedTicks;
 
@@ -150,8 +153,21 @@ public final class SnapshotPuller {
     } else {
       cursor = nextKey.compact();
       ticksSincePull = 0;
-      group.after(urgent ? 0 : batch.restMillis(group.settings), this::pull);
+      pullAfterRest(urgent ? 0 : batch.restMillis(group.settings));
     }
+  }
+
+  /** Chunks may come several at a time. Each earns one pull, which names its own end. */
+  private void pullAfterRest(long restMillis) {
+    long nowMillis = group.loop.nowMillis();
+    restedMillis = Math.max(restedMillis, nowMillis) + restMillis;
+    long pulledId = snapshotId;
+    var fromKey = cursor;
+    group.after(
+        restedMillis - nowMillis,
+        () -> {
+          if (snapshotId == pulledId) pull(fromKey);
+        });
   }
 
   public void tick() {
@@ -231,11 +247,15 @@ public final class SnapshotPuller {
   }
 
   private void pull() {
+    pull(cursor);
+  }
+
+  private void pull(Bytes fromKey) {
     // Pages stay on the heap until a checkpoint takes them. The next tick looks again.
     boolean mustWait = group.storage.arePagesBackedUp();
     ticksSincePull = mustWait ? group.electionTicks() : 0;
     if (mustWait || stage != Stage.PULLING || core.leader() == 0) return;
-    if (mayTakeFrom(donor())) group.send(donor(), new Pull(core.term(), snapshotId, cursor));
+    if (mayTakeFrom(donor())) group.send(donor(), new Pull(core.term(), snapshotId, fromKey));
     else core.rollCall.askForAncestry(core.leader());
   }
 

@@ -8,11 +8,15 @@ import com.tidewell.tideq.raft.Story;
 import com.tidewell.tideq.raft.Trio;
 import com.tidewell.tideq.raft.message.Message.Chunk;
 import com.tidewell.tideq.simkit.KnownBug;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTest {
   private static final RaftSettings SHORT_WINDOW =
       RaftSettings.defaults().withWindow(16, 1 << 20).withBuffers(1 << 20, 256, 1 << 20);
+
+  /** A round trip brings four pages, so that a pull over a slow link lasts. */
+  private static final RaftSettings PAGE_BY_PAGE = SHORT_WINDOW.withBuffers(1 << 20, 32, 1 << 20);
 
   @Story
   void followerBehindTheWindowGetsASnapshotThatSurvivesAPowerCut(long seed) {
@@ -46,10 +50,10 @@ class SnapshotTest {
 
   @Story
   void pullGoesOnWhereItWasAfterARestart(long seed) {
-    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    var trio = new Trio(seed, PAGE_BY_PAGE, 0);
     int follower = leaveBehind(trio, 600);
     trio.nodes.network().delay(trio.leader(), follower, 50);
-    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() == 50);
+    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() >= 200);
 
     trio.nodes.powerCut(follower);
     trio.nodes.restart(follower);
@@ -58,6 +62,37 @@ class SnapshotTest {
     assertThat(trio.sent(Chunk.class))
         .filteredOn(chunk -> chunk.batch().fromKey().length() == 0)
         .hasSize(1);
+  }
+
+  @Story
+  void aRoundTripBringsSeveralChunksAndNoneTwice(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehindSlowLinks(trio, 1_000);
+    trio.simulation.runUntil(() -> !trio.sent(Chunk.class).isEmpty());
+    long beganMillis = trio.simulation.nowMillis();
+
+    trio.simulation.runUntil(() -> trio.nodes.get(follower).snapshots == 1);
+
+    long roundTrips = (trio.simulation.nowMillis() - beganMillis) / 50;
+    assertThat(trio.sent(Chunk.class))
+        .hasSizeGreaterThan(3 * (int) roundTrips)
+        .extracting(chunk -> chunk.batch().fromKey())
+        .doesNotHaveDuplicates();
+  }
+
+  @Story
+  void lostChunksAreSentAgainFromTheFirstThatIsMissing(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehindSlowLinks(trio, 1_000);
+    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() >= 50);
+
+    trio.nodes.network().cut(trio.leader(), follower);
+    trio.simulation.runFor(100);
+    trio.nodes.heal();
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 1_000));
+    var starts = trio.sent(Chunk.class).stream().map(chunk -> chunk.batch().fromKey()).toList();
+    assertThat(starts.size() - Set.copyOf(starts).size()).isBetween(1, 4);
   }
 
   @Story
@@ -91,7 +126,7 @@ class SnapshotTest {
 
   @Story
   void pullOutlastsManyLeadersAndTheirWindows(long seed) {
-    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    var trio = new Trio(seed, PAGE_BY_PAGE, 0);
     int follower = leaveBehindSlowLinks(trio, 1_000);
 
     for (int first = 1_001; first < 1_400; first += 50) {
@@ -124,7 +159,7 @@ class SnapshotTest {
     var trio = new Trio(seed, SHORT_WINDOW, 0);
     int follower = leaveBehindSlowLinks(trio, 1_000);
     int donor = trio.leader();
-    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() == 50);
+    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() >= 50);
 
     passLeadAround(trio, follower);
     trio.nodes.crash(donor);
@@ -138,7 +173,7 @@ class SnapshotTest {
   void nextLeaderHasKeptTheEntriesThatFollowAnInstalledSnapshot(long seed) {
     var trio = new Trio(seed, SHORT_WINDOW.withBuffers(1 << 20, 256, 512), 0);
     int follower = leaveBehindSlowLinks(trio, 300);
-    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() == 10);
+    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() >= 10);
     trio.write(301, 600);
     trio.simulation.runUntil(() -> trio.values(follower).size() > 320);
 
