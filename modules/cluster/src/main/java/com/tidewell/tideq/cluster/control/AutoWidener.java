@@ -11,6 +11,7 @@ import com.tidewell.tideq.cluster.control.BusyQueues.Need;
 import com.tidewell.tideq.cluster.directory.DeepQueues;
 import com.tidewell.tideq.cluster.directory.LaneDirectory;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.cluster.placement.Outlook;
 import com.tidewell.tideq.cluster.placement.Placement;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,7 +43,7 @@ public final class AutoWidener {
   /** Trades of replicas even out shards that are less far apart. */
   private static final int DEEP_TIMES_MEAN = 2;
 
-  /** A shard is deep once it has taken a quarter of the room that it had. */
+  /** A shard is deep once it is heading for a third of the room that is left. */
   private static final int ROOM_TIMES_DEEP = 3;
 
   /** The deep part goes on getting its share of the sends, so that must fall steeply. */
@@ -96,19 +97,20 @@ public final class AutoWidener {
     busyQueues = new BusyQueues(catalog, index);
   }
 
-  void review(Survey survey, long now) {
+  void review(Survey survey, Outlook outlook, long now) {
     stalls.review(survey, catalog.topology().shards(), now);
     boolean mayWiden = mayWiden(survey);
     widenBusy(survey, mayWiden, now);
-    if (mayWiden && now >= searchDueMillis) widenDeep(survey, busyQueues.widest(), now);
+    if (mayWiden && now >= searchDueMillis) widenDeep(survey, outlook, busyQueues.widest(), now);
   }
 
-  private void widenDeep(Survey survey, int widest, long now) {
+  private void widenDeep(Survey survey, Outlook outlook, int widest, long now) {
     searchDueMillis = Long.MAX_VALUE;
+    var deep = deepShards(survey, outlook);
     deepQueues.search(
-        deepShards(survey),
+        deep,
         found -> {
-          searchDueMillis = now + LASTING_MILLIS;
+          searchDueMillis = deep.isEmpty() ? now : now + LASTING_MILLIS;
           for (var queue : found) {
             int width = Math.min(DEEP_WIDENING * queue.parts().size(), widest);
             // To be overtaken is the lesser harm for a backlog that would stop all sends.
@@ -119,17 +121,17 @@ public final class AutoWidener {
   }
 
   /** With their bytes. */
-  private Map<Integer, Long> deepShards(Survey survey) {
+  private Map<Integer, Long> deepShards(Survey survey, Outlook outlook) {
     var placements = catalog.topology().placements();
     var held = survey.heldBytes();
     var room = survey.roomBytes(placements);
-    double mean = held.values().stream().mapToLong(Long::longValue).average().orElse(0);
+    double mean = held.keySet().stream().mapToLong(outlook::bytes).average().orElse(0);
     return Map.copyOf(
-        Maps.filterEntries(
+        Maps.filterKeys(
             held,
             shard ->
-                shard.getValue() > DEEP_TIMES_MEAN * mean
-                    && mostHaveLess(shard.getKey(), room, ROOM_TIMES_DEEP * shard.getValue())));
+                outlook.bytes(shard) > DEEP_TIMES_MEAN * mean
+                    && mostHaveLess(shard, room, ROOM_TIMES_DEEP * outlook.bytes(shard))));
   }
 
   /** A shard goes by the room of its majority, so one full disk says nothing of its backlog. */

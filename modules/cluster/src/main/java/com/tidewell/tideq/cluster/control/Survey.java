@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.control;
 
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
+import com.google.common.math.LongMath;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.base.Invariant;
@@ -310,6 +311,15 @@ public final class Survey {
   Map<Integer, Long> heldBytes() {
     return usage().stream()
         .collect(Collectors.toMap(Report.Usage::shard, Report.Usage::heldBytes, Math::max));
+  }
+
+  /** By node, what its replicas hold, and the room for more. */
+  Map<Integer, Long> capacityBytes() {
+    var capacities = new TreeMap<Integer, Long>();
+    byNode.forEach((node, report) -> capacities.put(node, report.roomBytes()));
+    usage()
+        .forEach(each -> capacities.merge(each.node(), each.heldBytes(), LongMath::saturatedAdd));
+    return capacities;
   }
 
   /** By node, what is left for moves once it holds all that these placements give it. */

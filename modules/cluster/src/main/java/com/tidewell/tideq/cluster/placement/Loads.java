@@ -16,9 +16,20 @@ public record Loads(
     Capacities capacities,
     Map<Integer, Long> heldBytes,
     Map<Integer, Long> roomBytes,
+    Outlook outlook,
     boolean mayExchange) {
 
-  /** Of nodes that are all sound. */
+  /** With nothing known of the disks' sizes. */
+  public Loads(
+      Map<Integer, Weight> weights,
+      Capacities capacities,
+      Map<Integer, Long> heldBytes,
+      Map<Integer, Long> roomBytes,
+      boolean mayExchange) {
+    this(weights, capacities, heldBytes, roomBytes, Outlook.UNKNOWN, mayExchange);
+  }
+
+  /** The same, of nodes that are all sound. */
   public Loads(
       Map<Integer, Weight> weights,
       Map<Integer, Long> heldBytes,

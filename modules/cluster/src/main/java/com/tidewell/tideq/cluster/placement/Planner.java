@@ -22,8 +22,9 @@ import java.util.stream.Collectors;
 /**
  * Decides which replicas and leads should move next. It begins only a few moves per node, so it is
  * run again as they finish. Repairs come first, then the failure domains, then the numbers of
- * replicas, then the traffic of the leads, then the {@link Cells}, and last the weights of the
- * replicas within each cell. No step undoes an earlier one, and each ends, so balancing does.
+ * replicas, then disks that are filling, then the traffic of the leads, then the {@link Cells}, and
+ * last the weights of the replicas within each cell. No step undoes an earlier one, and each ends,
+ * so balancing does.
  */
 public final class Planner {
   static final int MOVES_PER_NODE = 2;
@@ -109,6 +110,7 @@ public final class Planner {
             .noneMatch(planner::isActiveAndNeeded);
     boolean whole = allUp && !health.catchingUp();
     if (whole && !planner.successorAwaited) planner.balanceReplicas();
+    if (allUp && planner.changes.isEmpty()) planner.relieveDisks();
     planner.balanceLeads();
     if (whole && planner.isAtRest()) planner.exchangeReplicas();
     return planner.changes;
@@ -339,15 +341,30 @@ public final class Planner {
         cells.areSeveral()
             ? new CellExchange(shards(), cells, loads, this::fits).trades()
             : List.of();
-    if (trades.isEmpty() && loads.mayExchange()) {
-      ReplicaExchange.Fit withinCell =
-          (shard, from, to) -> cells.of(from) == cells.of(to) && fits(shard, from, to);
-      trades = new ReplicaExchange(shards(), loads, withinCell).trades();
-    }
-    for (var trade : trades) {
-      changes.put(trade.given(), placement(trade.given()).moving(trade.heavy(), trade.light()));
-      changes.put(trade.taken(), placement(trade.taken()).moving(trade.light(), trade.heavy()));
-    }
+    if (trades.isEmpty() && loads.mayExchange())
+      trades = new ReplicaExchange(shards(), loads, this::fitsInCell, disks()::bears).trades();
+    trades.forEach(this::begin);
+  }
+
+  private void relieveDisks() {
+    var movable = new HashSet<Integer>();
+    forEachSettled((shard, placement) -> {
+      if (placement.replicas().stream().allMatch(this::isServing)) movable.add(shard);
+    });
+    disks().trades(moves.elementSet(), movable::contains).forEach(this::begin);
+  }
+
+  private DiskRelief disks() {
+    return new DiskRelief(shards(), loads, this::fitsInCell);
+  }
+
+  private boolean fitsInCell(int shard, int from, int to) {
+    return cells.of(from) == cells.of(to) && fits(shard, from, to);
+  }
+
+  private void begin(Trade trade) {
+    change(trade.given(), placement(trade.given()).moving(trade.heavy(), trade.light()));
+    change(trade.taken(), placement(trade.taken()).moving(trade.light(), trade.heavy()));
   }
 
   /** Without the catalog. */

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Evens out the traffic and the bytes of each node's replicas. A heavy node trades a replica for a
@@ -42,6 +43,7 @@ final class ReplicaExchange {
 
   private final Loads loads;
   private final Fit fit;
+  private final Predicate<Trade> isBearable;
   private final Map<Integer, Weight> byNode = new TreeMap<>();
 
   /** The nodes that are in no trade yet, with their shards that are in none. */
@@ -51,9 +53,11 @@ final class ReplicaExchange {
   private final double meanBytes;
 
   /** No shard may be moving. */
-  ReplicaExchange(Map<Integer, Placement> shards, Loads loads, Fit fit) {
+  ReplicaExchange(
+      Map<Integer, Placement> shards, Loads loads, Fit fit, Predicate<Trade> isBearable) {
     this.loads = loads;
     this.fit = fit;
+    this.isBearable = isBearable;
     shards.forEach((shard, placement) -> {
       for (int node : placement.replicas()) {
         byNode.merge(node, loads.weight(shard), Weight::plus);
@@ -99,7 +103,8 @@ final class ReplicaExchange {
         double gain =
             gain(moved.traffic(), gap.traffic(), meanTraffic)
                 + gain(moved.bytes(), gap.bytes(), meanBytes);
-        if (gain >= LEAST_GAIN) trades.add(new Offer(new Trade(heavy, given, light, taken), gain));
+        var trade = new Trade(heavy, given, light, taken);
+        if (gain >= LEAST_GAIN && isBearable.test(trade)) trades.add(new Offer(trade, gain));
       }
     }
     return trades;

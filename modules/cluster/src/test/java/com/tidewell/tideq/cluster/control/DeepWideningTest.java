@@ -54,6 +54,15 @@ class DeepWideningTest {
   }
 
   @Test
+  void backlogThatGrowsFastIsWidenedWhileItsDisksAreStillNearlyEmpty() {
+    limitDisks();
+    cluster.create(1, "jobs");
+
+    assertThat(fill("jobs", 120, 200).parts()).as("after 24 s").hasSize(1);
+    assertThat(fill("jobs", 240, 200).parts()).as("with an eighth of a disk").hasSize(4);
+  }
+
+  @Test
   void oneDiskThatAnotherProgramFillsWidensNoSmallQueue() {
     limitDisks();
     int shard = TestCluster.shardOf(cluster.create(1, "jobs"));
