@@ -185,7 +185,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Admission by turns: permits at each loop](admission-by-turns.md)
 - [One admission: slots, steered by the time in service](one-admission.md), overtaken by [Admission by turns](admission-by-turns.md)
 - [Admission by the length of a turn, in place of pacing](admission.md), overtaken by [One admission](one-admission.md)
-- [A bounded share for handshakes](handshakes.md), [off the loops, again](handshakes-off-the-loops.md), and [turning back a surge](turning-back-a-surge.md)
+- [A bounded share for handshakes](handshakes.md), [off the loops, again](handshakes-off-the-loops.md), [turning back a surge](turning-back-a-surge.md), and [hiccups](hiccups-and-handshakes.md)
 - [Credit in place of limits and resends](credit.md)
 - [When one part is slow](one-slow-part.md)
 - [Quotas and keys without a shared counter](quotas-across-nodes.md)

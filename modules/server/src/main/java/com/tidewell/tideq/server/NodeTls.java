@@ -28,6 +28,9 @@ public final class NodeTls {
 
   private static final long REFRESH_SECONDS = 2;
 
+  /** One works out as many handshakes as these can begin and finish beside their calls. */
+  private static final int LOOPS_PER_HELPER = 4;
+
   private final NodeConfig config;
   private final @Nullable ClientTls clients;
   private final @Nullable PeerTls peers;
@@ -62,7 +65,9 @@ public final class NodeTls {
   Acceptor.Server securing(Acceptor.Server server, List<? extends Loop> loops) {
     var tls = clients;
     if (tls == null) return server;
-    var newcomers = loops.stream().map(Newcomers::new).toList();
+    var helpers =
+        ThreadPriorities.yieldingPool("handshakes", Math.max(1, loops.size() / LOOPS_PER_HELPER));
+    var newcomers = loops.stream().map(loop -> new Newcomers(loop, helpers)).toList();
     return (channel, lane) ->
         newcomers
             .get(lane)

@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -83,6 +85,22 @@ public final class ThreadPriorities {
   public static void yieldToAll() throws IOException {
     if (!Files.exists(OWN_THREAD)) return;
     new ThreadPriorities().setNiceness(OWN_THREAD.toRealPath(), A_TENTH);
+  }
+
+  /** Threads that get any idle core, and a tenth of a busy one. They start when first needed. */
+  static Executor yieldingPool(String name, int threads) {
+    var factory = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+    return Executors.newFixedThreadPool(
+        threads, work -> factory.newThread(() -> yieldAndRun(work)));
+  }
+
+  private static void yieldAndRun(Runnable work) {
+    try {
+      yieldToAll();
+    } catch (IOException e) {
+      LOG.warn("A background thread keeps its priority: {}", e.toString());
+    }
+    work.run();
   }
 
   /** Returns after a period in which the process was busy, and yet had little to compile. */

@@ -49,10 +49,15 @@ final class Background {
     return new Background(loops, loop -> loop.spareTimeTasks, 3_000_000, 16);
   }
 
-  /** Takes the time that a turn has spent on all else. What earlier turns left unused is gone. */
-  void earn(long spentNanos, boolean areCallsWaiting) {
+  /**
+   * Takes the time that a turn has spent on all else. What earlier turns left unused is gone.
+   *
+   * @param idleNanos how long the thread had waited before it. Calls may wait for something else
+   *     than this thread, so that time was spare even then.
+   */
+  void earn(long spentNanos, long idleNanos, boolean areCallsWaiting) {
     int divisor = areCallsWaiting ? saturatedDivisor : DIVISOR;
-    long spareNanos = areCallsWaiting ? 0 : filledNanos - spentNanos;
+    long spareNanos = areCallsWaiting ? Math.min(idleNanos, filledNanos) : filledNanos - spentNanos;
     creditNanos = Math.min(creditNanos, 0) + Math.max(spareNanos, spentNanos / divisor);
   }
 

@@ -32,6 +32,9 @@ final class LoopThread implements Executor {
   /** End-of-turn work may make tasks, such as a call for a shard on this same thread. */
   private static final int ROUNDS_PER_TURN = 4;
 
+  /** While calls wait, background tasks earn their time by the thread's idleness, in such naps. */
+  private static final long BACKGROUND_NAP_NANOS = 1_000_000;
+
   private static final long WAIT_FOR_EVER = 0;
   private static final long DO_NOT_WAIT = -1;
 
@@ -75,7 +78,9 @@ final class LoopThread implements Executor {
             thread, executor -> io = new TimedIoHandler(Sockets.ioHandler().newHandler(executor))) {
           @Override
           protected boolean canBlock() {
-            return !hasWork() && !hasBackgroundWork() && clientReads.isEmpty();
+            return !hasWork()
+                && clientReads.isEmpty()
+                && (!hasBackgroundWork() || areCallsWaiting());
           }
         };
   }
@@ -232,13 +237,14 @@ final class LoopThread implements Executor {
     long startNanos = System.nanoTime();
     clock.nextStep();
     events.run(answerFirst(startNanos) ? DO_NOT_WAIT : waitNanos(), TASK_SLICE_NANOS);
-    startNanos += io().takeWaitedNanos();
+    long idleNanos = io().takeWaitedNanos();
+    startNanos += idleNanos;
     afterLinks.run();
     workStartNanos = startNanos;
     boolean finished = work(startNanos);
     sendOutput();
     tailNanos = System.nanoTime() - tailStartNanos;
-    if (hasBackgroundWork()) finished &= workInBackground(startNanos);
+    if (hasBackgroundWork()) finished &= workInBackground(startNanos, idleNanos);
     letLoopsGo();
     long endNanos = System.nanoTime();
     busyNanos = busyNanos() + endNanos - startNanos;
@@ -260,7 +266,8 @@ final class LoopThread implements Executor {
   }
 
   private long waitNanos() {
-    long dueNanos = Long.MAX_VALUE;
+    long dueNanos =
+        hasBackgroundWork() ? MovableLoop.uptimeNanos() + BACKGROUND_NAP_NANOS : Long.MAX_VALUE;
     for (int i = 0; i < loops.size(); i++)
       dueNanos = Math.min(dueNanos, loops.get(i).timers.nextDueNanos());
     if (dueNanos == Long.MAX_VALUE) return WAIT_FOR_EVER;
@@ -300,15 +307,15 @@ final class LoopThread implements Executor {
   }
 
   /** Returns whether it came to an end of them. */
-  private boolean workInBackground(long turnStartNanos) {
-    giveShare(chores, turnStartNanos);
-    giveShare(spareTime, turnStartNanos);
+  private boolean workInBackground(long turnStartNanos, long idleNanos) {
+    giveShare(chores, turnStartNanos, idleNanos);
+    giveShare(spareTime, turnStartNanos, idleNanos);
     return !hasBackgroundWork() && !hasWork();
   }
 
-  private void giveShare(Background background, long turnStartNanos) {
+  private void giveShare(Background background, long turnStartNanos, long idleNanos) {
     long sinceNanos = System.nanoTime();
-    background.earn(sinceNanos - turnStartNanos, areCallsWaiting());
+    background.earn(sinceNanos - turnStartNanos, idleNanos, areCallsWaiting());
     while (background.hasCredit() && background.hasTasks()) {
       clock.nextStep();
       background.nextTask().run();

@@ -3,7 +3,9 @@ package com.tidewell.tideq.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Loop;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -46,7 +48,7 @@ class BackgroundTest {
     long spentMicros = 0;
 
     for (int turn = 0; turn < 1_000; turn++) {
-      background.earn(1000 * turnMicros, areCallsWaiting);
+      background.earn(1000 * turnMicros, 0, areCallsWaiting);
       for (; background.hasCredit(); spentMicros += taskMicros) background.spend(1000 * taskMicros);
     }
 
@@ -80,6 +82,27 @@ class BackgroundTest {
     repeat(loop, tasks);
 
     TestLoops.await(() -> steps.get() > 1_000 && tasks.get() > 1_000);
+  }
+
+  @Test
+  void aThreadWhoseCallsWaitElsewhereDoesNotSpinForItsShare() {
+    var turns = new AtomicInteger();
+    var steps = new AtomicInteger();
+    group.thread(0).afterLinks(turns::incrementAndGet);
+    Executor slowSteps =
+        step ->
+            loop.inSpareTime(() -> {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+              step.run();
+            });
+
+    loop.execute(() -> {
+      loop.countWaitingLines(1);
+      repeat(slowSteps, steps);
+    });
+
+    TestLoops.await(() -> steps.get() > 100);
+    assertThat(turns.get() / steps.get()).isLessThan(100);
   }
 
   private static void repeat(Executor executor, AtomicInteger count) {

@@ -14,8 +14,11 @@ import java.util.LinkedHashSet;
  * addresses take turns, and one host's storm keeps no other out.
  */
 final class HandshakeLine {
-  /** Once a host's oldest has waited this long, its newest go first: those clients still wait. */
-  static final long IN_ORDER_MILLIS = 500;
+  /**
+   * The crowd that a hiccup brings is through by then. Once a host's oldest has waited longer, its
+   * newest go first: clients begin to give up at 2 s, and those still wait.
+   */
+  static final long IN_ORDER_MILLIS = 1_500;
 
   private record Waiting(InetAddress host, Channel channel, Runnable begin, long sinceMillis) {}
 

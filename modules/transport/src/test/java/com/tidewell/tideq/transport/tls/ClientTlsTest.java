@@ -234,7 +234,7 @@ class ClientTlsTest {
             method.getName().equals("inSpareTime")
                 ? spareTime.thenRunAsync((Runnable) arguments[0], loop)
                 : method.invoke(loop, arguments);
-    var newcomers = new Newcomers(Reflection.newProxy(Loop.class, withheld));
+    var newcomers = new Newcomers(Reflection.newProxy(Loop.class, withheld), handshakes);
     Acceptor.Server inLine =
         (channel, _) ->
             newcomers.add(

@@ -23,9 +23,60 @@ class NewcomersTest {
   private final Simulation simulation = new Simulation(1);
   private final SimProcess process = new SimProcess(simulation);
   private final Loop loop = process.newLoop();
-  private final Newcomers newcomers = new Newcomers(loop);
+  private final SimProcess idleCore = new SimProcess(simulation);
+  private final Newcomers newcomers = new Newcomers(loop, idleCore.newLoop()::inBackground);
   private final List<Channel> served = new ArrayList<>();
   private int keyExchanges;
+
+  NewcomersTest() {
+    // Unless a test says otherwise the node has no idle core, so the loop does all the work.
+    process.setLoad(1);
+  }
+
+  @Test
+  void theCrowdOfAHiccupIsServedInOrderEvenByABusyLoop() {
+    workInEveryTurn(4);
+    var crowd = dial(250);
+
+    simulation.runFor(1_400);
+
+    assertThat(served).isEqualTo(crowd);
+  }
+
+  @Test
+  void anIdleCoreWorksOutWhatABusyLoopBegins() {
+    process.setLoad(0.4);
+    workInEveryTurn(8);
+    dial(1_000);
+
+    simulation.runFor(400);
+
+    assertThat(keyExchanges).isEqualTo(1_000);
+  }
+
+  @Test
+  void fewAreBegunWhileTheHelpersGetNoCore() {
+    process.setLoad(0.4);
+    idleCore.setSpareTime(false);
+    var crowd = dial(1_000);
+
+    simulation.runFor(1_000);
+    assertThat(served).hasSizeLessThanOrEqualTo(2 * Newcomers.BEGUN_WITH_HELP);
+
+    idleCore.setSpareTime(true);
+    simulation.runFor(400);
+    assertThat(served).isEqualTo(crowd);
+  }
+
+  @Test
+  void aFullNodeUsesNoHelper() {
+    idleCore.setSpareTime(false);
+    dial(100);
+
+    simulation.runFor(100);
+
+    assertThat(keyExchanges).isEqualTo(100);
+  }
 
   @Test
   void aCrowdHasAllOfAnIdleLoopInTheOrderOfItsArrival() {
@@ -138,8 +189,9 @@ class NewcomersTest {
   private void serve(Channel channel) {
     served.add(channel);
     process.spend(KEY_EXCHANGE_MICROS / 10);
+    var worker = loop.load() < 1 ? idleCore : process;
     newcomers.workOut(() -> {
-      process.spend(KEY_EXCHANGE_MICROS);
+      worker.spend(KEY_EXCHANGE_MICROS);
       keyExchanges++;
     });
   }
