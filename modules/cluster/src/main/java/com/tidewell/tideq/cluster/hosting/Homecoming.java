@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.hosting;
 
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.raft.health.Crowding;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +65,9 @@ public final class Homecoming {
   /** A quarter of a core. More shows that the last leads run code which is not compiled yet. */
   private static final long COMPILING_MILLIS = WELL_MILLIS / 4;
 
+  /** Partners with room have worked off the backlog of a hiccup or a failover by then. */
+  private static final long NEEDED_MILLIS = 1_000;
+
   /** A loop reports every 100 ms. */
   private static final long STILL_MILLIS = 250;
 
@@ -79,6 +84,9 @@ public final class Homecoming {
   private final Set<Integer> invited = new HashSet<>();
   private final List<Loop> loops;
   private final long[] heardMillis;
+  private final Crowding crowding;
+  private final Streak relief = new Streak();
+  private boolean isNeeded;
   private Phase phase = Phase.AWAY;
   private List<Integer> own = List.of();
   private boolean hasLed;
@@ -95,7 +103,8 @@ public final class Homecoming {
   private long unwellMillis;
   private String lastTrouble = "";
 
-  public Homecoming(List<Loop> loops) {
+  public Homecoming(List<Loop> loops, Crowding crowding) {
+    this.crowding = crowding;
     this.loops = loops;
     heardMillis = new long[loops.size()];
     Arrays.fill(heardMillis, Long.MIN_VALUE);
@@ -124,6 +133,7 @@ public final class Homecoming {
     this.own = own;
     long now = loop.nowMillis();
     heardMillis[loops.indexOf(loop)] = now;
+    isNeeded = relief.update(crowding.canRelievePartners(), now) >= NEEDED_MILLIS;
     boolean leads = positions.values().stream().anyMatch(Position::leads);
     boolean declines = warmsUp || isEjected;
     hasLed |= leads;
@@ -135,9 +145,14 @@ public final class Homecoming {
     }
     if (phase == Phase.AWAY && own.stream().anyMatch(shard -> at(shard).follows())) begin(now);
     else if (phase == Phase.AWAY && leads && !declines) phase = Phase.HOME;
-    if (phase == Phase.RETURNING && !declines && isStepDue(loop.load(), now)) step(now);
+    if (phase == Phase.RETURNING && !declines) advance(loop.load(), now);
     if (phase == Phase.HOME) awaitedUntilMillis = Long.MIN_VALUE;
     needsTime = phase == Phase.RETURNING && now < awaitedUntilMillis && loop.load() >= IDLE_LOAD;
+  }
+
+  /** See {@code Node#isNeeded}. */
+  public synchronized boolean isNeeded() {
+    return isNeeded;
   }
 
   /** Whether the node is still returning, and has enough work for that to matter. */
@@ -171,12 +186,18 @@ public final class Homecoming {
     waitAnew(now);
   }
 
-  private boolean isStepDue(double load, long now) {
+  private void advance(double load, long now) {
     boolean awaits = invited.stream().anyMatch(shard -> at(shard).follows());
-    if (awaits && now - stepMillis < ARRIVAL_MILLIS) {
-      waitAnew(now);
-      return false;
-    }
+    if (awaits && now - stepMillis < ARRIVAL_MILLIS) waitAnew(now);
+    else if (isNeeded && own.stream().anyMatch(this::couldCome)) step(this::couldCome, now);
+    else if (hasBeenWell(load, now)) step(this::holdsOff, now);
+  }
+
+  private boolean couldCome(int shard) {
+    return holdsOff(shard) && at(shard) == Position.LEVEL;
+  }
+
+  private boolean hasBeenWell(double load, long now) {
     String trouble = trouble(load, now);
     if (!trouble.isEmpty()) lastTrouble = trouble;
     if (!trouble.isEmpty() && now - beganMillis < PATIENCE_MILLIS) waitAnew(now);
@@ -195,13 +216,15 @@ public final class Homecoming {
     return compiles && !invited.isEmpty() && load >= IDLE_LOAD ? "the compiler" : "";
   }
 
-  private void step(long now) {
-    var next = own.stream().filter(this::holdsOff).limit(Math.ceilDiv(own.size(), STEPS)).toList();
+  private void step(Predicate<Integer> isWanted, long now) {
+    var next = own.stream().filter(isWanted).limit(Math.ceilDiv(own.size(), STEPS)).toList();
     LOG.info(
         "This node {}, {} ms into its return{}",
         next.isEmpty() ? "takes any lead again" : "asks for the leads of shards " + next,
         now - beganMillis,
-        lastTrouble.isEmpty() ? "" : ". It waited for " + lastTrouble);
+        isNeeded
+            ? ". Its partners are swamped"
+            : lastTrouble.isEmpty() ? "" : ". It waited for " + lastTrouble);
     if (next.isEmpty()) {
       phase = Phase.HOME;
       isCold = false;

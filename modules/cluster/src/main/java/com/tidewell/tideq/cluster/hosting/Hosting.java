@@ -42,6 +42,7 @@ public final class Hosting {
   private final Catalog catalog;
   private final Topology topology;
   private final List<LaneHost> lanes;
+  private final Homecoming homecoming;
   private final ShardLanes shardLanes;
 
   /** The shards that their loops have been told to run. */
@@ -62,7 +63,8 @@ public final class Hosting {
   private volatile boolean ready;
   private volatile boolean leaving;
 
-  public Hosting(int self, Catalog catalog, List<LaneHost> lanes) {
+  public Hosting(int self, Catalog catalog, List<LaneHost> lanes, Homecoming homecoming) {
+    this.homecoming = homecoming;
     this.self = self;
     this.home = lanes.getFirst().loop();
     this.catalog = catalog;
@@ -186,7 +188,8 @@ public final class Hosting {
   private void awaitCalm(long deadlineMillis, Runnable done) {
     var hosted = hosted();
     boolean rushes =
-        hosted.size() < running.size() || hosted.stream().anyMatch(Hosted::isCatchingUp);
+        hosted.size() < running.size()
+            || (hosted.stream().anyMatch(Hosted::isCatchingUp) && !homecoming.isNeeded());
     if (rushes && home.nowMillis() < deadlineMillis) {
       home.schedule(POLL_MILLIS, () -> awaitCalm(deadlineMillis, done));
     } else {

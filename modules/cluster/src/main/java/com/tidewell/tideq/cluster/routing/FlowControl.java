@@ -78,8 +78,16 @@ public final class FlowControl {
         returned.get());
   }
 
+  public LineStats line(LineName name) {
+    return meter(name).read();
+  }
+
   <T> Line<T> newLine(LineName name) {
-    return new Line<>(meters.stream().filter(meter -> meter.name == name).findAny().orElseThrow());
+    return new Line<>(meter(name));
+  }
+
+  private Meter meter(LineName name) {
+    return meters.stream().filter(meter -> meter.name == name).findAny().orElseThrow();
   }
 
   boolean isCrowded() {

@@ -100,8 +100,15 @@ public final class Succession {
     boolean reluctant =
         hasDeclined(node)
             || (node == failed && group.loop.nowMillis() < failedUntilMillis)
-            || delays(node).isAbove(ticker.nodeDelays());
+            || isSlower(node);
     return reluctant ? Fitness.RELUCTANT : Fitness.FIT;
+  }
+
+  /** Late loops cost a call less than this node's line does, if it is swamped. */
+  private boolean isSlower(int node) {
+    return group.node.latencyProbes().crowding().isRelievedBy(node)
+        ? delays(node).isAboveButForItsLoops(ticker.nodeDelays())
+        : delays(node).isAbove(ticker.nodeDelays());
   }
 
   /** Whether this replica leads, and that member is silent or suspect, or declines. */

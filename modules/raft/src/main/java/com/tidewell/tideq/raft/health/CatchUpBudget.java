@@ -6,12 +6,20 @@ package com.tidewell.tideq.raft.health;
  *
  * <p>It starts slowly, since lateness shows only once the harm is done. It then doubles every 0.3 s
  * in which the loop is on time, and falls to half of what was given when the loop is late.
+ *
+ * <p>A swamped node has no quick calls to protect, and only the peer can relieve it. The least is
+ * less than its log grows by, so it gives far more, for as long as a return takes.
  */
 public final class CatchUpBudget {
   /** About 3% of a core. */
   private static final double LEAST_READS_PER_MILLI = 2;
 
   private static final double TIGHT_READS_PER_MILLI = 8;
+  private static final double RELIEF_READS_PER_MILLI = 20;
+
+  /** A catch-up that takes longer is a rebuild, from which no relief will come soon. */
+  private static final int RELIEF_TICKS = 300;
+
   private static final double MOST_READS_PER_MILLI = 2_000;
   private static final double GROWTH_PER_TICK = 1.25;
   private static final int BYTES_PER_READ = 16 << 10;
@@ -33,6 +41,9 @@ public final class CatchUpBudget {
 
   private long readsInTick;
   private int idleTicks = IDLE_TICKS;
+
+  /** How long the present catch-up has taken. */
+  private long givingTicks;
 
   CatchUpBudget(long tickMillis) {
     this.tickMillis = tickMillis;
@@ -63,6 +74,7 @@ public final class CatchUpBudget {
 
   void tick(long lateMillis) {
     idleTicks = readsInTick == 0 ? Math.min(idleTicks + 1, IDLE_TICKS) : 0;
+    givingTicks = idleTicks == IDLE_TICKS ? 0 : givingTicks + 1;
     double next = readsPerMilli;
     if (idleTicks == IDLE_TICKS) next = 0;
     else if (lateMillis > USUAL_LATE_MILLIS)
@@ -70,5 +82,10 @@ public final class CatchUpBudget {
     else next *= GROWTH_PER_TICK;
     readsPerMilli = Math.clamp(next, LEAST_READS_PER_MILLI, MOST_READS_PER_MILLI);
     readsInTick = 0;
+  }
+
+  /** Call it after each tick at which the node is swamped. */
+  void seekRelief() {
+    if (givingTicks < RELIEF_TICKS) readsPerMilli = Math.max(readsPerMilli, RELIEF_READS_PER_MILLI);
   }
 }

@@ -74,9 +74,12 @@ public record Delays(
 
   /** Whether this node is often twice as slow as the other. */
   public boolean isAbove(Delays other) {
-    return loopExceeds(loopHighMicros, 2, other)
-        || diskExceeds(diskHighMicros, 2, other)
-        || linkExceeds(link.highMicros(), 2, other);
+    return loopExceeds(loopHighMicros, 2, other) || isAboveButForItsLoops(other);
+  }
+
+  /** The same, of its disk or its links. */
+  public boolean isAboveButForItsLoops(Delays other) {
+    return diskExceeds(diskHighMicros, 2, other) || linkExceeds(link.highMicros(), 2, other);
   }
 
   public Delays withLink(RoundTrip measured) {

@@ -87,6 +87,7 @@ public final class Ticker {
     detector.tick(lateMillis);
     measure(lateMillis);
     catchUpBudget.tick(meter.lastLateMillis());
+    if (latencyProbes.crowding().isSwamped()) catchUpBudget.seekRelief();
     schedule();
     tasks.forEach(Runnable::run);
   }

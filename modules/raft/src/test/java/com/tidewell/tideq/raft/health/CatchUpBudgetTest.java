@@ -7,13 +7,16 @@ import org.junit.jupiter.api.Test;
 class CatchUpBudgetTest {
   private final CatchUpBudget budget = new CatchUpBudget(100);
   private long now;
+  private boolean isSwamped;
 
   /** Returns how many entries a sender that takes all it may has sent. */
   private long give(int millis, long lateMillis) {
     long entries = 0;
     for (long end = now + millis; now < end; ) {
       for (; budget.restMillis(now) == 0; entries += 100) budget.spend(100, 0, now);
-      if (++now % 100 == 0) budget.tick(lateMillis);
+      if (++now % 100 != 0) continue;
+      budget.tick(lateMillis);
+      if (isSwamped) budget.seekRelief();
     }
     return entries;
   }
@@ -30,6 +33,15 @@ class CatchUpBudgetTest {
   void lateLoopSoonGivesOnlyTheLeast() {
     give(4_000, 0);
     give(1_000, 20);
+
+    assertThat(give(1_000, 20)).isBetween(1_800L, 2_200L);
+  }
+
+  @Test
+  void swampedNodeGivesFarMoreToAReturnButNotToARebuild() {
+    isSwamped = true;
+    assertThat(give(10_000, 20)).isBetween(190_000L, 210_000L);
+    give(21_000, 20);
 
     assertThat(give(1_000, 20)).isBetween(1_800L, 2_200L);
   }

@@ -89,7 +89,7 @@ public final class WarmUp {
   private boolean isWorthIt(Future<?> rush) {
     long beganMillis = uptimeMillis();
     var rate = new SendRate();
-    while (hasTime(beganMillis)) {
+    while (hasTime(beganMillis) && !node.isNeeded()) {
       boolean lastLook = rush.isDone();
       var readings = readShards();
       readings.forEach(rate::add);
@@ -135,6 +135,10 @@ public final class WarmUp {
     var obstacles = askForObstacles();
     while (!ended.isDone() && hasTime(beganMillis)) {
       Uninterruptibles.sleepUninterruptibly(ASK_EVERY);
+      if (mayBeNeeded && node.isNeeded()) {
+        rehearsal.stop();
+        return "it is needed. Its partners are swamped.";
+      }
       if (!mayBeNeeded || !obstacles.isDone()) continue;
       timesNeeded = obstacles.join().isEmpty() ? 0 : timesNeeded + 1;
       if (timesNeeded == TIMES_NEEDED_TO_STOP) {
