@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.placement.Weight;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
@@ -36,6 +37,7 @@ final class ShardPicker {
   static final int ANY = -1;
 
   private static final int CHOICES = 4;
+  private static final double HEAVY_TIMES_USUAL = 1.5;
   private static final long SERVED_MILLIS = 500;
 
   /** After this long other shards are tried too. The first to answer are taken. */
@@ -199,10 +201,15 @@ final class ShardPicker {
         .thenComparingLong(this::burden);
   }
 
-  /** A shard that weighs twice the average gets new queues until it has half as many. */
+  /**
+   * A shard that weighs twice the average gets new queues until it has half as many. Small
+   * differences do not count. Beside many old queues they would send all of a batch of new ones,
+   * which may well fill up together, to the same few shards.
+   */
   private long burden(int shard) {
-    var weight = topology.weight(shard);
-    return (index.partsOn(shard) + 1L) * (weight.traffic() + weight.bytes());
+    int usual = Weight.AVERAGE.traffic() + Weight.AVERAGE.bytes();
+    int weight = topology.weight(shard).traffic() + topology.weight(shard).bytes();
+    return (index.partsOn(shard) + 1L) * (weight > HEAVY_TIMES_USUAL * usual ? weight : usual);
   }
 
   private long nodesInCommon(int shard, Part part) {

@@ -432,6 +432,19 @@ class BalancingTest {
   }
 
   @Test
+  void aBatchOfNewQueuesIsSpreadEvenlyOverShardsThatDifferALittle() {
+    var cluster = new TestCluster(84, 3, 6);
+    var queues = cluster.queueOnEachShard(1);
+    for (int i = 0; i < 300; i++) cluster.create(2, "old-" + i);
+    load(cluster, queues, shard -> shard % 2 == 0 ? 15 : 8, 25);
+
+    var onShard = HashMultiset.<Integer>create();
+    for (int i = 0; i < 60; i++) onShard.add(TestCluster.shardOf(cluster.create(2, "new-" + i)));
+
+    assertThat(IntStream.range(0, 6).map(onShard::count)).allMatch(n -> n >= 8 && n <= 12);
+  }
+
+  @Test
   void newQueuesAvoidABusyShard() {
     var cluster = new TestCluster(84, 3, 6);
     var queues = cluster.queueOnEachShard(1);
