@@ -31,6 +31,8 @@ final class Hosted {
   /** Null for the catalog. */
   final @Nullable LocalShard local;
 
+  final ShardPace pace = new ShardPace();
+
   private final int self;
   private final ShardLead lead;
   private final Runnable stopAndDrop;
@@ -91,6 +93,7 @@ final class Hosted {
 
   void tick(LeadPlan plan, Placement placement, boolean declines, long now) {
     watchLeaders(now);
+    if (local != null) pace.note(local.stream().replica().appliedIndex(), leads(), now);
     if (!caughtUp) catchUp();
     boolean isUnfit = local != null && (local.stream().isFilling() || local.engine().lacksAKey());
     lead.review(plan, placement, declines || isUnfit, false, now);

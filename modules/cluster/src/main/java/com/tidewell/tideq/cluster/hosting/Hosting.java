@@ -207,6 +207,13 @@ public final class Hosting {
     return leaving || lanes.getFirst().holdsBack();
   }
 
+  /** Safe for any thread. */
+  public boolean leadsAHotShard() {
+    var paces = new ArrayList<ShardPace>();
+    hosted().forEach(each -> paces.add(each.pace));
+    return ShardPace.isAHotOneLed(paces);
+  }
+
   /** The other replicas of each shard that runs here. */
   public List<List<Integer>> partners() {
     return running.stream()

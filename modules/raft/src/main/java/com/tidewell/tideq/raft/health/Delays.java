@@ -82,6 +82,12 @@ public record Delays(
     return diskExceeds(diskHighMicros, 2, other) || linkExceeds(link.highMicros(), 2, other);
   }
 
+  /** As if its loops were late only now and then, unless they are denied their processor. */
+  Delays excusingItsWork() {
+    if (starved || !busy) return this;
+    return new Delays(0, loopHighMicros, diskLowMicros, diskHighMicros, link, true, false);
+  }
+
   public Delays withLink(RoundTrip measured) {
     return new Delays(
         loopLowMicros, loopHighMicros, diskLowMicros, diskHighMicros, measured, busy, starved);
