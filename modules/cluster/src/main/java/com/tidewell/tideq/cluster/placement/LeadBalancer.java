@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * its shard, so it is passed along a chain of shards, which may end where it began.
  *
  * <p>Every node of a chain ends clearly below where its first node was. So under unchanged weights
- * no arrangement ever comes back, and balancing ends.
+ * no arrangement ever comes back, and balancing ends. No chain crowds {@link Siblings}, but to
+ * take one off a weaker node.
  */
 final class LeadBalancer {
   /** Each lead that moves pauses its shard. */
@@ -34,6 +35,9 @@ final class LeadBalancer {
 
   private static final int LEAST_GAIN_FOR_UNDERUSED_PERCENT = 1;
 
+  /** A node that leads this much more than another has a hot shard of its own, and takes no part. */
+  private static final int MOST_PERCENT_TO_TAKE_A_PART = 125;
+
   /** One lead's change of hands, and the one before it in the chain. */
   private record Link(int shard, int weight, int to, @Nullable Link before) {
     Link first() {
@@ -48,6 +52,7 @@ final class LeadBalancer {
   private final Map<Integer, Placement> movable;
   private final Multiset<Integer> traffic;
   private final Loads loads;
+  private final Siblings siblings;
   private final IntPredicate mayLead;
   private int linksTried;
 
@@ -56,7 +61,9 @@ final class LeadBalancer {
       Map<Integer, Placement> movable,
       Multiset<Integer> traffic,
       Loads loads,
+      Siblings siblings,
       IntPredicate mayLead) {
+    this.siblings = siblings;
     this.movable = movable;
     this.traffic = traffic;
     this.loads = loads;
@@ -68,6 +75,7 @@ final class LeadBalancer {
    * average, or to those that are underused.
    */
   void balance(Set<Integer> nodes, int overusedPercent) {
+    partSiblings(nodes);
     for (int chains = 0;
         chains < CHAINS_AT_ONCE && passOneChain(nodes, overusedPercent);
         chains++) {}
@@ -82,6 +90,37 @@ final class LeadBalancer {
           .min(Comparator.comparingInt(traffic::count))
           .ifPresent(node -> give(shard, node));
     });
+  }
+
+  /** Chains then even out the other leads around them. */
+  private void partSiblings(Set<Integer> nodes) {
+    for (int shard : siblings.queueByShard().keySet()) {
+      var placement = movable.get(shard);
+      if (placement == null || !nodes.contains(placement.preferred())) continue;
+      int from = placement.preferred();
+      // Beside a weaker node, a chain could bring it back.
+      if (placement.replicas().stream().anyMatch(node -> capacity(node) != capacity(from))) continue;
+      placement.replicas().stream()
+          .filter(node -> nodes.contains(node) && mayLead.test(node))
+          .filter(node -> parts(node, shard) + 1 < parts(from, shard))
+          .filter(node -> 100L * traffic.count(node) <= (long) MOST_PERCENT_TO_TAKE_A_PART * traffic.count(from))
+          .min(Comparator.<Integer>comparingLong(node -> parts(node, shard)).thenComparingInt(traffic::count))
+          .ifPresent(node -> give(shard, node));
+    }
+  }
+
+  private boolean crowdsSiblings(int shard, int from, int to) {
+    return siblings.includes(shard)
+        && parts(to, shard) >= parts(from, shard)
+        && capacity(to) <= capacity(from);
+  }
+
+  private long parts(int node, int shard) {
+    return siblings.ledBy(node, shard, movable);
+  }
+
+  private int capacity(int node) {
+    return loads.capacities().of(node);
   }
 
   private boolean passOneChain(Set<Integer> nodes, int overusedPercent) {
@@ -169,7 +208,7 @@ final class LeadBalancer {
       int weight = loads.weight(shard).traffic();
       if (weight < excess) continue;
       for (int to : placement(shard).replicas()) {
-        if (to != node && led.containsKey(to) && (taken == null || !taken.visits(to)))
+        if (to != node && led.containsKey(to) && (taken == null || !taken.visits(to)) && !crowdsSiblings(shard, node, to))
           links.add(new Link(shard, weight, to, taken));
       }
     }

@@ -164,7 +164,7 @@ public final class LeadPlan {
       }
       movable.put(shard, Placement.settled(left, leader));
     }
-    new LeadBalancer(movable, traffic, loads, survivors::contains)
+    new LeadBalancer(movable, traffic, loads, Siblings.NONE, survivors::contains)
         .balance(survivors, OVERUSED_PERCENT);
     var leaders = new HashMap<Integer, Integer>();
     movable.forEach((shard, placement) -> leaders.put(shard, placement.preferred()));

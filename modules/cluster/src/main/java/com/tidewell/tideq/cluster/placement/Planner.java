@@ -87,6 +87,16 @@ public final class Planner {
     rankTargets();
   }
 
+  /** With no busy wide queue. */
+  public static NavigableMap<Integer, Placement> plan(
+      List<Member> members,
+      NavigableMap<Integer, Placement> placements,
+      Health health,
+      Loads loads,
+      Cells cells) {
+    return plan(members, placements, health, loads, cells, Siblings.NONE);
+  }
+
   /**
    * The placements that should change, by shard.
    *
@@ -97,7 +107,8 @@ public final class Planner {
       NavigableMap<Integer, Placement> placements,
       Health health,
       Loads loads,
-      Cells cells) {
+      Cells cells,
+      Siblings siblings) {
     var planner = new Planner(members, placements, health, loads, cells);
     placements.forEach(planner::rescue);
     planner.forEachSettled(planner::repair);
@@ -111,7 +122,7 @@ public final class Planner {
     boolean whole = allUp && !health.catchingUp();
     if (whole && !planner.successorAwaited) planner.balanceReplicas();
     if (allUp && planner.changes.isEmpty()) planner.relieveDisks();
-    planner.balanceLeads();
+    planner.balanceLeads(siblings);
     if (whole && planner.isAtRest()) planner.exchangeReplicas();
     return planner.changes;
   }
@@ -317,7 +328,7 @@ public final class Planner {
   }
 
   /** A node that is merely down keeps its leads, since steering passes it over anyway. */
-  private void balanceLeads() {
+  private void balanceLeads(Siblings siblings) {
     var movable = new TreeMap<Integer, Placement>();
     forEachSettled(movable::put);
     movable.remove(Groups.CATALOG_SHARD);
@@ -326,7 +337,7 @@ public final class Planner {
     long total = serving.stream().mapToLong(leadTraffic::count).sum();
     var traffic = HashMultiset.create(leadTraffic);
     loads.capacities().handicap(traffic, serving, total);
-    var balancer = new LeadBalancer(movable, traffic, loads, this::isServing);
+    var balancer = new LeadBalancer(movable, traffic, loads, siblings, this::isServing);
     balancer.relieve(node -> !isActive(node));
     // While a node's replicas move, its traffic is not final, and a lead could be passed to and
     // fro.
