@@ -26,7 +26,10 @@ final class BusyQueues {
   /** A part that is offered this much needs a reserve, which a weak machine would use up. */
   private static final long LARGE_SENDS_PER_SECOND = 2_500;
 
-  /** One that is offered this much is near the most that a thread can lead, and cannot wait. */
+  /**
+   * One that is offered this much cannot wait for its thread to fill. Load rises ever less with the
+   * rate, and a widening under a full thread stalls the queue for a second.
+   */
   private static final long URGENT_SENDS_PER_SECOND = 5_000;
 
   /** No widening makes parts smaller than this. */
@@ -125,8 +128,9 @@ final class BusyQueues {
   }
 
   private static Need need(long offeredIfLarge, Pressure pressure, boolean isNodeSaturated) {
-    if (offeredIfLarge > 0 && pressure.isAtLeast(Pressure.NO_RESERVE))
-      return offeredIfLarge >= URGENT_SENDS_PER_SECOND ? Need.URGENT : Need.IF_IT_LASTS;
+    if (offeredIfLarge >= URGENT_SENDS_PER_SECOND && pressure.isAtLeast(Pressure.BUSY))
+      return Need.URGENT;
+    if (offeredIfLarge > 0 && pressure.isAtLeast(Pressure.NO_RESERVE)) return Need.IF_IT_LASTS;
     return isNodeSaturated || pressure.isAtLeast(Pressure.SATURATED) ? Need.IF_IT_LASTS : Need.NONE;
   }
 

@@ -120,6 +120,14 @@ class EarlyWideningTest {
   }
 
   @Test
+  void aVeryLargeQueueIsWidenedThoughItsThreadIsUnderHalfBusy() {
+    capacity = 2 * CAPACITY;
+    offer(6_500, 8);
+
+    assertThat(width()).isEqualTo(NODES);
+  }
+
+  @Test
   void aLargeRateThatLeavesItsLeaderAReserveLeavesItNarrow() {
     capacity = 10 * CAPACITY;
     offer(10_000, 45);
