@@ -25,7 +25,8 @@ final class ShardPace {
   void note(long appliedIndex, boolean leads, long now) {
     long millis = Math.max(1, now - notedMillis);
     long rate = Math.max(0, appliedIndex - notedIndex) * 1000 / millis;
-    entriesPerSecond = (entriesPerSecond * MEMORY_MILLIS + rate * millis) / (MEMORY_MILLIS + millis);
+    entriesPerSecond =
+        (entriesPerSecond * MEMORY_MILLIS + rate * millis) / (MEMORY_MILLIS + millis);
     isLedHere = leads;
     notedIndex = appliedIndex;
     notedMillis = now;

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * its shard, so it is passed along a chain of shards, which may end where it began.
  *
  * <p>Every node of a chain ends clearly below where its first node was. So under unchanged weights
- * no arrangement ever comes back, and balancing ends. No chain crowds {@link Siblings}, but to
- * take one off a weaker node.
+ * no arrangement ever comes back, and balancing ends. No chain crowds {@link Siblings}, but to take
+ * one off a weaker node.
  */
 final class LeadBalancer {
   /** Each lead that moves pauses its shard. */
@@ -35,7 +35,9 @@ final class LeadBalancer {
 
   private static final int LEAST_GAIN_FOR_UNDERUSED_PERCENT = 1;
 
-  /** A node that leads this much more than another has a hot shard of its own, and takes no part. */
+  /**
+   * A node that leads this much more than another has a hot shard of its own, and takes no part.
+   */
   private static final int MOST_PERCENT_TO_TAKE_A_PART = 125;
 
   /** One lead's change of hands, and the one before it in the chain. */
@@ -99,12 +101,17 @@ final class LeadBalancer {
       if (placement == null || !nodes.contains(placement.preferred())) continue;
       int from = placement.preferred();
       // Beside a weaker node, a chain could bring it back.
-      if (placement.replicas().stream().anyMatch(node -> capacity(node) != capacity(from))) continue;
+      if (placement.replicas().stream().anyMatch(node -> capacity(node) != capacity(from)))
+        continue;
       placement.replicas().stream()
           .filter(node -> nodes.contains(node) && mayLead.test(node))
           .filter(node -> parts(node, shard) + 1 < parts(from, shard))
-          .filter(node -> 100L * traffic.count(node) <= (long) MOST_PERCENT_TO_TAKE_A_PART * traffic.count(from))
-          .min(Comparator.<Integer>comparingLong(node -> parts(node, shard)).thenComparingInt(traffic::count))
+          .filter(node ->
+              100L * traffic.count(node)
+                  <= (long) MOST_PERCENT_TO_TAKE_A_PART * traffic.count(from))
+          .min(
+              Comparator.<Integer>comparingLong(node -> parts(node, shard))
+                  .thenComparingInt(traffic::count))
           .ifPresent(node -> give(shard, node));
     }
   }
@@ -208,8 +215,10 @@ final class LeadBalancer {
       int weight = loads.weight(shard).traffic();
       if (weight < excess) continue;
       for (int to : placement(shard).replicas()) {
-        if (to != node && led.containsKey(to) && (taken == null || !taken.visits(to)) && !crowdsSiblings(shard, node, to))
-          links.add(new Link(shard, weight, to, taken));
+        if (to != node
+            && led.containsKey(to)
+            && (taken == null || !taken.visits(to))
+            && !crowdsSiblings(shard, node, to)) links.add(new Link(shard, weight, to, taken));
       }
     }
     linksTried += links.size();

@@ -241,6 +241,34 @@ class SlowNodeTest {
   }
 
   @Test
+  void nodeWithASlowDiskStaysOutThoughAllRoundTripsAreLong() {
+    for (int id = 1; id <= 3; id++) delayLinks(id, 7);
+    cluster.simulation.runFor(5_000);
+
+    setDisk(1, 100_000);
+
+    cluster.eventually(3_000, () -> cluster.isSlow(1));
+    for (int look = 0; look < 200; look++) {
+      cluster.simulation.runFor(50);
+      assertThat(cluster.isSlow(1)).isTrue();
+    }
+    setDisk(1, 300);
+  }
+
+  @Test
+  void nodeWhoseLinksAreStillFarSlowerStaysOutThoughItsPartnersHaveSlowedToo() {
+    delayLinks(1, 20);
+    cluster.eventually(5_000, () -> cluster.isSlow(1));
+
+    delayLinks(2, 15);
+    delayLinks(1, 90);
+    cluster.simulation.runFor(10_000);
+
+    assertThat(slowNodes()).containsExactly(1);
+    cluster.network.heal();
+  }
+
+  @Test
   void leadsLeaveAThrottledNodeAndStayAwayWhileItIsSlow() {
     throttleFor(1, 45, 20_000);
 

@@ -29,7 +29,8 @@ class SiblingsTest {
 
   private Multiset<Integer> traffic() {
     var traffic = HashMultiset.<Integer>create();
-    placements.forEach((shard, each) -> traffic.add(each.preferred(), weights.get(shard).traffic()));
+    placements.forEach(
+        (shard, each) -> traffic.add(each.preferred(), weights.get(shard).traffic()));
     return traffic;
   }
 

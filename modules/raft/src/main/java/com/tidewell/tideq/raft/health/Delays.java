@@ -50,6 +50,11 @@ public record Delays(
     return withLink(RoundTrip.NONE).isFarAbove(other);
   }
 
+  /** Whether it is its links, and nothing else, that make it far slower than the other. */
+  boolean isFarAboveByItsLinks(Delays other) {
+    return isFarAbove(other) && !isFaultyBeside(other);
+  }
+
   /** Whether this node's round trips are mostly twice as long as those of one that is on time. */
   boolean isCongestedBeside(Delays other) {
     return other.loopHighMicros <= CALM_MICROS
@@ -62,9 +67,9 @@ public record Delays(
         && link.lowMicros() > 3 * other.link.lowMicros() / 2 + LINK_MARGIN_MICROS / 2;
   }
 
-  /** Whether this node's round trips were long, and the other's are now about as long. */
+  /** Whether the other's round trips are now about as long as this node's were. */
   boolean hasPassedItsLinksTroubleTo(Delays other) {
-    return linkExceeds(link.lowMicros(), 3, NONE) && 2 * other.link.lowMicros() > link.lowMicros();
+    return 2 * other.link.lowMicros() > link.lowMicros();
   }
 
   /** Whether its loops or its disk have any delay worth telling. */
