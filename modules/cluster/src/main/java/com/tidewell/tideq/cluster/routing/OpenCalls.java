@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.tidewell.tideq.cluster.routing.RetriedReceives.Outcome;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenCalls {
   private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
   private static final Reply OVERTAKEN = new Reply.Refused(Refusal.OVERTAKEN);
+  private static final Reply STALE_ROUTE = new Reply.Refused(Refusal.STALE_ROUTE);
 
   /** A map never shrinks below this, so it is not rebuilt whenever a burst has passed. */
   private static final int USUAL_CALLS = 96;
@@ -256,7 +258,7 @@ final class OpenCalls {
   }
 
   /** A retry's wait for its notes. Once it is cancelled, its slot may be another call's. */
-  private final class Noting implements Engine.Pending, Consumer<Boolean> {
+  private final class Noting implements Engine.Pending, Consumer<Outcome> {
     private final int changesBefore = leaderChanges;
     private @Nullable OpenCall waiting;
 
@@ -270,11 +272,12 @@ final class OpenCalls {
     }
 
     @Override
-    public void accept(Boolean isSettled) {
+    public void accept(Outcome noted) {
       var call = waiting;
       if (call == null) return;
       call.pending = null;
-      if (!isSettled || changesBefore != leaderChanges) end(call, retry.get());
+      if (noted == Outcome.IN_DOUBT || changesBefore != leaderChanges) end(call, retry.get());
+      else if (noted == Outcome.STALE_ROUTE) end(call, STALE_ROUTE);
       else if (call.hasRoom()) resume(call, /* isLastTry= */ false);
       else await(call, /* wasTurnedDown= */ false);
     }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import java.util.List;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.raft.Proposal;
@@ -21,6 +22,14 @@ import java.util.stream.IntStream;
 final class RetriedReceives {
   /** As many keys as a batch of sends may add, and as many attempts as any SDK makes by default. */
   private static final int MOST_NOTES_PER_RETRY = 10;
+
+  enum Outcome {
+    MAY_BEGIN,
+    /** The call is to be repeated. */
+    IN_DOUBT,
+    /** The stream is fenced, though the state store may still serve the call's route. */
+    STALE_ROUTE
+  }
 
   private record Note(long subject, long attempt, long stamp) {}
 
@@ -44,8 +53,8 @@ final class RetriedReceives {
     return number > 1 && !stream.isSealed(call.subject) && !has(noteOf(call, number - 1));
   }
 
-  /** Gives false if the call is to be repeated, and never answers inside this call. */
-  void noteEarlier(OpenCall retry, Consumer<Boolean> done) {
+  /** It never answers inside this call. */
+  void noteEarlier(OpenCall retry, Consumer<Outcome> done) {
     int number = AttemptStamp.number(retry.clientsStamp);
     var missing =
         IntStream.range(Math.max(1, number - MOST_NOTES_PER_RETRY), number)
@@ -65,7 +74,7 @@ final class RetriedReceives {
                 noted),
         outcomes -> {
           missing.forEach(underWay::remove);
-          done.accept(outcomes.stream().noneMatch(RetriedReceives::isInDoubt));
+          done.accept(outcomeOf(outcomes));
         });
   }
 
@@ -75,6 +84,11 @@ final class RetriedReceives {
 
   private static Note noteOf(OpenCall call, int number) {
     return new Note(call.subject, call.clientsAttempt, AttemptStamp.of(call.clientsStamp, number));
+  }
+
+  private static Outcome outcomeOf(List<StreamOutcome> notes) {
+    if (notes.stream().anyMatch(RetriedReceives::isInDoubt)) return Outcome.IN_DOUBT;
+    return notes.contains(StreamOutcome.Refused.STALE_VERSION) ? Outcome.STALE_ROUTE : Outcome.MAY_BEGIN;
   }
 
   private static boolean isInDoubt(StreamOutcome outcome) {

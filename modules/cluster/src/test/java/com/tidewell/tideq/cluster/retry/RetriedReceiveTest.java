@@ -189,6 +189,20 @@ class RetriedReceiveTest {
     assertThat(cluster.finish(cluster.call(1, queue, new Call.FindClaim(8, 1))).has(0)).isFalse();
   }
 
+  /** A widening fences the stream first. With no note, a late attempt could claim in a new part. */
+  @Test
+  void aRetryThatIsTooLateForItsNoteClaimsNothing() {
+    start(2);
+    cluster.send(leader, queue, "job");
+    var stream = cluster.node(leader).shards().getFirst().stream();
+    long subject = queue.parts().getFirst().subject();
+    cluster.node(leader).shards().getFirst().loop().execute(() -> stream.fence(subject, queue.version() + 1, _ -> {}));
+    cluster.simulation.runFor(100);
+
+    assertThat(cluster.refusal(numbered(7, 2))).isEqualTo(Refusal.STALE_ROUTE);
+    assertThat(cluster.drain(leader, cluster.lookUp(leader, "jobs"))).containsExactly("job");
+  }
+
   @Test
   void lateAttemptClaimsNothingAfterAllReplicasHaveRestartedAtOnce() {
     start(1);
