@@ -11,6 +11,8 @@ import com.tidewell.tideq.stream.retry.KeyFilter;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's copy of the filter of one former part's keys. The calls that test it have it fetched and
@@ -21,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * brings back one that had never committed. So a quorum must keep confirming that there was none.
  */
 final class FilterCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(FilterCopy.class);
+
+  /** A smaller one is no busy shard's. */
+  private static final int LOGGED_BYTES = 64 << 10;
+
   /** A call may take as long from its look-up to its append. */
   private static final long LEASE_MILLIS = 10_000;
 
@@ -109,6 +116,11 @@ final class FilterCopy {
     losses = keys.losses();
     filter.write(filledBytes, keys.page());
     filledBytes += keys.page().length();
+    if (filledBytes == filter.bytes() && filledBytes >= LOGGED_BYTES)
+      LOG.info(
+          "A filter of {} KB ends the look-ups of a widened queue at shard {}",
+          filledBytes >> 10,
+          part.shard());
     return true;
   }
 

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.cluster.routing.RetriedReceives.Outcome;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
@@ -9,6 +8,7 @@ import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Pool;
+import com.tidewell.tideq.cluster.routing.RetriedReceives.Outcome;
 import com.tidewell.tideq.queue.Engine;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

@@ -1,12 +1,12 @@
 package com.tidewell.tideq.cluster.routing;
 
-import java.util.List;
 import com.tidewell.tideq.api.retry.AttemptStamp;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -88,7 +88,9 @@ final class RetriedReceives {
 
   private static Outcome outcomeOf(List<StreamOutcome> notes) {
     if (notes.stream().anyMatch(RetriedReceives::isInDoubt)) return Outcome.IN_DOUBT;
-    return notes.contains(StreamOutcome.Refused.STALE_VERSION) ? Outcome.STALE_ROUTE : Outcome.MAY_BEGIN;
+    return notes.contains(StreamOutcome.Refused.STALE_VERSION)
+        ? Outcome.STALE_ROUTE
+        : Outcome.MAY_BEGIN;
   }
 
   private static boolean isInDoubt(StreamOutcome outcome) {

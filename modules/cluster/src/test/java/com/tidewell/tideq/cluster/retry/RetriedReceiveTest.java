@@ -196,7 +196,12 @@ class RetriedReceiveTest {
     cluster.send(leader, queue, "job");
     var stream = cluster.node(leader).shards().getFirst().stream();
     long subject = queue.parts().getFirst().subject();
-    cluster.node(leader).shards().getFirst().loop().execute(() -> stream.fence(subject, queue.version() + 1, _ -> {}));
+    cluster
+        .node(leader)
+        .shards()
+        .getFirst()
+        .loop()
+        .execute(() -> stream.fence(subject, queue.version() + 1, _ -> {}));
     cluster.simulation.runFor(100);
 
     assertThat(cluster.refusal(numbered(7, 2))).isEqualTo(Refusal.STALE_ROUTE);
