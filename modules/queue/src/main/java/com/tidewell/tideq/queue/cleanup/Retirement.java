@@ -26,6 +26,12 @@ final class Retirement {
   /** A search looks at all of so few records. */
   private static final long FEW_RECORDS = 32;
 
+  /**
+   * What a search is charged beside its records. However few they are, their page has long left
+   * memory, and every replica reads it on its loop.
+   */
+  private static final int RECORDS_PER_SEARCH = 64;
+
   private final Stores stores;
   private final Supplier<Runnable> begin;
 
@@ -51,6 +57,7 @@ final class Retirement {
     if (budget.isSpent() || !(due || isUrgent)) return false;
     if (sweepState.retireAfter == 0) view.retireMillis = SweepState.NEVER;
     new Search(view, budget, nowMillis).run();
+    budget.take(RECORDS_PER_SEARCH);
     return true;
   }
 

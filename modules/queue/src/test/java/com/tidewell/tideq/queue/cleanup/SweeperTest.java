@@ -21,6 +21,7 @@ import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +64,26 @@ class SweeperTest {
     shards.awaitingCopy.clear();
     simulation.runFor(2000);
     assertThat(queue.heldBytes()).isLessThan(held);
+  }
+
+  /** Each takes a read of the disk, on the loop of every replica. */
+  @Test
+  void queuesWhoseRecordsComeDueTogetherAreSweptAFewDozenAtATime() {
+    var queues = IntStream.range(0, 600).mapToObj(_ -> shards.queue(STANDARD)).toList();
+    queues.forEach(each -> each.send("job"));
+    var received = queues.stream().map(each -> receipt(each.receiveOne(600))).toList();
+    for (int i = 0; i < queues.size(); i++)
+      queues.get(i).start(new Call.Delete(List.of(received.get(i))), _ -> {});
+    simulation.runFor(299_000);
+
+    long left = queues.size();
+    for (int step = 0; step < 1_000; step++) {
+      simulation.runFor(5);
+      long before = left;
+      left = queues.stream().filter(each -> !each.recordKeys().isEmpty()).count();
+      assertThat(before - left).isLessThanOrEqualTo(64);
+    }
+    assertThat(left).isZero();
   }
 
   @Test
