@@ -111,7 +111,12 @@ public interface Loop extends Executor {
     return 0;
   }
 
-  /** The same for the one thread that runs this loop. Safe for any thread. */
+  /** Whether that is so near that more work would wait. */
+  default boolean isFull() {
+    return load() >= 0.85;
+  }
+
+  /** The {@link #load} of the one thread that runs this loop. Safe for any thread. */
   default double threadLoad() {
     return load();
   }

@@ -22,8 +22,6 @@ public final class QuotaGate {
   /** It has waited a second already, and a client that gave up would come back with a handshake. */
   private static final long MAX_OVERLOAD_HOLD_MILLIS = 500;
 
-  private static final double BUSY_LOAD = 0.85;
-
   /** A second's receives can bring ten times as many messages, each with a delete of its own. */
   private static final long RECEIPTS_CREDIT_MILLIS = 10_000;
 
@@ -124,7 +122,7 @@ public final class QuotaGate {
   }
 
   boolean isOneTooMany(UnroutedCalls sender) {
-    return sender.isOneTooMany(loop.load() >= BUSY_LOAD || calls.isSaturated(), loop.nowMillis());
+    return sender.isOneTooMany(loop.isFull() || calls.isSaturated(), loop.nowMillis());
   }
 
   void holdAnswer(TenantUsage usage, Runnable answer) {

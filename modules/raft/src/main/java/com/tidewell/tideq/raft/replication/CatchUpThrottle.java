@@ -8,7 +8,8 @@ import org.slf4j.LoggerFactory;
  * Holds new entries to a little less than a lagging follower takes, so that it gains on them.
  *
  * <p>A follower with the same disk and links as the others can never gain on a load that saturates
- * those. One that is much slower is left behind, since waiting for it would be an outage.
+ * those. Under any other load it lags because it is slower, and is left behind: what was held back
+ * for it would only pile up in front of a group that has room. So is one that is much slower.
  */
 final class CatchUpThrottle {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUpThrottle.class);
@@ -32,6 +33,10 @@ final class CatchUpThrottle {
   /** What the group wrote in the latest period in which nothing was held back. */
   private long usualEntries;
 
+  /** Whether it was at its own limit for most of that period. */
+  private boolean isUsuallyFull;
+
+  private int fullTicks;
   private boolean heldBack;
   private double entriesPerTick = Double.POSITIVE_INFINITY;
   private double limitIndex = Double.POSITIVE_INFINITY;
@@ -49,8 +54,12 @@ final class CatchUpThrottle {
     return false;
   }
 
-  /** The backlog counts committed entries that wait to be sent to a follower that is being fed. */
-  void tick(long lastIndex, long syncedIndex, long backlog) {
+  /**
+   * @param backlog the committed entries that wait to be sent to a follower that is being fed
+   * @param isFull whether the group has been at its own limit in this tick
+   */
+  void tick(long lastIndex, long syncedIndex, long backlog, boolean isFull) {
+    if (isFull) fullTicks++;
     if (backlog <= 0 || syncedIndex == 0) {
       ticks = 0;
       heldBack = false;
@@ -59,6 +68,7 @@ final class CatchUpThrottle {
       if (ticks > 1) judge(lastIndex - lastAtStart, syncedIndex - syncedAtStart, backlog);
       lastAtStart = lastIndex;
       syncedAtStart = syncedIndex;
+      fullTicks = 0;
     }
     limitIndex = Math.min(limitIndex, (double) lastIndex) + entriesPerTick;
   }
@@ -74,13 +84,16 @@ final class CatchUpThrottle {
           PERIOD_SECONDS,
           usualEntries,
           taken);
-    else usualEntries = written;
+    else {
+      usualEntries = written;
+      isUsuallyFull = 2 * fullTicks > periodTicks;
+    }
     boolean farBehind = heldBack || backlog > usualEntries / PERIOD_SECONDS;
     boolean withinReach = usualEntries > 0 && taken >= LEAST_PACE * usualEntries;
     // A limit above the mean pace would still hold back every burst.
     boolean gainsUnaided = !heldBack && NEW_SHARE * taken >= written;
     entriesPerTick =
-        farBehind && withinReach && !gainsUnaided
+        isUsuallyFull && farBehind && withinReach && !gainsUnaided
             ? NEW_SHARE * taken / periodTicks
             : Double.POSITIVE_INFINITY;
     heldBack = false;

@@ -50,6 +50,9 @@ public final class Leadership {
 
   private int ticksWithoutQuorum;
 
+  /** Since the last tick, and not for a lagging follower's sake. */
+  private boolean wasOutOfRoom;
+
   public Leadership(Core<?> core) {
     this.core = core;
     group = core.group;
@@ -98,10 +101,12 @@ public final class Leadership {
   }
 
   public boolean hasRoomFor(int commandBytes) {
-    return log.hasRoom()
-        && log.lastIndex() - log.appliedIndex() < core.machine.mostUncommitted()
-        && !(isBulk(commandBytes) && group.storage.isBackedUp())
-        && !followers.areThrottling(log.lastIndex());
+    boolean hasRoom =
+        log.hasRoom()
+            && log.lastIndex() - log.appliedIndex() < core.machine.mostUncommitted()
+            && !(isBulk(commandBytes) && group.storage.isBackedUp());
+    wasOutOfRoom |= !hasRoom;
+    return hasRoom && !followers.areThrottling(log.lastIndex());
   }
 
   /** Only bodies are. A turn's claims and deletes share one command, which may be as large. */
@@ -159,7 +164,8 @@ public final class Leadership {
       core.withdraw();
       return;
     }
-    replication.tick();
+    replication.tick(wasOutOfRoom || group.loop.isFull());
+    wasOutOfRoom = false;
     vouching.tick();
     transfer.tick();
     reconfiguration.tick();

@@ -127,7 +127,7 @@ final class Replication {
     if (follower.mode == Mode.STREAMING) follower.enter(Mode.PROBING);
   }
 
-  void tick() {
+  void tick(boolean isFull) {
     for (var follower : followers.all()) {
       boolean stuck =
           follower.syncedIndex == follower.syncedAtLastTick
@@ -160,7 +160,7 @@ final class Replication {
       if (backlog <= 0) follower.floor.reset();
       // The throttle is for an equal. A sick node must not set the pace.
       boolean sick = backlog > 0 && succession.isFarSlower(follower.node);
-      follower.catchUpThrottle.tick(log.lastIndex(), follower.syncedIndex, sick ? 0 : backlog);
+      follower.catchUpThrottle.tick(log.lastIndex(), follower.syncedIndex, sick ? 0 : backlog, isFull);
     }
     feedSoon();
   }

@@ -157,6 +157,17 @@ class CatchUpTest {
   }
 
   @Story
+  void followerThatNearlyKeepsPaceHoldsNothingBackThatTheOthersHaveRoomFor(long seed) {
+    var trio = overThinLinks(seed);
+    trio.nodes.network().delay(trio.leader(), trio.follower(0), 88);
+
+    offer(trio, 2, 30_000);
+
+    assertThat(refused).isZero();
+    assertThat(lag(trio, trio.follower(0))).isGreaterThan(200);
+  }
+
+  @Story
   void distantFollowerThatKeepsPaceHoldsNothingBack(long seed) {
     var trio = new Trio(seed);
     trio.nodes.network().delay(trio.leader(), trio.follower(0), 300);
