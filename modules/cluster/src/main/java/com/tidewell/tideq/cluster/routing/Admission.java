@@ -11,14 +11,21 @@ import java.util.function.LongSupplier;
  *
  * <p>A call begins on a permit. Each answer gives its permit back, and spare time makes new ones,
  * so slow disks and parked polls limit nothing. A turn that runs over keeps only the part of them
- * that would have fitted. journal/admission-by-turns.md has the figures.
+ * that would have fitted. A thread with slack makes those good at once, since it was only kept from
+ * running. journal/admission-by-turns.md has the figures.
  */
 final class Admission<T> {
-  /** So fast can the calls in service grow in number, on a thread that is idle. */
+  /** So fast can the calls in service grow in number, in the gaps of a full thread. */
   private static final double PERMITS_PER_SPARE_MILLI = 20;
+
+  /** And on one with slack, where they must keep up with arrivals while a peer stands still. */
+  private static final double PERMITS_PER_MILLI_OF_SLACK = 200;
 
   /** The largest burst that begins at once. */
   private static final double MOST_SAVED = 256;
+
+  /** A thread whose calls are rightly held back idles between their waves, but not so much. */
+  private static final double SLACK_BELOW_LOAD = 0.8;
 
   /** For a turn that has run over. It may be long for another reason, such as a weak core. */
   private static final double LEAST_PERMITS = 16;
@@ -97,9 +104,11 @@ final class Admission<T> {
   }
 
   private void adjustPermits(long millis, long turnMicros) {
-    length.noteTurn(millis, turnMicros >= loop.fullTurnMicros() || !line.isEmpty());
+    boolean hasSlack = loop.threadLoad() < SLACK_BELOW_LOAD;
+    length.noteTurn(millis, !hasSlack && (turnMicros >= loop.fullTurnMicros() || !line.isEmpty()));
     double used = (double) turnMicros / length.micros();
-    if (used < 1) permits += Math.min(millis * (1 - used) * PERMITS_PER_SPARE_MILLI, MOST_SAVED);
+    double perMilli = hasSlack ? PERMITS_PER_MILLI_OF_SLACK : PERMITS_PER_SPARE_MILLI;
+    if (used < 1) permits += Math.min(millis * (1 - used) * perMilli, MOST_SAVED);
     else permits = Math.max(permits * partKept(used), LEAST_PERMITS);
   }
 

@@ -58,6 +58,24 @@ class AdmissionTest {
     assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 95 / 100);
   }
 
+  /** As when a virtual machine's host has other work for its cores. */
+  @Test
+  void aThreadThatRunsInFitsAndHasTimeToSpareHardlyKeepsCallsWaiting() {
+    var leader = model.host(LoadModel.LEADER);
+    for (int id = 1; id <= LoadModel.LEADER; id++) model.host(id).process().setFullTurn(6_000);
+    model.servedPerMillis = 100;
+    model.floorMillis = 15;
+    var large = model.flow(2, Kind.DELETE, 40_000);
+    model.runFor(2_000);
+
+    for (int fit = 0; fit < 100; fit++) {
+      leader.loop().execute(() -> leader.process().spend(30_000));
+      model.runFor(90);
+    }
+
+    assertThat(model.millisInLine()).isLessThan(2L * large.done());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 8})
   void severalFloodersThroughSeveralNodesAreSlowedAlike(int count) {

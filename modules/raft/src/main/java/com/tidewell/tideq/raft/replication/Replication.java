@@ -160,7 +160,8 @@ final class Replication {
       if (backlog <= 0) follower.floor.reset();
       // The throttle is for an equal. A sick node must not set the pace.
       boolean sick = backlog > 0 && succession.isFarSlower(follower.node);
-      follower.catchUpThrottle.tick(log.lastIndex(), follower.syncedIndex, sick ? 0 : backlog, isFull);
+      follower.catchUpThrottle.tick(
+          log.lastIndex(), follower.syncedIndex, sick ? 0 : backlog, isFull);
     }
     feedSoon();
   }
