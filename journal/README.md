@@ -183,6 +183,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 - [Work whose cost a tenant chooses](bounded-work.md)
 - [Admission by turns: permits at each loop](admission-by-turns.md)
+- [Permits on a thread that is kept from running](permits-on-stolen-cores.md)
 - [One admission: slots, steered by the time in service](one-admission.md), overtaken by [Admission by turns](admission-by-turns.md)
 - [Admission by the length of a turn, in place of pacing](admission.md), overtaken by [One admission](one-admission.md)
 - [A bounded share for handshakes](handshakes.md), [off the loops, again](handshakes-off-the-loops.md), [turning back a surge](turning-back-a-surge.md), and [hiccups](hiccups-and-handshakes.md)
@@ -294,6 +295,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [A thousand nodes](a-thousand-nodes.md), and [their status](a-status-of-a-thousand.md)
 - [Reading a diverged replica with one command](salvage.md)
 - [The brief's numbers, on 27 machines](the-brief-on-27-machines.md)
+- [The tail, on 27 machines](the-tail-on-27-machines.md)
 - [The figures of 0.3.0, and of early builds of 0.4.0](figures-of-0.3.0.md)
 - [The runs of 0.3.0's features](feature-runs-of-0.3.0.md)
 - [The load generator](load-generator.md)

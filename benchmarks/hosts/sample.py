@@ -15,6 +15,7 @@ import socketserver
 import sys
 import time
 from collections import Counter
+from glob import glob
 from itertools import cycle
 from pathlib import Path
 
@@ -79,7 +80,8 @@ def host_counters():
 def thread_counters():
     """Seconds that each thread has run, and has waited for a core."""
     threads = {}
-    for task in Path("/proc").glob("[0-9]*/task/*"):
+    # Path.glob raises if a process ends meanwhile.
+    for task in map(Path, glob("/proc/[0-9]*/task/*")):
         try:
             ran, waited, _ = (task / "schedstat").read_text().split()
             name = f"{(task.parents[1] / 'comm').read_text().strip()}/{(task / 'comm').read_text().strip()}"
