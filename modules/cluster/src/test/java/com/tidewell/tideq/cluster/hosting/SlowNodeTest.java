@@ -241,18 +241,16 @@ class SlowNodeTest {
   }
 
   @Test
-  void nodeWithASlowDiskStaysOutThoughAllRoundTripsAreLong() {
+  void nodeWhoseDiskWasSlowStaysOutAWhileThoughAllRoundTripsAreLong() {
     for (int id = 1; id <= 3; id++) delayLinks(id, 7);
     cluster.simulation.runFor(5_000);
 
     setDisk(1, 100_000);
 
     cluster.eventually(3_000, () -> cluster.isSlow(1));
-    for (int look = 0; look < 200; look++) {
-      cluster.simulation.runFor(50);
-      assertThat(cluster.isSlow(1)).isTrue();
-    }
     setDisk(1, 300);
+    cluster.simulation.runFor(4_000);
+    assertThat(slowNodes()).containsExactly(1);
   }
 
   @Test
