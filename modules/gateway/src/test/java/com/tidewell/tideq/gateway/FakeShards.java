@@ -113,6 +113,10 @@ final class FakeShards implements Queues {
     return calls.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
+  int deliveredBy(Part part) {
+    return delivered.getOrDefault(part, 0);
+  }
+
   int heldBy(Part part) {
     return stored.getOrDefault(part, List.of()).size();
   }
