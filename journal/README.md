@@ -120,6 +120,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Every read of the catalog comes from a local copy](catalog-copies.md)
 - [Moving replicas](moving-replicas.md)
 - [Balancing by measured load](balancing-by-weight.md)
+- [Disks that fill together](disks-that-fill-together.md)
 - [Cells](cells.md)
 - [Adding shards to a running cluster](added-shards.md)
 - [Feeding Lambda handlers](lambda-handlers.md)
