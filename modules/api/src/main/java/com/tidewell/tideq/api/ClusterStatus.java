@@ -29,6 +29,9 @@ public record ClusterStatus(
       Map<String, Long> vitals) {
     public static final String SLOW = "slow";
 
+    /** What its replicas have yet to fetch, for which it keeps room. */
+    public static final String FILL_BYTES_LEFT = "fillBytesLeft";
+
     /** How many of its shards have no leader, and wait for a proof that its disk is current. */
     public static final String UNPROVEN = "unprovenReplicas";
 

@@ -21,7 +21,7 @@ final class Growth {
 
   private static final long MOST_AHEAD_MILLIS = 600_000;
 
-  private record Sample(long millis, Map<Integer, Long> heldBytes) {}
+  private record Sample(long millis, Map<Integer, Long> heldBytes, Map<Integer, Long> capacityByNode) {}
 
   /** The oldest first. */
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
@@ -32,7 +32,7 @@ final class Growth {
 
   /** It looks no further than to when all disks together are full. */
   Outlook next(Map<Integer, Long> heldBytes, Map<Integer, Long> capacityByNode, long now) {
-    samples.add(new Sample(now, heldBytes));
+    samples.add(new Sample(now, heldBytes, capacityByNode));
     while (!samples.getFirst().equals(latestBefore(now - LASTING_MILLIS))) samples.removeFirst();
     var recent = latestBefore(now - RECENT_MILLIS);
     var rates =
@@ -42,7 +42,8 @@ final class Growth {
                 Math.min(
                     bytesPerMilli(shard, samples.getFirst(), LASTING_MILLIS),
                     MOST_TIMES_RECENT * bytesPerMilli(shard, recent, RECENT_MILLIS)));
-    double roomBytes = sum(capacityByNode) / Placement.REPLICAS - sum(heldBytes);
+    var capacities = Maps.toMap(capacityByNode.keySet(), this::capacityOf);
+    double roomBytes = sum(capacities) / Placement.REPLICAS - sum(heldBytes);
     double aheadMillis =
         sum(rates) == 0 ? 0 : Math.clamp(roomBytes / sum(rates), 0, MOST_AHEAD_MILLIS);
     return new Outlook(
@@ -51,7 +52,15 @@ final class Growth {
             shard ->
                 heldBytes.getOrDefault(shard, 0L)
                     + (long) (rates.getOrDefault(shard, 0.0) * aheadMillis)),
-        capacityByNode);
+        capacities);
+  }
+
+  /** Log that has yet to be freed lowers it now and then, which no trade should follow. */
+  private long capacityOf(int node) {
+    return samples.stream()
+        .mapToLong(sample -> sample.capacityByNode.getOrDefault(node, 0L))
+        .max()
+        .orElse(0);
   }
 
   /** The oldest, if none is that old. */

@@ -313,10 +313,10 @@ public final class Survey {
         .collect(Collectors.toMap(Report.Usage::shard, Report.Usage::heldBytes, Math::max));
   }
 
-  /** By node, what its replicas hold, and the room for more. */
+  /** By node, what its replicas hold or are fetching, and the room for more. */
   Map<Integer, Long> capacityBytes() {
     var capacities = new TreeMap<Integer, Long>();
-    byNode.forEach((node, report) -> capacities.put(node, report.roomBytes()));
+    byNode.forEach((node, report) -> capacities.put(node, LongMath.saturatedAdd(report.roomBytes(), vital(node, NodeStatus.FILL_BYTES_LEFT))));
     usage()
         .forEach(each -> capacities.merge(each.node(), each.heldBytes(), LongMath::saturatedAdd));
     return capacities;

@@ -2,7 +2,10 @@ package com.tidewell.tideq.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class GrowthTest {
@@ -40,6 +43,22 @@ class GrowthTest {
     heldBytes *= 2;
 
     assertThat(grow(0, 1)).isZero();
+  }
+
+  @Test
+  void aDiskCountsAsSmallerOnlyOnceItHasBeenSoForAMinute() {
+    growth.next(Map.of(), Map.of(1, 100L), 0);
+
+    assertThat(growth.next(Map.of(), Map.of(1, 80L), 2_000).capacityByNode()).containsValue(100L);
+    assertThat(growth.next(Map.of(), Map.of(1, 80L), 62_000).capacityByNode()).containsValue(80L);
+  }
+
+  @Test
+  void aNodeThatIsBeingFilledCountsTheRoomThatItKeepsForThat() {
+    var vitals = new TreeMap<>(Map.of(NodeStatus.FILL_BYTES_LEFT, 70L));
+    var report = new Report(1, new Moment(1, 0), 0, 30, false, 0, 0, List.of(), List.of(), vitals);
+
+    assertThat(new Survey(List.of(report)).capacityBytes()).containsEntry(1, 100L);
   }
 
   @Test

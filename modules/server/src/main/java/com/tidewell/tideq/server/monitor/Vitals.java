@@ -49,7 +49,7 @@ final class Vitals {
       vitals.put("coldSecondsLeft", disk.cold().overdueMillis() / 1000);
     }
     if (disk.expected().bytes() > 0) {
-      vitals.put("fillBytesLeft", disk.expected().bytes());
+      vitals.put(NodeStatus.FILL_BYTES_LEFT, disk.expected().bytes());
       vitals.put("fillSecondsLeft", Math.ceilDiv(disk.expected().millis(), 1000));
     }
     vitals.put("clockErrorSeconds", Math.abs(backend.loop().clusterClock().errorSeconds()));
