@@ -82,6 +82,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Reading a draining queue ahead](reading-ahead.md)
 - [Voting before filling](voting-before-filling.md)
 - [Filling a replica quickly](filling-a-replica.md)
+- [What stalls in a deep rebuild](what-stalls-in-a-rebuild.md)
 - [Catching up under changing leaders](catching-up-under-changing-leaders.md)
 - [A backlog that gathers on a small disk](a-backlog-on-a-small-disk.md)
 - [Expired keys kept their room](expired-keys-kept-their-room.md)

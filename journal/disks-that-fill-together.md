@@ -46,6 +46,8 @@ At a mean of 69%, the chosen row's fullest disk had 75%, and that of widening al
 **A wrong guess** was that the 1 GiB which `Weighing` adds to each shard hid the differences. Without it no replica moved either, so it stays.
 **Widening is the cheaper cure,** since it copies nothing, while a move has every replica read all its bodies. So relief begins later than widening does. It is still needed for FIFO and dead-letter queues, for many queues of middling size, and for unequal disks.
 
+A review found two ways to misjudge a disk's size, which is taken as what it holds plus its room. A node that is being filled keeps room for that, and so looked half as large. And log that waits to be freed comes and goes by gigabytes, so the largest size of the last minute counts.
+
 ## What it costs
 
 - A queue that grows fast on small disks is widened for good after about 45 s. On disks of 1 TB that takes 600 MB a second.

@@ -21,7 +21,8 @@ final class Growth {
 
   private static final long MOST_AHEAD_MILLIS = 600_000;
 
-  private record Sample(long millis, Map<Integer, Long> heldBytes, Map<Integer, Long> capacityByNode) {}
+  private record Sample(
+      long millis, Map<Integer, Long> heldBytes, Map<Integer, Long> capacityByNode) {}
 
   /** The oldest first. */
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();

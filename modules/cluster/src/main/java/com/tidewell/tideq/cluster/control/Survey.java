@@ -316,7 +316,10 @@ public final class Survey {
   /** By node, what its replicas hold or are fetching, and the room for more. */
   Map<Integer, Long> capacityBytes() {
     var capacities = new TreeMap<Integer, Long>();
-    byNode.forEach((node, report) -> capacities.put(node, LongMath.saturatedAdd(report.roomBytes(), vital(node, NodeStatus.FILL_BYTES_LEFT))));
+    byNode.forEach((node, report) ->
+        capacities.put(
+            node,
+            LongMath.saturatedAdd(report.roomBytes(), vital(node, NodeStatus.FILL_BYTES_LEFT))));
     usage()
         .forEach(each -> capacities.merge(each.node(), each.heldBytes(), LongMath::saturatedAdd));
     return capacities;
