@@ -40,7 +40,7 @@ The pace of 32 MB a second stays, so on loopback nothing is gained. Version 9 ge
 
 ## Loops that stood still
 
-On 27 machines, beside a backlog of 4 KB bodies, 155 turns took over 150 ms in ten minutes. 108 of them had no stack in common, and half of those were on one starved machine.
+On 27 machines, beside a backlog of 4 KB bodies, 156 turns took over 150 ms in ten minutes. 108 of them had no stack in common, and half of those were on one starved machine.
 **39 were the sweep of records,** for up to 0.9 s, and once for 2.6 s while the disk stalled. They came in a wave each minute, from the load's fifth on.
 
 A round searched 512 queues. Each has a page that left memory minutes before, which the leader reads to search it, and every replica to apply the write. Both are on the loop, and the second is not background work.
@@ -50,8 +50,25 @@ A search is now charged as 64 records, so a round has an eighth as many. `Sweepe
 
 We expected steps to wait for each other there, and found no sign of it. But we did not time that wait, and a stack does not show it.
 
+## On 27 machines again
+
+Build `49b41006d` had all three changes. A node with 232 million messages was wiped under 150,000 a second. One run, on other machines:
+
+| | Before | Now |
+|---|---|---|
+| The node votes again | After 68 to 188 s, and in one shard not in five minutes | After 20 to 106 s, in all |
+| The slowest send | 18 s, and 80 s in the busiest queue | **5 s**; 2.8 s in the minute before the wipe |
+| Attempts that got 503 | 8,500 | **1,537** |
+| The longest turn | | 0.75 s |
+
+So the target of 2 s is missed. The throttle held nothing back. 221 of the 503s came with the kill. The rest came from a leader that had lost 4.3 of its eight cores to its host, while calls waited for three of its shards that had no replica on the wiped node.
+The fill made about 700,000 bodies a second, and had 150 million left when the load ended. It was not watched to its end under load.
+
+The sweep still had 8 turns of over 150 ms in those four minutes. And the wiped node was once [relieved](disks-that-fill-together.md) of a replica, by the misjudged size that has since been mended.
+
 ## What stands in the way
 
+- **A puller's loop stands still for up to 0.75 s** as the array of its unsaved pages doubles: 18 times in that run. A node that is being rebuilt leads nothing, but one that takes a replica in a trade does. Smaller arrays or earlier checkpoints were not tried.
 - **A shard that is being rebuilt needs both other replicas for each commit.** Until the vote, one starved machine among them sets its latency.
-- **The walk after the pages** took 22 s for two shards on one loop. Most of it indexed their dedup keys, which were all 36 million here. It [still begins again in each term](catching-up-under-changing-leaders.md).
+- **The walk after the pages** took 22 s for two shards on one loop. In a starved run's profile, most of it indexed their dedup keys, which were all 36 million here. It [still begins again in each term](catching-up-under-changing-leaders.md).
 - **A fill on late loops** made about 60,000 bodies a second, against 330,000 on the idle machine. The budget cannot tell lateness that it causes from a host's.
