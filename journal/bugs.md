@@ -316,6 +316,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [Ctrl-C during a stall made an export double messages](bugs/interrupted-export-doubled.md)
 - [A late packet from a restarted node failed a call in a sound cluster](bugs/late-first-frame-makes-a-gap.md)
 - [A late receive claimed jobs for nobody](bugs/late-receive-claimed-for-nobody.md)
+- [A retried receive claimed with no note, amid a widening](bugs/retry-between-the-fences.md)
 - [A long delay was late by a whole outage once a paused follower returned](bugs/long-delay-late-by-an-outage.md)
 - [Changing many queues of a large topic ran nodes out of memory](bugs/mending-a-large-topic.md)
 - [A quiet group waited behind a backlog that was moved to its queue](bugs/moved-messages-were-not-fair.md)

@@ -1,6 +1,6 @@
 # Widening a queue while it serves
 
-**Decision.** The dedup key picks a wide queue's part, and for one dedup window after a widening a send first asks the parts that its key used to pick. Queues now also [widen unasked](widening-unasked.md).
+**Decision.** The dedup key picks a wide queue's part, and for one dedup window after a widening a send first asks the parts that its key used to pick. Queues now also [widen unasked](widening-unasked.md). Since 0.4.1 [a filter](filter-of-former-keys.md) spares nearly all of those questions.
 
 With Zipf traffic over 60,000 queues, the busiest carries 9% of all sends. One of 27 nodes should carry under 4%, so no placement can balance it.
 Options that we did not build were only reasoned about.
