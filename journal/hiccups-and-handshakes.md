@@ -93,6 +93,13 @@ In its slow tenths the loops did more of their ordinary work. Their sleeps of a 
 
 **Ten minutes at 20,000 were not run,** for want of a quiet machine for that long.
 
+## Two stalls on 27 machines
+
+Both took 150 to 400 ms there, on hosts that withheld cores.
+
+- **A checkpoint's page for a replica** holds its unapplied commands, and grew by doubling on the loop. For 1 MB of them a save allocated 3.8 MB, and now 2.1, since the page is sized first (`CheckpointerTest`). What that gains in time was not measured. The rest is the page, and the copy that the storage takes.
+- **`ShardReader.list` walks all queues in one turn,** once a minute. It must meet a queue that is being deleted in just one of two tables, so it cannot simply be cut into steps. It is unchanged.
+
 ## Tests
 
 `NewcomersTest.theCrowdOfAHiccupIsServedInOrderEvenByABusyLoop`, `anIdleCoreWorksOutWhatABusyLoopBegins`, and `BackgroundTest.aThreadWhoseCallsWaitElsewhereDoesNotSpinForItsShare` each fail without their change.

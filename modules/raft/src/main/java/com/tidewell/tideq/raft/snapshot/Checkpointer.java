@@ -78,8 +78,9 @@ public final class Checkpointer {
   private void save() {
     core.machine.save();
     log.boundWindow();
-    var out =
-        new Encoder(256).u8(FORMAT).value(core.hardStateLog.state()).bool(core.tables.isFlipped());
+    // A group that is behind has megabytes unapplied, and its loop would wait for each doubling.
+    var out = new Encoder(256 + (int) Math.min(log.unappliedBytes(), 1 << 30));
+    out.u8(FORMAT).value(core.hardStateLog.state()).bool(core.tables.isFlipped());
     out.value(log.appliedPoint()).number(log.lastIndex() - log.appliedIndex());
     var entry = new LogEntry();
     var unapplied = new ArrayList<Location>();
