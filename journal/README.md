@@ -35,6 +35,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Widening a queue while it serves](wide-queues.md)
 - [Ending the look-ups after a widening](filter-of-former-keys.md)
 - [Widening a queue unasked](widening-unasked.md)
+- [Widening while there is a reserve](widening-with-a-reserve.md)
 - [Tenants watch their own queues](tenants-watch-their-queues.md)
 - [A tenant's own keys, and a role that is a key](own-keys-and-roles.md)
 - [Usage to bill](usage-to-bill.md)

@@ -107,6 +107,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 ## Fixed
 
 - [Queues that were created together filled a few disks](disks-that-fill-together.md)
+- [A slow node's ejection ended at once, and barred the next](bugs/ejection-revoked-at-once.md)
 - [An issuer whose answer trickled hung its tokens](bugs/trickling-issuer-hung-tokens.md)
 - [Roles' sessions filled a small node's heap](bugs/sessions-filled-the-heap.md)
 - [A stopping node left nearly every lead to one peer](bugs/stopping-node-piled-its-leads.md)

@@ -1,5 +1,7 @@
 # Widening a queue unasked
 
+**Today** a large queue is [widened sooner](widening-with-a-reserve.md).
+
 **Decision.** The catalog's leader widens a standard queue that has been too busy for one node for 30 s, on a sound cluster of over three nodes. The queue's attributes do not change. A wait of [about 5 s](where-the-other-half-goes.md#the-busiest-queue-was-never-widened) was [taken back](bugs/widened-queue-needs-all-shards.md).
 
 ## The problem
