@@ -1,6 +1,6 @@
 # Widening while there is a reserve
 
-**Decision.** One rule, `BusyQueues`, gives both the advice in `status` and the widener's verdict. A queue whose part is offered 5,000 sends a second is widened after two surveys, and a smaller one after 30 s. The goal of a worst p99 of 1 s is **missed for a sudden step**.
+**Decision.** One rule, `BusyQueues`, gives both the advice in `status` and the widener's verdict. A queue whose part is offered 5,000 sends a second is widened after two surveys, and a smaller one after 30 s. The goal of a worst p99 of 1 s was **met in no run** on one machine.
 
 ## The problem
 
@@ -39,12 +39,17 @@ On one machine, four nodes held the shards on two cores, beside four busy loops.
 | A ramp to 13,000 in 30 s | The first form¹ | 20 s | 1.4 s | Not noted |
 | The same | Thresholds as they are | 15 s | 22 s | 19% of the machine, just after |
 | The same | `8c09bfe9` | 46 s | 33 s | Much; the next run had 40 to 67% |
+| The same, 20 minutes later | With all of this entry | 20 s | 12.6 s | 13 to 28% |
+| The same | `8c09bfe9` | 42 s | 24 s, and rising | 1 to 25% |
+| The same | With all of this entry | 12 s | 3.5 s | 0 to 8% |
 
 ¹ With a load of 55%, and a trial patch for the look-ups.
 
-The last two rows say only when each build widened. The host left too little for that rate at any width, and calls took seconds at 400 a second. A third such run was stopped.
+The last five rows show when each build widened, and little else. The machine was then so slow that one shard carried about 4,500 a second, and four parts at most 13,000. One more run was stopped for that.
+The ramp with the present thresholds has not run on a quiet machine.
 
 **What stands in the way.** In the first row the shard served 6,500 a second of the 10,250 until the widening, so the p99 had passed 1 s after 4 s. In the 2 s of the widening itself it served 5,000, since all calls in its line are refused and made again.
+On the slow machine that dip was deeper: 2,500 a second for 4 s in the last row, just after a trade of four replicas, and 171 for 2 s in the other. We did not trace it.
 To stay under 1 s the cluster would have to widen after about a second, and so for every burst. A queue that expects such a step needs its `Width` set.
 
 ## A hot shard and its leader
@@ -63,7 +68,7 @@ A thread that gets under 30% of a core is not excused, nor are slow disks and li
 ## Parts under one leader
 
 The shards that are busy with one queue's parts are `Siblings`. The balancer parts them, and no chain of leads joins them again, unless it takes a part off a node with less capacity. An idle wide queue binds nothing, and the plan for a lost zone goes by weights alone.
-In the one run in which we saw two parts come to share a leader, the cause was a capacity that had been cut after a second ejection. That is still allowed, since the weak node would otherwise set the queue's rate.
+In both runs of `8c09bfe9` two parts ended under one leader, after a capacity had been cut for a second ejection. That is still allowed, since the weak node would otherwise set the queue's rate.
 
 ## One slow part
 
