@@ -170,6 +170,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [An added shard was moved before it was founded, and never had a leader](bugs/added-shard-was-moved-unfounded.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [One slow follower held its shards to four fifths of its own pace](bugs/slow-follower-set-the-pace.md)
+- [While one node was ejected, no other could be](bugs/one-slow-node-kept-the-next-in.md)
 - [On nearly full disks a deep replica never caught up](bugs/short-disks-never-caught-up.md)
 - [A replica that answered late was never offered its snapshot](bugs/late-answer-got-no-snapshot.md)
 - [On full disks, purging the largest queues freed nothing](bugs/purge-freed-nothing.md)

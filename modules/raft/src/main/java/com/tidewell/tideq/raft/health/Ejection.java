@@ -3,10 +3,10 @@ package com.tidewell.tideq.raft.health;
 import com.tidewell.tideq.base.Backoff;
 
 /**
- * Whether a node is a lone outlier, which should lead nothing and be spared calls.
+ * Whether a node is an outlier, which should lead nothing and be spared calls.
  *
- * <p>Invariant: <b>no node is ejected beside a partner that is,</b> unless both were at once, or
- * its own machine is at fault. Its work would make the next node slow in turn.
+ * <p>Invariant: <b>no node is ejected while a sixth of its partners are,</b> unless all were at
+ * once, or its own machine is at fault. Its work would make the next node slow in turn.
  */
 final class Ejection {
   /** The peers' figures are a probe old, and may be about to show the same trouble. */
@@ -42,7 +42,7 @@ final class Ejection {
   /**
    * @param isOutlier whether it is far slower than most of its partners
    * @param isSlower whether it is at all slower than most
-   * @param isNeeded whether a partner is ejected, or half are silent
+   * @param isNeeded whether a sixth of its partners are ejected, or half are silent
    */
   void review(boolean isOutlier, boolean isSlower, boolean isNeeded, long now) {
     if (!isOutlier || isNeeded || now < barredUntilMillis) notOutlierMillis = now;
