@@ -27,6 +27,11 @@ public interface Calls {
     return false;
   }
 
+  /** Whether the tenant's sends wait so long for their turns that a further one would be refused. */
+  default boolean hasTooManySends(long account) {
+    return false;
+  }
+
   /** Whether the part's shard has no known leader, or leaves this loop's calls waiting. */
   default boolean isSilent(Part part) {
     return false;

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.gateway;
 
 import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.gateway.actions.Actions;
+import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.gateway.actions.Context;
 import com.tidewell.tideq.gateway.actions.Doubt;
 import com.tidewell.tideq.gateway.actions.RoutePrefetcher;
@@ -51,6 +53,7 @@ final class Dispatcher implements HttpService {
   private final ArrayDeque<SignedCall> arrived = new ArrayDeque<>();
   private final List<SignedCall> run = new ArrayList<>(RUN);
   private final int[] keyPlaces = new int[RUN];
+  private final SqsException noTurn = Refusals.explain(Refusal.NO_TURN);
   private final Runnable serveRest = this::serveRest;
   private boolean scheduled;
   private boolean serving;
@@ -225,6 +228,8 @@ final class Dispatcher implements HttpService {
       return;
     }
     if (caller == null) findCaller(signed);
+    else if (backend.calls().hasTooManySends(caller.account()) && signed.namesASend())
+      turnAway(signed, noTurn);
     else arrive(signed, caller);
   }
 

@@ -88,6 +88,11 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
     return kind == Kind.DELETE || kind == Kind.CHANGE_VISIBILITY;
   }
 
+  /** By its head alone, so a call in the Query protocol never does. */
+  boolean namesASend() {
+    return exchange.kindInHead() == Kind.SEND;
+  }
+
   @Override
   public void countConnection(ConnectionCount open, int max) {
     call.countConnection(open, max);

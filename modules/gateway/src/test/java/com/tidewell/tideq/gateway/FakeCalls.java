@@ -30,6 +30,7 @@ final class FakeCalls implements Calls {
   Executor later;
 
   boolean isSaturated;
+  boolean hasTooManySends;
 
   final Set<Part> silent = new HashSet<>();
   final Map<Part, Long> usualMillis = new HashMap<>();
@@ -96,6 +97,11 @@ final class FakeCalls implements Calls {
   @Override
   public boolean isSaturated() {
     return isSaturated;
+  }
+
+  @Override
+  public boolean hasTooManySends(long account) {
+    return hasTooManySends;
   }
 
   @Override

@@ -57,6 +57,26 @@ class ForgedFloodTest {
   }
 
   @Test
+  void aSendThatCouldGetNoTurnIsRefusedUnreadWhileOtherCallsGoOn() {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+    node.calls.isSaturated = true;
+    node.calls.hasTooManySends = true;
+    node.shards.holding = true;
+    var forgery =
+        node.request(new AccessKey(TENANT.id(), "wrong", 0), "AmazonSQS.SendMessage", SEND);
+    var senders =
+        Stream.of(node.request("SendMessage", SEND), forgery)
+            .map(request -> node.connect().write(request))
+            .toList();
+    node.connect().write(node.request("ReceiveMessage", "{'QueueUrl':'jobs'}"));
+
+    assertThat(node.shards.held).hasSize(1);
+    assertThat(senders).allMatch(sender -> sender.read() == null);
+    node.loop.runFor(2_000);
+    assertThat(senders).allMatch(sender -> sender.read().code().equals("ServiceUnavailable"));
+  }
+
+  @Test
   void aClientThatLeavesWhileItsRefusalIsHeldEndsNobodyElsesReceive() {
     node.call("CreateQueue", "{'QueueName':'jobs'}");
     node.shards.holding = true;

@@ -124,7 +124,7 @@ final class CallBacklog {
       for (var call : line.oldest(place -> isAside || isLate(place.call, now))) {
         boolean isLate = isLate(call, now);
         if (!line.holds(call.place) || !(isLate || call.hasRoom())) continue;
-        if (isLate) line.countRefusal();
+        if (isLate) line.countRefusal(now);
         remove(call);
         call.resume(isLate);
       }

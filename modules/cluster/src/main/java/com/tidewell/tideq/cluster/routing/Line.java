@@ -71,6 +71,7 @@ final class Line<T> {
   private final ArrayDeque<Tenant> regulars = new ArrayDeque<>(2);
   private final Pool<Tenant> spares = new Pool<>(MAX_SPARE_TENANTS, Tenant::new);
   private int size;
+  private long refusedMillis = LeaderCache.NEVER;
 
   Line(FlowControl.Meter meter) {
     this.meter = meter;
@@ -100,6 +101,13 @@ final class Line<T> {
   boolean hasCallsOf(long account) {
     var tenant = size == 0 ? null : byAccount.get(account);
     return tenant != null && tenant.next() != null;
+  }
+
+  /** For how long the tenant's oldest send has waited, or 0. */
+  long sendWaitMillis(long account, long now) {
+    var tenant = byAccount.get(account);
+    var oldest = tenant == null ? null : tenant.sends.first();
+    return oldest == null ? 0 : now - oldest.sinceMillis;
   }
 
   /** Each tenant's calls of each kind, from the oldest up to the first that fails the test. */
@@ -156,8 +164,13 @@ final class Line<T> {
   }
 
   /** For a call that has waited here as long as it may. */
-  void countRefusal() {
+  void countRefusal(long now) {
     meter.refused.incrementAndGet();
+    refusedMillis = now;
+  }
+
+  long millisSinceRefusal(long now) {
+    return now - refusedMillis;
   }
 
   private ArrayDeque<Tenant> due() {

@@ -12,7 +12,22 @@ final class Overdue {
   /** For so long after a shard's return, a line is its backlog and no sign of overload. */
   private static final long CATCH_UP_MILLIS = 3_000;
 
+  /** So far short of the deadline that the sends which are in line mostly meet it. */
+  private static final long FULL_MILLIS = MAX_QUEUED_MILLIS * 2 / 3;
+
+  /** For so long after a line has refused a call, its loop counts as overloaded. */
+  private static final long OVERLOADED_MILLIS = 5_000;
+
   private Overdue() {}
+
+  /**
+   * Whether the tenant's next send had better be refused before anything is spent on it. A backlog
+   * that is worked off without a refusal never leads to that.
+   */
+  static boolean isFull(Line<PendingCall> line, long account, long now) {
+    return line.millisSinceRefusal(now) < OVERLOADED_MILLIS
+        && line.sendWaitMillis(account, now) > FULL_MILLIS;
+  }
 
   /** A short line is left alone. */
   static void shed(Line<PendingCall> line, FlowControl flow, long now) {

@@ -175,7 +175,7 @@ final class Route {
    */
   void shedIfOverdue(PendingCall call, Line<PendingCall> line, long now) {
     if (!Overdue.isDue(call, line.name(), responsiveness, now)) return;
-    line.countRefusal();
+    line.countRefusal(now);
     shed(call, Overdue.refusal(line.name()));
   }
 
@@ -376,7 +376,7 @@ final class Route {
     }
     for (var call : late) {
       var line = call.place.line();
-      if (line != null) line.countRefusal();
+      if (line != null) line.countRefusal(now);
       boolean isUntried =
           call.attempts == 0 && responsiveness.millisSinceServed(now) < STALL_MILLIS;
       giveUp(call, line != null && isUntried ? Overdue.refusal(line.name()) : Refusal.UNAVAILABLE);

@@ -219,6 +219,12 @@ public final class Router implements Calls {
     return shortTicks * TICK_MILLIS >= Lobby.STALL_MILLIS;
   }
 
+  @Override
+  public boolean hasTooManySends(long account) {
+    var line = shared.admission().line;
+    return !line.isEmpty() && Overdue.isFull(line, account, clock.nowMillis());
+  }
+
   /** How this loop's engines reach other shards. */
   public Engine.Courier courier() {
     return (part, call, done) -> {

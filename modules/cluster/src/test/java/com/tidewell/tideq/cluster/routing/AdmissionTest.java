@@ -169,6 +169,26 @@ class AdmissionTest {
   }
 
   @Test
+  void aTenantWhoseSendsAreBeingRefusedIsKnownAtTheDoor() {
+    var router = model.host(LoadModel.LEADER).router();
+    var flood = model.flow(2, Kind.SEND, 2 * CAPACITY);
+    flood.via = LoadModel.LEADER;
+    quiet.via = LoadModel.LEADER;
+    for (int tick = 0; tick < 200 && flood.refused == 0; tick++) {
+      assertThat(router.hasTooManySends(2)).isFalse();
+      model.runFor(50);
+    }
+    model.runFor(1_000);
+
+    assertThat(router.hasTooManySends(2)).isTrue();
+    assertThat(router.hasTooManySends(1)).isFalse();
+
+    flood.perSecond = 0;
+    model.runFor(2_000);
+    assertThat(router.hasTooManySends(2)).isFalse();
+  }
+
+  @Test
   void aFloodIsSlowedForTenantsWhoCallOtherNodes() {
     flood(2, Kind.SEND).via = 2;
 
