@@ -169,6 +169,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Slow networks, and stand-ins for an unfit leader](slow-nodes.md)
 - [One owner for leads](one-owner-for-leads.md)
 - [Taking leads back](taking-leads-back.md)
+- [Whether the cluster is better off with a returning node](better-off-with-it.md)
 - [What a survivor's core goes on](what-a-survivor-spends.md)
 - [A capacity for each node, and fewer moves](a-capacity-for-each-node.md)
 - [A budget for catch-up, and warm code at a first start](a-budget-for-catch-up.md)

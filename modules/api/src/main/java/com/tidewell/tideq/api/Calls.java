@@ -27,7 +27,9 @@ public interface Calls {
     return false;
   }
 
-  /** Whether the tenant's sends wait so long for their turns that a further one would be refused. */
+  /**
+   * Whether the tenant's sends wait so long for their turns that a further one would be refused.
+   */
   default boolean hasTooManySends(long account) {
     return false;
   }

@@ -65,10 +65,11 @@ public record NodeConfig(
   static final String SECRET_FORM = "[A-Za-z0-9+/]{43}=";
   static final int MIN_MEMORY_MB = 256;
   private static final int DEFAULT_MEMORY_MB = 4096;
-  private static final int LEAST_DEFAULT_WARM_UP_SECONDS = 27;
 
-  /** About what a start, a catch-up and a whole warm-up take. */
-  private static final int WARM_UP_CORE_SECONDS = 80;
+  /**
+   * What a whole warm-up takes on one core. It ends sooner if it is done, or the node is needed.
+   */
+  private static final int DEFAULT_WARM_UP_SECONDS = 80;
 
   private static final int MAX_DEFAULT_THREADS = 8;
 
@@ -332,8 +333,7 @@ public record NodeConfig(
    */
   public long warmUpEndMillis(long beganMillis) {
     if (warmUpSeconds != null) return 1000L * warmUpSeconds;
-    int byCores = WARM_UP_CORE_SECONDS / Runtime.getRuntime().availableProcessors();
-    return beganMillis + 1000L * Math.max(LEAST_DEFAULT_WARM_UP_SECONDS, byCores);
+    return beganMillis + 1000L * DEFAULT_WARM_UP_SECONDS;
   }
 
   /** Without the setting it is the launcher's choice, which follows a container's limit. */

@@ -15,12 +15,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a node that has been away take its leads back only as fast as it can carry them. Its
- * replicas go on declining, and it invites its own shards in a few steps, the lightest first. Each
- * step waits until the whole node has been well for a while with those that it has.
+ * Decides how much a node that has been away takes on, by whether the cluster is better off with it
+ * than without. Its replicas go on declining, and it invites its own shards in a few steps, the
+ * lightest first.
+ *
+ * <ul>
+ *   <li>While its partners have room, each step waits until the whole node has been well for a
+ *       while, and a lead that swamps it is given back.
+ *   <li>While they are swamped and it is not, it is {@linkplain #isNeeded needed}. It then does not
+ *       warm up, opens its port, and invites each shard as soon as that is level.
+ * </ul>
  *
  * <p>A shard's leader sees only that shard's replica, so only the node itself can tell that. Its
- * loops share this, since any of them may be standing still. See journal/taking-leads-back.md.
+ * loops share this, since any of them may be standing still. See journal/taking-leads-back.md and
+ * journal/better-off-with-it.md.
  */
 public final class Homecoming {
   private static final Logger LOG = LoggerFactory.getLogger(Homecoming.class);
@@ -56,7 +64,10 @@ public final class Homecoming {
   /** A leader may have reasons of its own to keep a lead. */
   private static final long ARRIVAL_MILLIS = 3_000;
 
-  /** In all. Its peers carry its leads meanwhile, and may be why it is not well. */
+  /** For so long a lead is on trial. Its clients have followed it by then. */
+  private static final long TRIAL_MILLIS = 3_000;
+
+  /** In all. A node may be this busy for good, and its partners carry its leads meanwhile. */
   private static final long PATIENCE_MILLIS = 30_000;
 
   /** An ejection begins the return anew. Others do not wait for a node that stays slow. */
@@ -82,6 +93,11 @@ public final class Homecoming {
 
   private final Map<Integer, Position> positions = new HashMap<>();
   private final Set<Integer> invited = new HashSet<>();
+  private final Set<Integer> givenBack = new HashSet<>();
+
+  /** By shard, when this node was last seen to follow it. */
+  private final Map<Integer, Long> followedMillis = new HashMap<>();
+
   private final List<Loop> loops;
   private final long[] heardMillis;
   private final Crowding crowding;
@@ -98,6 +114,7 @@ public final class Homecoming {
   /** What the compiler had spent when the node was last unwell. */
   private long compiledMillis;
 
+  private long givesBackUntilMillis = Long.MIN_VALUE;
   private long beganMillis;
   private long stepMillis;
   private long unwellMillis;
@@ -145,6 +162,7 @@ public final class Homecoming {
     }
     if (phase == Phase.AWAY && own.stream().anyMatch(shard -> at(shard).follows())) begin(now);
     else if (phase == Phase.AWAY && leads && !declines) phase = Phase.HOME;
+    if (now < givesBackUntilMillis) watchNewLeads(now);
     if (phase == Phase.RETURNING && !declines) advance(loop.load(), now);
     if (phase == Phase.HOME) awaitedUntilMillis = Long.MIN_VALUE;
     needsTime = phase == Phase.RETURNING && now < awaitedUntilMillis && loop.load() >= IDLE_LOAD;
@@ -161,14 +179,15 @@ public final class Homecoming {
   }
 
   /**
-   * Whether that shard's replicas are to decline. A lead that is here stays. Those of other nodes
-   * come only if one of them goes, and then a warm node had better take its share at once.
+   * Whether that shard's replicas are to decline. A lead that is here stays, unless it has failed
+   * its trial. Those of other nodes come only if one of them goes, and then a warm node had better
+   * take its share at once.
    */
   synchronized boolean holdsOff(int shard) {
     return phase == Phase.RETURNING
         && (isCold || own.contains(shard))
         && !invited.contains(shard)
-        && !at(shard).leads();
+        && (!at(shard).leads() || givenBack.contains(shard));
   }
 
   /** Lag alone does not count, and a node that is never given a lead returns only once. */
@@ -181,8 +200,32 @@ public final class Homecoming {
   private void begin(long now) {
     phase = Phase.RETURNING;
     invited.clear();
+    givenBack.clear();
+    givesBackUntilMillis = now + AWAITED_MILLIS;
     beganMillis = now;
     stepMillis = now;
+    waitAnew(now);
+  }
+
+  /** No light lead shows that a heavy one would be too much, nor compiles its code. */
+  private void watchNewLeads(long now) {
+    boolean isSwamped = crowding.isWorseThanPartners();
+    for (int shard : own) {
+      if (at(shard).follows()) followedMillis.put(shard, now);
+      if (isSwamped && isOnTrial(shard, now) && invited.remove(shard)) giveBack(shard, now);
+    }
+  }
+
+  private boolean isOnTrial(int shard, long now) {
+    return at(shard).leads()
+        && followedMillis.getOrDefault(shard, Long.MIN_VALUE) > now - TRIAL_MILLIS;
+  }
+
+  private void giveBack(int shard, long now) {
+    LOG.info("This node cannot carry the lead of shard {} yet, and gives it back", shard);
+    givenBack.add(shard);
+    phase = Phase.RETURNING;
+    awaitedUntilMillis = givesBackUntilMillis;
     waitAnew(now);
   }
 

@@ -68,6 +68,21 @@ class ReturnTest {
     }
   }
 
+  /** A leader's code is not compiled yet. No node is ejected beside partners that are busy. */
+  @Test
+  void aNodeThatALeadSwampsGivesItBackAndAsksAgainLater() {
+    killAndStart(45);
+    rig.cluster.eventually(10_000, 10, () -> leads() == OWN);
+
+    rig.eachPeer(BACK, id -> rig.cluster.process(id).setLoad(0.7));
+    rig.cluster.process(BACK).setCpuShare(0.35);
+    rig.cluster.eventually(3_000, 10, () -> leads() < OWN);
+    rig.cluster.process(BACK).setCpuShare(1);
+
+    rig.cluster.eventually(20_000, () -> leads() == OWN);
+    assertThat(rig.finish().failed()).isZero();
+  }
+
   private void killAndStart(int percent) {
     rig.strike(BACK, rig.cluster::kill);
     rig.offer(percent);

@@ -28,6 +28,7 @@ public final class Crowding {
   private long tickMillis;
   private int next;
   private volatile long ownMillis;
+  private volatile long latestMillis;
 
   /** It is given how many calls are in line, and how many have ever joined one. */
   public void measureBy(LongSupplier waiting, LongSupplier joined) {
@@ -44,6 +45,13 @@ public final class Crowding {
     int worse = 0;
     for (long millis : partnersMillis.values()) worse += isWorse(millis, ownMillis) ? 1 : 0;
     return worse > 0 && 2 * worse >= partnersMillis.size();
+  }
+
+  /** Whether calls have waited here at the last two ticks, while most partners have room. */
+  public boolean isWorseThanPartners() {
+    if (latestMillis < SWAMPED_MILLIS) return false;
+    long roomy = partnersMillis.values().stream().filter(each -> each < SWAMPED_MILLIS).count();
+    return 2 * roomy > partnersMillis.size();
   }
 
   /** Whether this node is swamped, and its calls would wait far less on that one. */
@@ -64,6 +72,7 @@ public final class Crowding {
     long depth = waiting.getAsLong();
     long served = joined.getAsLong() - depth - left;
     samplesMillis[next] = depth * (nowMillis - tickMillis) / Math.max(1, served);
+    latestMillis = Math.min(samplesMillis[next], samplesMillis[Math.floorMod(next - 1, TICKS)]);
     next = (next + 1) % TICKS;
     left += served;
     tickMillis = nowMillis;
