@@ -169,6 +169,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [A restore took an earlier purge for the last](bugs/earlier-purge-taken-for-the-last.md)
 - [An added shard was moved before it was founded, and never had a leader](bugs/added-shard-was-moved-unfounded.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
+- [Beside a slow link, a repeated receive claimed a second job for nobody](bugs/slow-part-split-a-repeat.md)
 - [One slow follower held its shards to four fifths of its own pace](bugs/slow-follower-set-the-pace.md)
 - [While one node was ejected, no other could be](bugs/one-slow-node-kept-the-next-in.md)
 - [On nearly full disks a deep replica never caught up](bugs/short-disks-never-caught-up.md)

@@ -74,7 +74,7 @@ In both runs of `8c09bfe9` two parts ended under one leader, after a capacity ha
 
 Credit, windows and lines were already kept for each shard. What joins the parts is the client's own window.
 
-- **Receives** now ask a part last if it takes 100 ms, and four times as long as the others. One in four still goes there first, or a backlog elsewhere would starve it. In `WideQueueTest` it got 104 of 300 receives before, and at most 50 now. No real run has timed that.
+- **Receives** [could ask a slow part last](slow-part-last.patch). In a test it then got at most 50 of 300 receives, for 104. That [made a repeat claim a second job](bugs/slow-part-split-a-repeat.md), and was taken out before any real run had timed it.
 - **Sends with an ID** [cannot go elsewhere](bugs/widened-queue-needs-all-shards.md). A sender with a fixed number of connections so still slows to its slowest part, until that part's lead has moved.
 
 ## Machines that their hosts starve

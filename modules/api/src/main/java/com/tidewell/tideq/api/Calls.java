@@ -39,11 +39,6 @@ public interface Calls {
     return false;
   }
 
-  /** How long the part's shard has lately taken to answer this loop, or 0 if it was not asked. */
-  default long usualMillis(Part part) {
-    return 0;
-  }
-
   /** Whether it has been {@linkplain #isSilent silent} for longer than a failover takes. */
   default boolean isDown(Part part) {
     return isSilent(part);

@@ -12,9 +12,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -33,16 +31,10 @@ final class FakeCalls implements Calls {
   boolean hasTooManySends;
 
   final Set<Part> silent = new HashSet<>();
-  final Map<Part, Long> usualMillis = new HashMap<>();
 
   FakeCalls(Loop loop, Queues queues) {
     later = task -> loop.schedule(0, task);
     this.queues = queues;
-  }
-
-  @Override
-  public long usualMillis(Part part) {
-    return usualMillis.getOrDefault(part, 0L);
   }
 
   @Override

@@ -113,10 +113,6 @@ final class FakeShards implements Queues {
     return calls.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
-  int deliveredBy(Part part) {
-    return delivered.getOrDefault(part, 0);
-  }
-
   int heldBy(Part part) {
     return stored.getOrDefault(part, List.of()).size();
   }

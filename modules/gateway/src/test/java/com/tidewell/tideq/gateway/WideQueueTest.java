@@ -186,24 +186,6 @@ class WideQueueTest {
   }
 
   @Test
-  void aSlowPartGetsFewReceivesWhileOthersHaveMessagesAndIsNotStarved() {
-    for (int i = 0; i < 900; i++) node.call("SendMessage", "{'QueueUrl':'wide','MessageBody':'x'}");
-    var slow = node.shards.partsSentTo().iterator().next();
-    node.shards.partsSentTo().forEach(part -> node.calls.usualMillis.put(part, 20L));
-    node.calls.usualMillis.put(slow, 400L);
-
-    for (int i = 0; i < 300; i++) receiveOne();
-    assertThat(node.shards.deliveredBy(slow)).isBetween(5, 50);
-
-    for (int i = 300; i < 900 + MESSAGES; i++) receiveOne();
-    assertThat(node.shards.deliveredBy(slow)).isEqualTo(node.shards.heldBy(slow));
-  }
-
-  private void receiveOne() {
-    assertThat(node.call("ReceiveMessage", "{'QueueUrl':'wide'}").body()).contains("MessageId");
-  }
-
-  @Test
   void aStalledPartHoldsUpNoFirstAttemptOfAnSdkThatMayRepeatIt() {
     var stalled = node.shards.partsSentTo().iterator().next();
     int elsewhere = MESSAGES - node.shards.heldBy(stalled);

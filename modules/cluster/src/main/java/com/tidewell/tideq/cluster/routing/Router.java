@@ -192,13 +192,6 @@ public final class Router implements Calls {
     return isSilent;
   }
 
-  @Override
-  public long usualMillis(Part part) {
-    var shard = route(part.shard()).responsiveness();
-    // An old figure must not keep away the calls that would correct it.
-    return shard.hasServedSince(clock.nowMillis() - Lobby.STALL_MILLIS) ? shard.usualMillis() : 0;
-  }
-
   private void awaitReturn(Part part) {
     call(part, Engine.ANY_VERSION, new Call.Count(), Job.PATIENCE_MILLIS, _ -> {});
   }

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,24 +136,6 @@ class SlowShardTest {
     cluster.simulation.runFor(5_000);
 
     assertThat(isSilent.getAsBoolean()).isFalse();
-  }
-
-  @Test
-  void aShardsSlownessIsKnownOnlyWhileItIsAsked() {
-    var cluster = new TestCluster(3, 4, 1);
-    var queue = cluster.create(4, "jobs");
-    var backend = cluster.node(4).backend(0);
-    LongSupplier usualMillis =
-        () ->
-            cluster.on(
-                4, _ -> completedFuture(backend.calls().usualMillis(queue.parts().getFirst())));
-    for (int id = 1; id <= 3; id++) cluster.network.delay(id, 4, 200);
-
-    for (int i = 0; i < 40; i++) send(cluster, backend, queue, 1).forEach(cluster::finish);
-    assertThat(usualMillis.getAsLong()).isBetween(150L, 250L);
-
-    cluster.simulation.runFor(2_000);
-    assertThat(usualMillis.getAsLong()).isZero();
   }
 
   @Test

@@ -31,14 +31,6 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
   private static final int LONGEST_STAY_MILLIS = 500;
   private static final int WITNESS_MILLIS = 1_000;
 
-  /** A part is slow if it takes this long, and so many times the mean of the others. */
-  private static final int LEAST_SLOW_MILLIS = 100;
-
-  private static final int SLOW_TIMES_OTHERS = 4;
-
-  /** One receive in so many heeds no slowness, or a backlog elsewhere would starve that part. */
-  private static final int HEEDLESS_ONE_IN = 4;
-
   /** The last reply, and the part that gave it. */
   record Found(Part part, Reply.Messages reply) {}
 
@@ -102,34 +94,21 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
   }
 
   /**
-   * The offset of the part to ask next. Slow ones and then silent ones come last, so that they hold
-   * up no receive that another could serve.
+   * The offset of the part to ask next. Silent ones come last, so that they hold up no receive that
+   * another could serve.
    *
    * @param asked a bit for each offset that has been asked, which must not be all
    */
   int next(int from, long asked) {
     int width = queue.parts().size();
-    int slow = -1;
     int silent = -1;
     for (int step = 0; step < width; step++) {
       int offset = (from + step) % width;
       if ((asked & 1L << offset) != 0) continue;
-      var part = partAt(offset);
-      if (isSilent(part)) silent = silent < 0 ? offset : silent;
-      else if (isShunnedAsSlow(part)) slow = slow < 0 ? offset : slow;
-      else return offset;
+      if (!isSilent(partAt(offset))) return offset;
+      if (silent < 0) silent = offset;
     }
-    return slow >= 0 ? slow : silent;
-  }
-
-  private boolean isShunnedAsSlow(Part part) {
-    var calls = exchange.context().backend().calls();
-    long millis = calls.usualMillis(part);
-    int width = queue.parts().size();
-    if (millis < LEAST_SLOW_MILLIS || Math.floorDiv(attempt, width) % HEEDLESS_ONE_IN == 0)
-      return false;
-    long ofOthers = queue.parts().stream().mapToLong(calls::usualMillis).sum() - millis;
-    return millis * (width - 1) > SLOW_TIMES_OTHERS * ofOthers;
+    return silent;
   }
 
   private boolean isSilent(Part part) {
