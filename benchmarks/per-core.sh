@@ -25,7 +25,8 @@ cpu_micros() {
   for pid in $(node_pids); do cat "/proc/$pid/stat"; done | awk -v hz="$(getconf CLK_TCK)" '{sum += $14 + $15} END {printf "%.0f", sum * 1e6 / hz}'
 }
 
-# Prints the rate, the CPU a message, the sends' p50, p99 and p99.9, and the usual p99 of late starts, over that many seconds.
+# Prints the rate, the CPU a message, the sends' p50, p99 and p99.9, the usual p99 of late starts, and the slowest send,
+# over that many seconds.
 measure() {
   local from=$(date +%s%3N) cpu=$(cpu_micros)
   sleep "$1"
@@ -37,7 +38,7 @@ measure() {
     | ($buckets | map(.[1]) | add) as $sends
     | def at($share): first(foreach $buckets[] as $b ([0, 0]; [$b[0], .[1] + $b[1]]) | select(.[1] >= $share * $sends))[0] / 100 | round / 10;
     [($messages * 1000 / ($to - $from) | round), ($cpu / $messages | round), at(0.5), at(0.99), at(0.999),
-      ($rows | map(.lateStart.p99) | sort | .[length / 2 | floor] * 10 | round / 10)] | @tsv' \
+      ($rows | map(.lateStart.p99) | sort | .[length / 2 | floor] * 10 | round / 10), ($rows | map(.healthy.send.max) | max | round)] | @tsv' \
     < <(tail -n $(($1 * 10 + 50)) "$timeline" | sed '$d')
 }
 
@@ -71,6 +72,6 @@ climb() {
   echo "Every check passed. Highest rate with p99 within 20 ms: $best, or $((best / ${#node_cores[@]})) a core."
 }
 
-printf 'protocol\toffered\tserved\tus\tp50\tp99\tp99.9\tlate\n'
+printf 'protocol\toffered\tserved\tus\tp50\tp99\tp99.9\tlate\tslowest\n'
 climb HTTP/1.1 "${WARM:-60}"
 [[ -z ${HTTP2_WARM:-} ]] || climb HTTP/2 "$HTTP2_WARM" --http2 4
