@@ -77,6 +77,7 @@ Each that a user can meet has a line in the [known issues](../README.md#known-is
 - [A versioned bucket kept purged messages for good](bugs/versioned-bucket-keeps-everything.md)
 - [A store with a private authority could not be used](bugs/store-with-a-private-authority.md)
 - [The store's client misread the environment](bugs/stores-client-misreads-variables.md)
+- [After a widening, a receive that followed its own retry could claim a job](bugs/late-receive-with-no-witness.md)
 - At full size on nine cores, [`random` failed calls and `cleanup-race` missed its goal](checks-of-the-fixes-after-0.3.0.md#fault-scenarios), with the seeds given there.
 
 ## Limits

@@ -39,9 +39,14 @@ public interface Calls {
     return false;
   }
 
-  /** Whether it has been {@linkplain #isSilent silent} for longer than a failover takes. */
-  default boolean isDown(Part part) {
+  /** As {@link #isSilent}, but not of a shard that has merely never been asked. */
+  default boolean hasStalled(Part part) {
     return isSilent(part);
+  }
+
+  /** Whether it has {@linkplain #hasStalled stalled} for longer than a failover takes. */
+  default boolean isDown(Part part) {
+    return hasStalled(part);
   }
 
   /**

@@ -32,6 +32,9 @@ final class FakeCalls implements Calls {
 
   final Set<Part> silent = new HashSet<>();
 
+  /** Those are silent too, since their leaders are not known, but they have not stalled. */
+  final Set<Part> neverAsked = new HashSet<>();
+
   FakeCalls(Loop loop, Queues queues) {
     later = task -> loop.schedule(0, task);
     this.queues = queues;
@@ -39,6 +42,11 @@ final class FakeCalls implements Calls {
 
   @Override
   public boolean isSilent(Part part) {
+    return hasStalled(part) || neverAsked.contains(part);
+  }
+
+  @Override
+  public boolean hasStalled(Part part) {
     return silent.contains(part);
   }
 

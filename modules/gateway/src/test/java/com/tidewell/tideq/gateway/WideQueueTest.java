@@ -88,6 +88,42 @@ class WideQueueTest {
   }
 
   @Test
+  void aLateReceiveIsRefusedThoughThisLoopHasNeverAskedTheFormerPart() {
+    var former = retryAtTheFormerPartAndWiden();
+    node.calls.neverAsked.add(former);
+
+    assertThat(receiveAs("attempt=1; max=3").code()).isEqualTo("ServiceUnavailable");
+  }
+
+  @Test
+  @KnownBug(
+      "A receive that arrives after its own retry and a widening can hide messages for one timeout")
+  void aLateReceiveIsRefusedThoughTheFormerPartIsDown() {
+    var former = retryAtTheFormerPartAndWiden();
+    node.calls.silent.add(former);
+    node.shards.down.add(former);
+
+    assertThat(receiveAs("attempt=1; max=3").body()).doesNotContain("MessageId");
+  }
+
+  /** Only the first part knows of the retry, as if the queue had had no other then. */
+  private Part retryAtTheFormerPartAndWiden() {
+    var former = node.catalog.queue(FakeCatalog.TENANT.account(), "wide").join().parts().getFirst();
+    node.shards.claimedAt = former;
+    assertThat(receiveAs("attempt=2; max=3").body()).contains("MessageId");
+    node.shards.claimedAt = null;
+    node.catalog.setFormerWidths("wide", List.of(1));
+    return former;
+  }
+
+  private Answer receiveAs(String attempt) {
+    String[] sdk = {
+      "User-Agent", "Botocore/1.43", "amz-sdk-invocation-id", "id-1", "amz-sdk-request", attempt
+    };
+    return node.call("ReceiveMessage", "{'QueueUrl':'wide'}", sdk);
+  }
+
+  @Test
   void aSendWithAnInvocationIdKeepsItsKeyThoughItsPartIsSilent() {
     String send = "{'QueueUrl':'wide','MessageBody':'job'}";
     for (int copy = 0; copy < 2; copy++) {

@@ -52,6 +52,7 @@ final class StormCommand implements Callable<Integer> {
     try (var recording =
         new Recording(
             ClusterFile.read(clusterFile), Protocol.HTTP1, dir.resolve("history"), report)) {
+      recording.admin().awaitHealth();
       TestQueue queue = recording.queues().create("orders");
       try (var storm = new Storm(crowd, recording, queue, clusterFile, dir, report)) {
         int shard = recording.admin().shardOf(queue);

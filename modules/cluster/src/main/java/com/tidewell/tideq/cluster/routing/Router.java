@@ -202,7 +202,7 @@ public final class Router implements Calls {
         && route(part.shard()).responsiveness().stallMillis() >= FAILOVER_MILLIS;
   }
 
-  /** As {@link #isSilent}, but not of a shard that has merely never been asked. */
+  @Override
   public boolean hasStalled(Part part) {
     return isSilent(part) && route(part.shard()).responsiveness().hasStalled();
   }

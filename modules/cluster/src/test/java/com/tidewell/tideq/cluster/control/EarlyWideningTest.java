@@ -100,6 +100,21 @@ class EarlyWideningTest {
   }
 
   @Test
+  void theStatusNamesNoQueueWhosePartsBearThatLoadThoughItCouldBeWider() {
+    capacity = 7_000;
+    routes.put(
+        "jobs",
+        cluster.on(
+            1,
+            node -> node.directory().update(TestCluster.ACCOUNT, "jobs", old -> old.withWidth(3))));
+
+    offer(4_300, 10);
+
+    assertThat(cluster.status(2).busyQueues()).isEmpty();
+    assertThat(width()).isEqualTo(3);
+  }
+
+  @Test
   void aQueueThatOutgrowsItsNewWidthIsWidenedAgainAtOnce() {
     cluster.on(1, node -> node.directory().update(ACCOUNT, "jobs", old -> old.withWidth(2)));
 

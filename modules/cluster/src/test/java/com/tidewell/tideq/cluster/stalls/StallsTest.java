@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.stalls;
 
 import static com.tidewell.tideq.cluster.stalls.Rig.Size.SIX;
 import static com.tidewell.tideq.cluster.stalls.Rig.Size.THREE;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.tidewell.tideq.simkit.KnownBug;
@@ -87,6 +88,16 @@ class StallsTest {
         row("all links are slow", THREE, Stories.allLinksSlow(30), 170, 160, 50, 0, 0),
         row("all links are full", THREE, Stories.allLinksNarrow(150_000), 1_400, 1_300, 37, 0, 0),
         row("all disks are slow", THREE, Stories.allDisksSlow(), 70, 55, 53, 0, 0));
+  }
+
+  @Test
+  @KnownBug("Calls can fail for seconds when the links of one node turn narrow")
+  void narrowLinksCostNoCallOnAnotherSeed() {
+    var rig = new Rig(5, THREE);
+
+    Stories.narrowLinks(50_000).accept(rig);
+
+    assertThat(rig.finish().failed()).isZero();
   }
 
   /** A shard has two groups, so each lead that may move allows two elections. */

@@ -75,7 +75,8 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
    */
   CompletableFuture<Boolean> wasRetriedBeforeWidening() {
     var formerParts = queue.parts().subList(0, Collections.min(queue.formerWidths()));
-    var witnesses = formerParts.stream().filter(part -> !isSilent(part)).toList();
+    var calls = exchange.context().backend().calls();
+    var witnesses = formerParts.stream().filter(part -> !calls.hasStalled(part)).toList();
     if (witnesses.isEmpty()) return completedFuture(false);
     var witness = witnesses.get(Math.floorMod(attempt, witnesses.size()));
     var answer =
