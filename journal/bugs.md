@@ -78,6 +78,7 @@ Each that a user can meet has a line in the [known issues](../README.md#known-is
 - [A store with a private authority could not be used](bugs/store-with-a-private-authority.md)
 - [The store's client misread the environment](bugs/stores-client-misreads-variables.md)
 - [After a widening, a receive that followed its own retry could claim a job](bugs/late-receive-with-no-witness.md)
+- [Short backlogs kept replicas moving between half-empty disks](bugs/relief-follows-waves.md)
 - At full size on nine cores, [`random` failed calls and `cleanup-race` missed its goal](checks-of-the-fixes-after-0.3.0.md#fault-scenarios), with the seeds given there.
 
 ## Limits
@@ -171,6 +172,7 @@ Each has two histories that no node can tell apart, and [the manual](../docs/gua
 - [An added shard was moved before it was founded, and never had a leader](bugs/added-shard-was-moved-unfounded.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bugs/failed-reads-and-syncs.md)
 - [Beside a slow link, a repeated receive claimed a second job for nobody](bugs/slow-part-split-a-repeat.md)
+- [A rehearsal left its threads for handshakes behind](bugs/handshake-helpers-never-ended.md)
 - [One slow follower held its shards to four fifths of its own pace](bugs/slow-follower-set-the-pace.md)
 - [While one node was ejected, no other could be](bugs/one-slow-node-kept-the-next-in.md)
 - [On nearly full disks a deep replica never caught up](bugs/short-disks-never-caught-up.md)

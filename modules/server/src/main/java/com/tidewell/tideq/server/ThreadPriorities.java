@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ThreadPriorities {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriorities.class);
+  private static final long IDLE_SECONDS = 5;
 
   /** The niceness that leaves a thread that share of a core beside one loop. */
   private static final int A_TENTH = 10;
@@ -87,11 +90,19 @@ public final class ThreadPriorities {
     new ThreadPriorities().setNiceness(OWN_THREAD.toRealPath(), A_TENTH);
   }
 
-  /** Threads that get any idle core, and a tenth of a busy one. They start when first needed. */
+  /** Threads that get any idle core, and a tenth of a busy one. They live only while needed. */
   static Executor yieldingPool(String name, int threads) {
     var factory = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
-    return Executors.newFixedThreadPool(
-        threads, work -> factory.newThread(() -> yieldAndRun(work)));
+    var pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            work -> factory.newThread(() -> yieldAndRun(work)));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   private static void yieldAndRun(Runnable work) {

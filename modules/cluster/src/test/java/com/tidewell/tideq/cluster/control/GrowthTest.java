@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,6 +35,14 @@ class GrowthTest {
     assertThat(grow(1_000, 600)).isEqualTo(600_000);
     assertThat(grow(0, 10)).isZero();
     assertThat(grow(-1_000, 100)).isZero();
+  }
+
+  @Test
+  @KnownBug("Short backlogs can keep replicas moving between small disks")
+  void aWaveOfHalfAMinuteIsNotTakenToGrowTenfold() {
+    grow(0, 100);
+
+    assertThat(grow(1_000, 30)).isLessThanOrEqualTo(heldBytes);
   }
 
   @Test

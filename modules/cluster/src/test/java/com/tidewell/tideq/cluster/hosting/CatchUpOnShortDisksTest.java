@@ -29,6 +29,9 @@ class CatchUpOnShortDisksTest {
   private static final long DISK_BYTES = 16 << 20;
   private static final String LARGE = "x".repeat(8_000);
 
+  /** Four are under way at a time. */
+  private static final int CHUNK_BYTES = 256;
+
   enum Obstacle {
     STALLED_DISK,
     SMALL_DISK,
@@ -41,7 +44,7 @@ class CatchUpOnShortDisksTest {
 
   private void fillUntilShort(long seed) {
     cluster = new TestCluster(seed, 3, 1);
-    cluster.raftSettings = RaftSettings.defaults().withBuffers(8 << 20, 1 << 10, 4 << 20);
+    cluster.raftSettings = RaftSettings.defaults().withBuffers(8 << 20, CHUNK_BYTES, 4 << 20);
     cluster.replaceAfterMillis = 3_600_000;
     cluster.kill(1, 2, 3);
     for (int node = 1; node <= 3; node++) cluster.disk(node).setCapacity(DISK_BYTES);
