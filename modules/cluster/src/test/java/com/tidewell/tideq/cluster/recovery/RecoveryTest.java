@@ -173,9 +173,12 @@ class RecoveryTest extends LostShardScenario {
   }
 
   private List<String> fillDisks() {
+    // The shard would move to larger ones.
+    List.of(2, 3).forEach(node -> cluster.disk(node).setCapacity(DISK_BYTES));
     restartWithDisksOf(DISK_BYTES);
     var jobs = new ArrayList<String>();
     for (int refusals = 0; refusals < 50; ) {
+      assertThat(jobs).as("sends before the disks are full").hasSizeLessThan(5_000);
       var job = jobs.size() + "x".repeat(8_000);
       if (succeeds(cluster.call(2, queue(lost), cluster.sendOf(job)))) jobs.add(job);
       else refusals++;
