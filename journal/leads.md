@@ -33,6 +33,10 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - One `rolling-upgrade --small` on a machine at a load of 130 broke `NOTHING_LOST` seven times. All seven messages were still stored under a worker's lease of an hour, with no delete in the history.
   We infer that early 503s used up the SDK's attempts. Those are now given only when 256 calls wait.
 - At a load of 150, three scenarios broke `KEEPS_SERVING`: `random` with seed 1 by those early 503s, and `random` with seed 3 and `cleanup-race` by one call each that "cannot be told from a late attempt". Those two were not traced.
+  `clock-jumps` did the same at a load of 78, and its history shows the call: a change of visibility to 1 s with no ID, 2.1 s after one to 4 s, answered in 92 ms. All clocks were ten minutes slow. So `ReceiptUse.mayBeOvertaken` found it a repeat or held up, and we do not know which.
+- Sends paused for 6.5 s, twice, when a partner died just after a wiped node had asked for its first lead. Its other shards were probably not yet rebuilt.
+- Each former part of each widened queue copies its whole shard's filter. By reading, those can hold an eighth of the dedup memory for 315 s, and are not given back under pressure.
+- `NewcomersTest`'s older cases run only at full load, where no helper thread is used.
 - HAProxy's health checks share its address with its other dials, so they may starve in a storm of handshakes.
 - A publish batch may exceed the topic's 256 KiB in total.
 
