@@ -66,7 +66,7 @@ One load ran for 36 minutes, from a new cluster. All its 320 million messages pa
 
 Four queues were widened within 70 s of the start. **At a mean of 70% the disks were 62 to 79% full,** and none refused a send. The mean went on to 75%, and one disk to 88% for a moment as the drain began.
 
-**Our mistake.** The store and the history checker shared a disk, which filled 500 s into the ten minutes. The last 100 s so had no cut, and that history was cut short. A second recording covered the last three steps of the restart, and 250 s in all. It now [waits for no calm](../modules/harness/src/main/java/com/tidewell/tideq/harness/load/Recording.java), and found no violation in its 196,658 sends.
+**Our mistake.** The store and the history checker shared a disk, which filled 500 s into the ten minutes. The last 100 s so had no cut, and that history was cut short. A second recording covered the last two steps of the restart, and 250 s in all. It now [waits for no calm](../modules/harness/src/main/java/com/tidewell/tideq/harness/load/Recording.java), and found no violation in its 196,658 sends.
 
 ## Where the time goes
 
@@ -120,6 +120,9 @@ A generator's 4,096 calls also come to wait for one slow shard, and its other qu
 | Its offered rate, which is 65% of that run's closed loop | 6,411; 7,309; 7,451 | 8,215; 8,053; 7,429 | |
 | Its failed attempts, in thousands | 0.2; 181; 34 | 52; 113; 40 | |
 | A hiccup of 0.15 s: slowest call of nine rounds, least, median and most, in s | 0.5, 1.7, 3.4 | 0.4, 1.4, 2.8 | 0.5: **missed** |
+| Send p99 at 20,000 a second on six cores, over ten minutes, in ms | 2,228; 127; 74 | 1,507; 102; 74 | 20: **missed** |
+
+For the last row the builds ran side by side, on one disk, and the host took 113, 18 and 3 s of CPU. That rate was 74 to 98% of their closed loop, and no single minute had a p99 under 39 ms. So [there is no room for any event](hiccups-and-handshakes.md#the-tail-at-20000-a-second). A message took 249 to 270 µs in both.
 
 The widened queue had only 60,000 former keys. [Larger filters](filter-of-former-keys.md) take longer to arrive.
 
